@@ -5,7 +5,7 @@
 //! may still wait for a later request, as a lock waits for its unlock, so no pause is long.
 //!
 //! An evicted connection's calls take a while to end. Until enough have, its client's other connections
-//! are read a few calls at a time, and only while they hold little, or they could bring calls in faster
+//! are read a few calls at a time, and only while they grow little, or they could bring calls in faster
 //! than that. They are not simply stopped, since some are other services' that renew their leases.
 
 use std::sync::Arc;
@@ -45,6 +45,8 @@ pub(crate) struct Backpressure {
     account: Account,
     window: Window,
     unanswered: Arc<Unanswered>,
+    /// What the connection held when it found its client overdrawn.
+    held_before: Option<usize>,
     pause: Option<BoxFuture<'static, ()>>,
 }
 
@@ -81,7 +83,8 @@ impl Backpressure {
         unanswered: &Arc<Unanswered>,
     ) -> Self {
         let (host, account) = (host.clone(), account.clone());
-        Self { host, account, window: window.clone(), unanswered: unanswered.clone(), pause: None }
+        let (window, unanswered) = (window.clone(), unanswered.clone());
+        Self { host, account, window, unanswered, pause: None, held_before: None }
     }
 }
 
@@ -91,7 +94,8 @@ impl ReadCounter for Backpressure {
     }
 
     fn poll_turn(&mut self, context: &mut Context) -> Poll<usize> {
-        while self.account.must_wait_for_evicted() && !self.window.is_in_turn() {
+        while self.account.must_wait_for_evicted(&mut self.held_before) && !self.window.is_in_turn()
+        {
             let pause = self.pause.get_or_insert_with(|| self.host.sleep(PAUSE_MAX));
             ready!(pause.poll_unpin(context));
             self.pause = None;

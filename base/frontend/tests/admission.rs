@@ -572,6 +572,21 @@ async fn an_overdrawn_clients_modest_connections_are_served_and_its_floods_are_n
 }
 
 #[tokio::test]
+async fn an_overdrawn_clients_connection_that_had_many_calls_open_is_served_too() {
+    let server = Server::grpc();
+    let (mut steady, mut open) = (server.connect("greedy").await, Vec::new());
+    for _ in 0..30 {
+        open.push(steady.echo(10).await.unwrap());
+    }
+    server.until_holding(|bytes| bytes > 128 << 10).await;
+    let _lingering = server.budget.open_account("greedy").hold(CLIENT_BYTES / 16 * 21);
+    for _ in 0..20 {
+        let answer = tokio::time::timeout(Duration::from_secs(30), steady.echo(2000));
+        assert!(answer.await.expect("it is not read").is_ok());
+    }
+}
+
+#[tokio::test]
 async fn idle_connections_whose_tables_have_grown_are_closed_when_they_take_too_much() {
     let server = Server::grpc_with(CLIENT_BYTES, ConnectionMemory::new(20 * MB));
     let (mut modest, mut greedy) = (server.connect("modest").await, Vec::new());

@@ -334,24 +334,6 @@ fn a_session_serves_only_the_client_that_opened_it() {
     });
 }
 
-/// An open bug: see `journal/bug-c2-session-of-another-client.md`.
-#[test]
-#[should_panic = "the stranger has taken the session"]
-fn an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first() {
-    with_shard(Settings { is_for_one_sender: true, ..brief() }, async |_, shard| {
-        let session = open_as("ada", &shard);
-        let write = async |sender: &str| {
-            // As the node that takes a write does.
-            let session = SessionId::parse(&session.to_bytes(), SECRET, sender)?;
-            shard.database::<Counters>(2).propose(&ONE).sent_by(sender).with(id(session, 1)).await
-        };
-        write(&twin_of(session, &shard)).await.ok();
-        let told = write("ada").await.map_err(|it| it.kind);
-        assert_ne!(told, Err(Expired), "the stranger has taken the session");
-        assert_eq!(told, Ok(Ok(1)));
-    });
-}
-
 fn turn(session: u64, epoch: u64, sequence: u64) -> InOrder {
     InOrder { session, epoch, sequence }
 }

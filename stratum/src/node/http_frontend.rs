@@ -20,7 +20,7 @@ use stratum_access::Permit;
 use stratum_cluster::Node;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_serving::Served;
-use stratum_stack::{Answer, Database, Failure, FailureKind, Format};
+use stratum_stack::{Answer, Database, Failure, FailureKind};
 
 use super::config::{Config, Port};
 use super::listen;
@@ -59,7 +59,7 @@ async fn open_session<D: Database>(
 ) -> Json<String> {
     let (client, newest) = (caller.account().client_name(), caller.newest_dataset());
     let mut session = SessionId::issue_to(client, caller.host(), &secret, newest);
-    if permit.has_certificate() && caller.common_format() >= Format::Second {
+    if caller.binds_sessions(&permit) {
         session = session.bound_to(client, &secret);
     }
     Json(hex::encode(session.to_bytes()))
@@ -76,7 +76,8 @@ impl<D: Database> Caller<D> {
         RequestId(id): RequestId,
         command: D::Command,
     ) -> Result<Answer<D>, Failure> {
-        let Some(id) = id else { return self.propose(command).await };
+        let Some((id, permit)) = id else { return self.propose(command).await };
+        id.session.check_bound_if(|| self.binds_sessions(&permit))?;
         if let Some(place) = D::place_of(&command) {
             id.session.check_fit_for(&*self.find_by_id(place.dataset).await?)?;
         }
@@ -105,7 +106,7 @@ impl<D: Database, S: Sync> FromRequestParts<S> for Caller<D> {
 ///
 /// A client numbers its requests upward, and sends one at a time. To have several in flight, it adds
 /// `&settled_below=…`, the lowest number that it may still send again.
-pub struct RequestId(Option<WriteId>);
+pub struct RequestId(Option<(WriteId, Permit)>);
 
 impl<S: Sync> FromRequestParts<S> for RequestId {
     type Rejection = Failed;
@@ -126,10 +127,11 @@ impl<S: Sync> FromRequestParts<S> for RequestId {
             Given { session: None, request: None, settled_below: None } => Ok(Self(None)),
             Given { session: Some(session), request: Some(request), settled_below } => {
                 let session = hex::decode(session).map_err(|_| invalid())?;
-                let sender = provided::<Permit>(parts)?.account().client_name();
+                let permit = provided::<Permit>(parts)?;
+                let sender = permit.account().client_name();
                 let session = SessionId::parse(&session, &provided::<Secret>(parts)?.0, sender)?;
                 let settled_below = settled_below.unwrap_or(request);
-                Ok(Self(Some(WriteId { session, request, settled_below })))
+                Ok(Self(Some((WriteId { session, request, settled_below }, permit.clone()))))
             }
             _ => Err(invalid().into()),
         }

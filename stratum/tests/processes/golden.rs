@@ -10,7 +10,7 @@ use stratum_types::NodeId;
 use tempfile::TempDir;
 
 use crate::backup::files_in;
-use crate::{PROGRAM, await_in_log, etcdctl, printed, printed_by, start};
+use crate::{PROGRAM, await_in_log, etcdctl, printed, printed_by, start, stratum};
 
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden");
 const NODE: NodeId = NodeId(1);
@@ -86,6 +86,26 @@ fn every_golden_folder_and_backup_is_read() {
         check_holds(&cluster, &ROUNDS);
         check_holds(&restore(&cluster).unwrap(), &ROUNDS[..2]);
     }
+}
+
+/// e51ed8b wrote it, after `layer disable lease` and then `table create later --shards 2`.
+#[test]
+fn a_shard_that_the_first_release_gave_leases_against_the_switch_loses_them_once() {
+    let mut cluster = unpack(&archives("leases-")[0]);
+    let is_off_on_s2 = |cluster: &ScratchCluster| {
+        let list = stratum(cluster, &["layer", "list"]).output().unwrap();
+        String::from_utf8_lossy(&list.stdout).contains("s2: off: lease")
+    };
+    cluster.restart(NODE).unwrap();
+    assert!(comes_true(|| is_off_on_s2(&cluster)), "it has leases after the upgrade");
+    let restored = restore(&cluster).unwrap();
+    assert!(comes_true(|| is_off_on_s2(&restored)), "it has leases after a restore");
+
+    run(&cluster, "layer enable lease --shard s2");
+    cluster.restart(NODE).unwrap();
+    cluster.await_healthy().unwrap();
+    run(&cluster, "table --timeout 120 put later p s a=b");
+    assert!(!is_off_on_s2(&cluster), "the operator's later choice was undone");
 }
 
 fn check_refused(cluster: &mut ScratchCluster, words: &str) {

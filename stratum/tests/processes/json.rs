@@ -253,8 +253,9 @@ fn fill(curl: &Curl) {
 #[test]
 fn a_page_is_not_taken_by_another_cluster_or_by_a_later_table_of_its_name() {
     let [(_one, curl), (_other, elsewhere)] = twins();
-    let requests = ["GET tables/t/rows?limit=1", "GET tables/t/indexes/n/rows?limit=1"];
-    let requests = requests.map(|first| format!("{first}&page={}", curl.token(first, "next")));
+    let requests =
+        ["rows", "indexes/n/rows", "rows/p"].map(|it| format!("GET tables/t/{it}?limit=1"));
+    let requests = requests.map(|first| format!("{first}&page={}", curl.token(&first, "next")));
     for request in &requests {
         assert_eq!(curl.ok(request)["rows"][0]["sort"], "b");
         elsewhere.fails(request, 400, "first page");
@@ -294,6 +295,24 @@ fn a_page_goes_on_between_keys_that_differ_only_by_a_zero() {
     }
     let expected = ["", "\0", "\0\0"].map(|end| format!("{long}{end}"));
     assert_eq!(curl.sorts("tables/t/rows?limit=1"), expected);
+}
+
+/// e51ed8b gave these out after the same `fill`.
+#[test]
+fn cursors_of_the_first_release_are_refused_since_they_name_no_cluster() {
+    let cluster = start(1, &[]);
+    let curl = Curl::new(&cluster, "root");
+    fill(&curl);
+    let cursor =
+        "000204010200ffffffffffffffffff010500000001010105010002ffffffffffffffffff0101010002";
+    curl.fails(&format!("GET tables/t/watch?once&cursor={cursor}"), 410, "upgrade");
+    for page in [
+        "rows?page=be20e5191d449b8700017062",
+        "indexes/n/rows?page=038000000000000001be20e5191d449b8700017062",
+        "rows/p?page=62",
+    ] {
+        curl.fails(&format!("GET tables/t/{page}"), 400, "first page");
+    }
 }
 
 #[test]

@@ -133,13 +133,17 @@ impl Account {
         self.0.as_ref().is_some_and(|it| is_overdrawn(&it.client))
     }
 
-    /// Whether this connection may take in nothing now: its client is overdrawn, and either it holds
-    /// more than a little, or the client holds one and a half times its budget.
-    pub fn must_wait_for_evicted(&self) -> bool {
-        self.0.as_ref().filter(|_| self.client_is_overdrawn()).is_some_and(|it| {
-            it.counted().bytes > SMALL_BYTES_MAX
-                || it.client.pool.bytes() / 3 > it.client.node.client_bytes / 2
-        })
+    /// Whether this connection may take in nothing now: its client is overdrawn, and either it has
+    /// grown by more than a little since, or the client holds one and a half times its budget.
+    /// `held_before` is for this to remember in.
+    pub fn must_wait_for_evicted(&self, held_before: &mut Option<usize>) -> bool {
+        let Some(connection) = self.0.as_ref().filter(|_| self.client_is_overdrawn()) else {
+            *held_before = None;
+            return false;
+        };
+        let (held, client) = (connection.counted().bytes, &connection.client);
+        held > *held_before.get_or_insert(held) + SMALL_BYTES_MAX
+            || client.pool.bytes() / 3 > client.node.client_bytes / 2
     }
 
     /// Whether its client, or all clients, hold three quarters of their budget.

@@ -39,9 +39,10 @@ impl Node {
     /// Founds the MetaStore with these registers, and waits for so many nodes.
     pub(crate) async fn found_with(
         &self,
-        registers: Vec<(String, Bytes)>,
+        mut registers: Vec<(String, Bytes)>,
         nodes: usize,
     ) -> Result<(), AdminError> {
+        registers.push((Key::LeasesChecked.to_string(), to_json(&true)));
         let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
         self.meta().found(members, registers).await.map_err(|error| match error {
             stratum_meta::AdminError::AlreadyFounded(_) => {

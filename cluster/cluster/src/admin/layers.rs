@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use stratum_layers::lease::Lease;
+use stratum_stack::{Format, Layer};
 use stratum_types::LogId;
 
 use super::{AdminError, unavailable};
@@ -21,6 +23,7 @@ const START_WAIT: Duration = Duration::from_secs(5);
 /// For the home shard to start, or to get over a failure.
 const HOME_WAIT: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
+const UPGRADE_CHECK_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Whether each layer is on, of those that an operator has switched everywhere.
@@ -46,6 +49,37 @@ impl Node {
         self.update(Key::Switches, note).await.map_err(unavailable)?;
         self.switch_the_rest(&layer, on, &mut switched).await?;
         Ok(switched)
+    }
+
+    /// The first release gave leases to each new shard, also once they had been switched off
+    /// everywhere. All that shows that wish is the home shard. If it was meant for that shard alone,
+    /// then this costs the others some speed, and never a wrong answer.
+    pub(crate) async fn switch_leases_off_if_home_has(&self) -> Result<(), AdminError> {
+        if self.retry_for(HOME_WAIT, || self.switches_of_home()).await?.contains_key(Lease::NAME) {
+            tracing::info!("leases are off on the home shard, so they go off on every shard");
+            self.switch_the_rest(Lease::NAME, false, &mut BTreeSet::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Does that once in the life of a cluster that the first release founded, when no node runs
+    /// that any more. Afterwards an operator may switch each shard by itself.
+    pub(crate) async fn check_leases_after_upgrade(&self) {
+        let check = async || {
+            let is_checked = self.read_record::<bool>(Key::LeasesChecked).await;
+            if is_checked.map_err(unavailable)?.is_none() {
+                self.switch_leases_off_if_home_has().await?;
+                self.update(Key::LeasesChecked, |_| Some(true)).await.map_err(unavailable)?;
+            }
+            Ok::<_, AdminError>(())
+        };
+        while self.map().common_format() < Format::Second {
+            self.host().sleep(UPGRADE_CHECK_PAUSE).await;
+        }
+        while let Err(why) = check().await {
+            tracing::warn!("cannot yet make sure that leases are off where they should be: {why}");
+            self.host().sleep(UPGRADE_CHECK_PAUSE).await;
+        }
     }
 
     /// Goes on until the map has no other shard, since one may be made or split off meanwhile.

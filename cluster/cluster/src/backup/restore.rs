@@ -97,6 +97,7 @@ impl Backups {
         }
         join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
         self.restore_datasets(&point.candidates, time).await?;
+        self.node.switch_leases_off_if_home_has().await?;
 
         // Last, so that an attempt which is cut short grants nothing that is then revoked.
         for (client, grants) in &map.grants {

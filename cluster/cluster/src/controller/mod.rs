@@ -108,7 +108,8 @@ impl Node {
                 continue;
             }
             self.host().mark("controller.started");
-            let mut controller = Controller::new(self.clone());
+            let (node, mut controller) = (self.clone(), Controller::new(self.clone()));
+            let _task = self.host().spawn(async move { node.check_leases_after_upgrade().await });
             while leads() {
                 changes.mark_unchanged();
                 controller.run_round().await;

@@ -100,7 +100,8 @@ impl Map {
             Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
             None if key.starts_with(GRANTS) => self.catalog_changes += 1,
-            Some(Key::LastDatasetId | Key::Switches | Key::Dropped) | None => {}
+            Some(Key::LastDatasetId | Key::Switches | Key::Dropped | Key::LeasesChecked) | None => {
+            }
         }
         Ok(())
     }

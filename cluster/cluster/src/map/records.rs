@@ -128,6 +128,8 @@ pub(crate) enum Key<'a> {
     Switches,
     /// It lies outside [`RECORDS`], so that it is not sent to every node.
     Dropped,
+    /// No shard is left that missed the switching off of leases. It lies outside too.
+    LeasesChecked,
 }
 
 impl<'a> Key<'a> {
@@ -164,6 +166,7 @@ impl fmt::Display for Key<'_> {
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
             Self::LastSkippedShardId => write!(f, "{RECORDS}last-skipped-shard-id"),
             Self::Dropped => f.write_str("dropped-datasets"),
+            Self::LeasesChecked => f.write_str("leases-checked"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
             Self::Switches => write!(f, "{RECORDS}switches"),
         }

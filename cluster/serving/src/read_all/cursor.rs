@@ -2,7 +2,7 @@
 //!
 //! The stamp comes last because the first release takes a whole cursor for a position. That gives
 //! it the same page, so a listing can go on at any node during an upgrade. Its own cursors have no
-//! stamp, and are taken on trust.
+//! stamp, and are taken on trust until no node runs it.
 
 use bytes::Bytes;
 use stratum_stack::DatasetId;

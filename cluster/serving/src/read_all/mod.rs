@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_stack::{
-    Abort, Database, Dataset, DatasetId, Failure, FailureKind, Fault, Slice, View,
+    Abort, Database, Dataset, DatasetId, Failure, FailureKind, Fault, Format, Slice, View,
 };
 use stratum_types::wire::Wire;
 
@@ -104,7 +104,10 @@ impl<D: Database> Served<D> {
         let (from, room) = (Bytes::copy_from_slice(from), Room { items, bytes: PAGE_BYTES_MAX });
         let query = &ShareQuery { listing, from, room };
         let stamp_of = |it: &Dataset| Stamp::of(self.cluster(), it.id, L::NAME);
-        let fits = |dataset: &Dataset| given.is_none_or(|given| given == stamp_of(dataset));
+        let fits = |dataset: &Dataset| match given {
+            Some(given) => given == stamp_of(dataset),
+            None => cursor.is_empty() || self.common_format() < Format::Second,
+        };
         if self.known(name).is_some_and(|dataset| !fits(&dataset)) {
             // It may be this node's map that is out of date, and not the cursor.
             self.refresh().await?;
@@ -112,8 +115,8 @@ impl<D: Database> Served<D> {
         let read = |dataset: Arc<Dataset>| async move {
             if !fits(&dataset) {
                 return Err(FailureKind::Invalid.because(format!(
-                    "the page is of another listing or cluster, or {name:?} has been dropped and \
-                     made again; begin with the first page"
+                    "the page is of another listing or cluster, or from before an upgrade, or \
+                     {name:?} has been dropped and made again; begin with the first page"
                 )));
             }
             let Share { items, next } = match L::IS_IN_HASH_ORDER {

@@ -58,6 +58,29 @@ pub(super) struct Stretch {
     wait_max: Duration,
 }
 
+/// What a cursor's era is marked with, so that no other cluster takes it.
+#[derive(Clone, Copy)]
+struct Marking {
+    cluster: Option<ClusterId>,
+    /// A replica of the first release knows only the plain era.
+    has_begun: bool,
+}
+
+impl Marking {
+    /// A shard that takes no writes stays in its format, whatever its nodes have.
+    fn of<D: Watchable>(served: &Served<D>, view: &View) -> Self {
+        let has_begun = view.format() >= Format::Second || served.common_format() >= Format::Second;
+        Self { cluster: served.cluster(), has_begun }
+    }
+}
+
+pub(super) fn too_old() -> Failure {
+    FailureKind::Expired.because(
+        "the cursor is older than the history, or than a restore, a recovery or an upgrade, or is \
+         another cluster's; watch again without it",
+    )
+}
+
 impl<D: Watchable> Job<D> for ReadStretch {
     const NAME: &'static str = "serving.watch";
     type Output = Stretch;
@@ -100,14 +123,14 @@ impl ReadStretch {
         replica: &Handle<D>,
         view: View,
     ) -> Result<Stretch, Failure> {
-        let cluster = served.cluster();
+        let marking = Marking::of(served, &view);
         let attempt =
-            BriefReader::new(view.clone()).read_at_once(|view| self.answer::<D>(view, cluster));
+            BriefReader::new(view.clone()).read_at_once(|view| self.answer::<D>(view, marking));
         if let Ok(answer) = attempt {
             return answer.map_err(|fault| replica.report(fault))?;
         }
         let job = Self { room: Room { bytes: 0, ..self.room }, ..self.clone() };
-        Box::pin(served.run_read(replica, view, move |view| job.answer::<D>(view, cluster))).await?
+        Box::pin(served.run_read(replica, view, move |view| job.answer::<D>(view, marking))).await?
     }
 
     /// Only a few of a client's run at once, each on another thread from the start.
@@ -116,13 +139,14 @@ impl ReadStretch {
         served: &Served<D>,
         replica: &Handle<D>,
     ) -> Result<Stretch, Failure> {
-        let (job, account, cluster) = (self.clone(), served.account.clone(), served.cluster());
+        let (job, account, view) = (self.clone(), served.account.clone(), replica.read().await?);
+        let marking = Marking::of(served, &view);
         let charged = move |view: &View| {
-            let answer = job.answer::<D>(view, cluster);
+            let answer = job.answer::<D>(view, marking);
             let bytes = answer.iter().flatten().map(Stretch::bytes).sum();
             account.try_hold(bytes).map(|charge| (answer, charge))
         };
-        let view = replica.hold(replica.read().await?);
+        let view = replica.hold(view);
         let found = replica.query_at_length(served.client, view, charged).await?;
         found.map_err(over_budget)?.0.map_err(|fault| replica.report(fault))?
     }
@@ -130,32 +154,26 @@ impl ReadStretch {
     fn answer<D: Watchable>(
         &self,
         view: &View,
-        cluster: Option<ClusterId>,
+        marking: Marking,
     ) -> Result<Result<Stretch, Failure>, Fault> {
-        match self.read::<D>(view, cluster) {
+        match self.read::<D>(view, marking) {
             Ok(stretch) => Ok(Ok(stretch)),
             Err(Abort::Rejected(why)) => Ok(Err(why)),
             Err(Abort::Fault(fault)) => Err(fault),
         }
     }
 
-    fn read<D: Watchable>(
-        &self,
-        view: &View,
-        cluster: Option<ClusterId>,
-    ) -> Result<Stretch, Abort<Failure>> {
+    fn read<D: Watchable>(&self, view: &View, marking: Marking) -> Result<Stretch, Abort<Failure>> {
         let scope = self.owned_part::<D>(view).map_err(Abort::Rejected)?;
         let (plain, versions) = (view.era()?, D::versions(view, &scope)?);
-        // A replica of the first release knows only the plain era, and its cursors stay good.
-        let marked = cluster.map_or(plain, |cluster| plain.in_cluster(cluster));
-        let era = if view.format() >= Format::Second { marked } else { plain };
+        // A running watch may have either. `Watch::next` refuses a client's that is not `era`.
+        let marked = marking.cluster.map_or(plain, |cluster| plain.in_cluster(cluster));
+        let era = if marking.has_begun { marked } else { plain };
         let (known_era, after) = self.progress.after.unwrap_or((era, *versions.end()));
         // One that has no keys yet has missed no change, however long it has waited for its turn.
         let after = if self.progress.is_before_listing() { *versions.end() } else { after };
         if ![plain, marked].contains(&known_era) || !versions.contains(&after) {
-            let why = "the cursor is older than the history, or than a restore or a recovery, or \
-                       is another cluster's; watch again without it";
-            return Err(Abort::Rejected(FailureKind::Expired.because(why)));
+            return Err(Abort::Rejected(too_old()));
         }
         let (mut room, mut changes) = (self.room, Vec::new());
         let stopped = match after < *versions.end() {

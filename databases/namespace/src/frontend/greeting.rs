@@ -6,7 +6,7 @@ use std::time::Duration;
 use stratum_access::Right;
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
-use stratum_stack::FailureKind;
+use stratum_stack::{FailureKind, Format};
 
 use super::connection::Connection;
 use super::hangup::Hangup;
@@ -16,7 +16,7 @@ use super::{Frontend, WHOLE};
 use crate::Namespace;
 use crate::machine::{Command, Connect};
 use crate::model::acl::Credentials;
-use crate::model::{ConnectionEpoch, Password, Zxid};
+use crate::model::{Code, ConnectionEpoch, Password, SessionId, Zxid};
 use crate::protocol::handshake::{Hello, Welcome};
 use crate::protocol::jute::{Input, frame};
 use crate::tree::{Session, Totals};
@@ -132,15 +132,32 @@ impl Frontend {
             }
         };
         self.reach(hello.last_seen).await?;
-        let connect = Connect { resume: hello.resume, password, timeout };
         loop {
+            let if_held_since = self.held_since(pinned, hello.resume).await?;
+            let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
             match pinned.propose(&Command::Connect(connect.clone())).await {
                 Err(failure) if failure.kind == FailureKind::Overloaded => self.back_off().await,
+                // This replica was behind, and now is not. The client still waits here.
+                Ok(Err(rejection)) if rejection.code == Code::SessionMoved => {}
                 answer => {
                     return Ok(answer?.ok().map(|done| (connect.epoch(done.zxid), password)));
                 }
             }
         }
+    }
+
+    /// As far as this replica knows. The first format has no such condition.
+    async fn held_since(
+        &self,
+        pinned: &Pinned<Namespace>,
+        session: Option<SessionId>,
+    ) -> Result<Option<Zxid>, Hangup> {
+        let Some(session) = session.filter(|_| self.handle.replica().format() >= Format::Second)
+        else {
+            return Ok(None);
+        };
+        let known = pinned.read_stale(move |view| Session::load(view, session)).await?;
+        Ok(Some(known.map_or(Zxid::default(), |it| it.held_since)))
     }
 
     /// Makes sure that this namespace has come as far as what the client has seen.

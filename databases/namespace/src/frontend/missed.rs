@@ -13,17 +13,12 @@ use std::sync::Arc;
 
 use stratum_stack::{Fault, View};
 
+use super::outlines::{Outlines, Walk};
 use crate::machine::{Notice, planted_children};
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::{Change, Zxid, path};
 use crate::protocol::AddMode;
 use crate::tree::Node;
-
-/// A recursive watch is compared with this many nodes at most, since a whole crowd may be moving.
-/// If there are more, it is told that the watched node's children changed.
-const COMPARED_MAX: usize = 100_000;
-/// Or with fewer, if their paths and ACLs come to this much.
-const COMPARED_BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Absence {
     /// It must be valid, or the ACLs on the way down from it would not be found.
@@ -34,6 +29,7 @@ pub(super) struct Absence {
     /// Those that the watch covers, as far as this frontend remembers them.
     pub deletions: Vec<Arc<Notice>>,
     pub has_all_deletions: bool,
+    pub outlines: Arc<Outlines>,
 }
 
 impl Absence {
@@ -67,26 +63,21 @@ impl Absence {
             missed.push((top.children_changed, Change::Children, self.path.clone()));
             in_doubt.insert(self.path.clone());
         }
-        let (mut unlistable, mut count, mut bytes) = (BTreeSet::new(), 0, 0);
-        // A parent comes before its children.
-        for row in Node::all_below(view, &self.path) {
-            let (path, node) = row?;
-            count += 1;
-            bytes += path.len() + 32 * node.acl.entries();
-            if count > COMPARED_MAX || bytes > COMPARED_BYTES_MAX {
-                missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
-                break;
-            }
+        let mut unlistable = BTreeSet::new();
+        let compare = |path: String, node: Node| {
             let parent = path::lineage(&path).nth(1).unwrap_or(path::ROOT);
             if unlistable.contains(parent) || !self.may_read(&node) {
                 unlistable.insert(path);
-                continue;
+                return;
             }
             missed.extend(self.written(&path, &node));
             if self.may_have_lost_children(&path, &node, in_doubt.contains(parent)) {
                 missed.push((node.children_changed, Change::Children, path.clone()));
                 in_doubt.insert(path);
             }
+        };
+        if self.outlines.visit_changed(view, &self.path, self.since, compare)? == Walk::Cut {
+            missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
         }
         Ok(())
     }

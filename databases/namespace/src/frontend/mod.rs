@@ -15,6 +15,7 @@ mod hub;
 mod isolation_check;
 mod mailbox;
 mod missed;
+mod outlines;
 mod queries;
 mod traffic;
 
@@ -31,6 +32,7 @@ use stratum_stack::{Database, Handle};
 
 pub use self::browse::{Look, Sight};
 use self::hub::Hub;
+use self::outlines::SharedOutlines;
 use self::traffic::Traffic;
 use crate::Namespace;
 use crate::model::SessionId;
@@ -78,6 +80,7 @@ pub async fn serve(
     let frontend = Arc::new(Frontend {
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
+        outlines: SharedOutlines::default(),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
         pinned,
         handle,
@@ -94,6 +97,7 @@ struct Frontend {
     handle: Handle<Namespace>,
     liveness: Arc<Liveness>,
     hub: Hub,
+    outlines: SharedOutlines,
     traffic: Traffic,
     settings: Settings,
 }

@@ -46,6 +46,9 @@ pub struct Connect {
     pub resume: Option<SessionId>,
     pub password: Password,
     pub timeout: Duration,
+    /// It resumes only if the session's newest connection is still this one. Otherwise a command
+    /// that lands late would take the session from where its client has since gone.
+    pub if_held_since: Option<Zxid>,
 }
 
 /// A `version` of −1 matches any.

@@ -79,6 +79,9 @@ impl Database for Namespace {
     }
 }
 
+/// For a step of a multi on a node with a short ACL. ZooKeeper takes as many as fit in a request.
+const STEP_ALLOWANCE: u64 = 24 << 10;
+
 static OPEN: LazyLock<Arc<Acl>> = LazyLock::new(|| Arc::new(Acl::Open));
 
 /// One command under way.
@@ -103,6 +106,7 @@ impl Edit<'_> {
             Command::Write { epoch, credentials, steps, ttl_quota } => {
                 Session::check(self.txn, epoch)?;
                 for step in steps {
+                    self.txn.begin_part(STEP_ALLOWANCE);
                     let has_ttl = step.has_ttl();
                     let effect = self.take_step(step, epoch.session, &credentials)?;
                     if has_ttl

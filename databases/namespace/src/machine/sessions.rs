@@ -31,6 +31,8 @@ impl Edit<'_> {
             self.totals.sessions += 1;
         } else if !Session::admits(self.txn, id, &password)? {
             return Err(Code::SessionExpired.into());
+        } else if let Some(since) = connect.if_held_since {
+            Session::check(self.txn, ConnectionEpoch { session: id, since })?;
         }
         Session { password, held_since: epoch.since }.save(self.txn, id);
         let on_expiry = Addressed::to::<Namespace>(&Command::Expire(id));

@@ -123,3 +123,18 @@ fn large_and_small_writes_keep_their_sessions_order_without_being_sent_again() {
         assert_eq!(cluster.sim.marked("namespace.overloaded"), 0);
     });
 }
+
+#[test]
+fn a_multi_of_as_many_plain_steps_as_fit_in_a_request_is_served() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create("/e", PERSISTENT)).await;
+        let paths = |range: std::ops::Range<i32>| range.map(|n| format!("/e/{n}"));
+        for half in [0..18_000, 18_000..36_000] {
+            client.ok(multi(MULTI, paths(half).map(|path| create(&path, EPHEMERAL)))).await;
+        }
+        assert_eq!(children(&mut client).await, 36_000);
+        client.ok(multi(MULTI, paths(0..36_000).map(|path| delete(&path)))).await;
+        assert_eq!(children(&mut client).await, 0);
+    });
+}

@@ -230,3 +230,40 @@ fn a_clients_sessions_are_compared_with_many_deletions_one_at_a_time_and_miss_no
         }
     });
 }
+
+#[test]
+fn a_crowd_that_moves_at_once_shares_its_walks_of_a_large_tree_and_each_hears_what_it_missed() {
+    simulate(async |cluster| {
+        let mut writer = having_made(cluster, &["/a", "/a/b", "/a/b/c"]).await;
+        writer.ok(multi(MULTI, (0..3000).map(|n| create(&format!("/a/{n}"), PERSISTENT)))).await;
+        let unlistable = vec![Grant::to_anyone(permission::CREATE)];
+        writer.ok(call(CREATE, ("/a/hidden", "", unlistable, PERSISTENT))).await;
+        // Each has missed one change fewer than the last.
+        let (mut crowd, paths) = (Vec::new(), Vec::from_iter((0..50).map(|n| format!("/a/{n}"))));
+        for path in &paths {
+            let mut client = cluster.client(3).await;
+            client.ok(exists("/")).await;
+            crowd.push((cluster.connect(2, &client.session).await.unwrap(), client.session));
+            writer.ok(set(path, "")).await;
+        }
+        writer.ok(multi(MULTI, [set("/a/b/c", ""), create("/a/hidden/x", PERSISTENT)])).await;
+
+        cluster.shard.machine(2).set_isolated_work_hung(true);
+        for (client, old) in &mut crowd {
+            client.send([set_lasting_watches(old.last_seen, &[], &["/a"])]).await;
+            // So no two have one view.
+            writer.ok(set("/", "")).await;
+        }
+        cluster.sim.sleep(Duration::from_millis(100)).await;
+        writer.ok(set("/a/2999", "")).await;
+        cluster.shard.machine(2).set_isolated_work_hung(false);
+
+        for (index, (client, _)) in crowd.iter_mut().enumerate() {
+            client.reply().await.unwrap().unwrap();
+            let missed = paths[index..].iter().map(String::as_str).chain(["/a/b/c", "/a/2999"]);
+            assert_told(client, &Vec::from_iter(missed.map(|path| (Data, path)))).await;
+        }
+        let walks = cluster.sim.marked("namespace.walked_large_tree");
+        assert!((1..=4).contains(&walks), "the tree was walked {walks} times");
+    });
+}

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use stratum_namespace::model::{Change, Code, Zxid};
 use stratum_namespace::protocol::jute::frame;
 use stratum_namespace::protocol::opcode::*;
+use stratum_store::MemoryStore;
 use stratum_types::NodeId;
 use tokio::io::AsyncWriteExt;
 
@@ -206,6 +207,57 @@ fn a_node_that_wakes_to_an_abandoned_hello_does_not_take_the_session() {
         cluster.shard.machine(3).resume();
         assert!(stay(cluster, &mut client, SHORTEST).await);
     });
+}
+
+#[test]
+fn a_connect_that_lands_late_does_not_take_the_session_from_its_new_connection() {
+    simulate(async |cluster| {
+        let (session, host) = (cluster.client(1).await.session, cluster.sim.host());
+        cluster.shard.log.delay_appends(NodeId(3));
+        let giving_up = host.timeout(Duration::from_millis(500), cluster.connect(3, &session));
+        assert!(giving_up.await.is_err());
+
+        let mut client = cluster.connect(2, &session).await.unwrap();
+        cluster.shard.log.land_appends(NodeId(3));
+        assert!(stay(cluster, &mut client, SHORTEST).await);
+    });
+}
+
+#[test]
+fn a_node_that_has_not_seen_a_sessions_last_move_still_resumes_it() {
+    simulate(async |cluster| {
+        let session = cluster.client(1).await.session;
+        cluster.shard.log.delay_appends(NodeId(3));
+        let overtaking = async {
+            cluster.sim.sleep(Duration::from_millis(100)).await;
+            cluster.connect(2, &session).await.unwrap();
+            cluster.shard.log.land_appends(NodeId(3));
+        };
+        let (client, ()) = futures::future::join(cluster.connect(3, &session), overtaking).await;
+        client.unwrap().ok(create("/a", EPHEMERAL)).await;
+    });
+}
+
+#[test]
+fn a_read_that_hangs_ends_its_connection_and_not_its_session() {
+    for steps_down in [true, false] {
+        simulate(async |cluster| {
+            let mut client = cluster.client(3).await;
+            client.ok(create("/a", EPHEMERAL)).await;
+            let store: &dyn std::any::Any = cluster.shard.store(3);
+            store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+            client.ok(set("/a", "")).await;
+            cluster.shard.machine(3).set_isolated_work_hung(true);
+            client.send([get("/a")]).await;
+            assert!(stay(cluster, &mut client, SHORTEST).await);
+
+            // As a replica does within seconds, if its read is a short one and a peer does better.
+            cluster.shard.replica(3).set_stepped_down(steps_down);
+            let patience = Duration::from_secs(if steps_down { 3 } else { 60 });
+            assert!(!stay(cluster, &mut client, patience).await, "it still waits");
+            cluster.connect(2, &client.session).await.unwrap().ok(get("/a")).await;
+        });
+    }
 }
 
 #[test]

@@ -102,13 +102,13 @@ impl Exchange {
     }
 
     fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
-        let sender = self.permit.account().client_name();
+        let permit = &self.permit;
         match request {
             Request::Get(get) => {
                 self.calls.read(owed, Read::get(table.id, get.key.unwrap_or_default()));
             }
             Request::Scan(scan) => self.calls.read(owed, Read::scan(table.id, scan)),
-            Request::Write(write) => match writes::prepare(&self.frontend, sender, table, write) {
+            Request::Write(write) => match writes::prepare(&self.frontend, permit, table, write) {
                 Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             },

@@ -11,7 +11,6 @@ use stratum_access::{Keys, Right};
 use stratum_frontend::{Lasting, admit_lasting, encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_serving::{Frontends, Replies};
-use stratum_stack::Format;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, Code, call};
@@ -47,8 +46,7 @@ impl TableStore for Service {
         let newest = self.0.served.newest_dataset();
         let client = permit_of(&request).account().client_name();
         let mut session = SessionId::issue_to(client, &self.0.host, &self.0.secret, newest);
-        if permit_of(&request).has_certificate() && self.0.served.common_format() >= Format::Second
-        {
+        if self.0.served.binds_sessions(permit_of(&request)) {
             session = session.bound_to(client, &self.0.secret);
         }
         Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))

@@ -1,5 +1,6 @@
 //! Writes, and their replies.
 
+use stratum_access::Permit;
 use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
@@ -19,13 +20,13 @@ const RESPONSE_ROW: u32 = 3;
 /// The request must have passed [`checks::request`].
 pub(super) fn prepare(
     frontend: &Frontend,
-    sender: &str,
+    permit: &Permit,
     dataset: &Dataset,
     write: pb::WriteRequest,
 ) -> Result<(Command, Attachments), pb::Failure> {
     let (table, mut attachments) = (dataset.id, Attachments::default());
     if let Some(id) = &write.id {
-        attachments.attach(write_id(frontend, sender, dataset, id)?);
+        attachments.attach(write_id(frontend, permit, dataset, id)?);
     }
     if let Some(lock) = &write.fence {
         attachments.attach(fence(table, lock));
@@ -38,11 +39,13 @@ pub(super) fn prepare(
 
 fn write_id(
     frontend: &Frontend,
-    sender: &str,
+    permit: &Permit,
     table: &Dataset,
     id: &pb::WriteId,
 ) -> Result<WriteId, pb::Failure> {
+    let sender = permit.account().client_name();
     let session = SessionId::parse(&id.session, &frontend.secret, sender).map_err(translate)?;
+    session.check_bound_if(|| frontend.served.binds_sessions(permit)).map_err(translate)?;
     session.check_fit_for(table).map_err(translate)?;
     Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
 }

@@ -23,6 +23,8 @@ use super::{
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
 const MUTATION_WORK: u64 = 128;
+/// For one pass over a row of the size that the longest write's have, with its time to live.
+pub(super) const ROW_ALLOWANCE: u64 = 10 << 10;
 
 /// The parts of any number of tables that live on one shard.
 pub struct Table;
@@ -143,12 +145,14 @@ impl From<Rejection> for Abort<Rejection> {
 impl Write<'_> {
     fn check(&mut self, mutation: &Mutation) -> Step {
         let Some(expected) = mutation.if_version else { return Ok(()) };
+        self.txn.begin_part(ROW_ALLOWANCE);
         let found = self.read(&mutation.sort)?.map_or(Ok(0), |row| row.version())?;
         if found == expected { Ok(()) } else { Err(Rejection::VersionDiffers.into()) }
     }
 
     fn change(&mut self, index: usize, Mutation { sort, change, .. }: &Mutation) -> Step {
         let Some(change) = change else { return Ok(()) };
+        self.txn.begin_part(ROW_ALLOWANCE);
         self.touch(sort)?;
         match change {
             Change::Put(columns) => drop(self.put(index, sort, None, columns)?),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{DatasetId, Fault, Read, Txn};
 
-use super::apply::Step;
+use super::apply::{ROW_ALLOWANCE, Step};
 use super::chores::Chores;
 use super::feed;
 use super::head::{Head, Mode};
@@ -95,6 +95,9 @@ pub(super) fn discard(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
     Ok(())
 }
 
+/// To delete one entry of an index and write another, of some hundreds of bytes each.
+const INDEX_ALLOWANCE: u64 = 5 << 10;
+
 /// A table's indexes and feed, during one write.
 pub(super) struct Followers {
     table: DatasetId,
@@ -127,6 +130,7 @@ impl Followers {
         let Self { table, features, touched, is_expiry } = self;
         let mut changes = Vec::with_capacity(touched.len());
         for (sort, old) in touched {
+            txn.begin_part(ROW_ALLOWANCE + features.indexes.len() as u64 * INDEX_ALLOWANCE);
             let new = partition.get(txn, &sort)?;
             let address = &partition.key(&sort)[PREFIX_BYTES..];
             index::update(txn, table, &features.indexes, address, &old, &new);

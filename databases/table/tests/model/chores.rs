@@ -283,3 +283,34 @@ fn small_updates_of_a_large_row_are_refused_or_spread_over_entries() {
         assert!(position() - before >= 20, "they took only {} entries", position() - before);
     });
 }
+
+/// As many rows and columns as a write may have, which replace all that the indexes hold of them.
+fn longest_write(columns: usize, value: i64) -> Command {
+    let column = |n| (format!("c{n}"), Value { kind: Some(Kind::Integer(value)) });
+    let columns = Columns::encode((0..columns).map(column).collect());
+    let put = |row| {
+        let change = Some(Change::PutFor { columns: columns.clone(), ttl_ms: 1 << 40 });
+        Mutation { sort: format!("row-{row:020}").into(), if_version: None, change }
+    };
+    let mutations = (0..10_000).map(put).collect();
+    Command::Write { table: TABLES[0], partition: "p".into(), mutations }
+}
+
+#[test]
+fn a_write_of_ten_thousand_rows_is_taken_with_any_number_of_indexes_from_the_second_format_on() {
+    for format in [Format::Second, Format::First] {
+        let sim = Sim::new(7);
+        sim.run(async {
+            let shard = start_in(&sim, format).await;
+            let rig = Rig::on(&sim, &shard);
+            for n in 0..16 {
+                rig.tables.create_index(&rig.table, &format!("c{n}")).await.unwrap();
+            }
+            for write in [longest_write(16, 1), longest_write(10, 2)] {
+                let told = rig.replica.propose(&write).await.map(|it| it.is_ok());
+                let expected = (format == Format::Second).then_some(true);
+                assert_eq!(told.map_err(|it| it.kind), expected.ok_or(FailureKind::OverBudget));
+            }
+        });
+    }
+}

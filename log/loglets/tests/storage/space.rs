@@ -104,3 +104,19 @@ fn the_last_of_a_disk_is_left_so_that_the_storage_can_open_again_and_be_trimmed(
         assert!(rig.disk_bytes() < FLOOR_BYTES, "{:?}", rig.machine.files());
     });
 }
+
+/// Each file is kept open, and twice over while the storage heals.
+#[test]
+fn a_slow_log_that_is_never_trimmed_gets_ever_larger_files() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let settings = Settings { file_bytes_max: 1 << 20, ..Settings::tiny() };
+        let mut rig = Rig::new(&sim, settings).await;
+        for first in (0..16_000).step_by(20) {
+            rig.write(records(loglet(1, 0), first..first + 20)).await;
+            sim.sleep(Duration::from_secs(4)).await;
+        }
+        let files = rig.machine.files().len();
+        assert!(files < 150, "{files} files have {} bytes", rig.disk_bytes());
+    });
+}

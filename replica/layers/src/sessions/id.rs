@@ -73,6 +73,17 @@ impl SessionId {
         Self { client: Some(fingerprint_of(client)), ..self }.signed(secret)
     }
 
+    /// Where new sessions are [bound](Self::bound_to), refuse any other. One name in 1,024 would pass
+    /// for its owner's, and nothing in it or in its answers tells the two apart.
+    #[inline]
+    pub fn check_bound_if(&self, binds: impl FnOnce() -> bool) -> Result<(), Failure> {
+        if self.client.is_none() && binds() {
+            let why = "the session is from before an upgrade, and names no client; open a new one";
+            return Err(FailureKind::Expired.because(why));
+        }
+        Ok(())
+    }
+
     fn signed(self, secret: &[u8]) -> Self {
         Self { signature: signature::sign(secret, &self.fields()), ..self }
     }

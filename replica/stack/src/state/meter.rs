@@ -10,7 +10,7 @@
 
 use std::cell::Cell;
 
-use super::work::{self, COMMAND_MAX, ENTRY_SLACK, STEP, Work};
+use super::work::{self, COMMAND_MAX, ENTRY_SLACK, PARTS_MAX, STEP, Work};
 use crate::Fault;
 
 /// What an entry's commands may do.
@@ -48,10 +48,22 @@ struct EntryAccount {
     repeated: Work,
 }
 
+#[derive(Default)]
 struct CommandAccount {
     began: Work,
     /// There is none for a command that nobody could send again.
     limit: Option<Work>,
+    /// What its earlier parts have used of their allowances, and its last part's.
+    parts_used: Work,
+    part_allowance: Work,
+    /// What the command had done when that part began.
+    part_began: Work,
+}
+
+impl CommandAccount {
+    fn limit_with_parts(&self) -> Option<Work> {
+        self.limit.map(|limit| limit + (self.parts_used + self.part_allowance).min(PARTS_MAX))
+    }
 }
 
 impl Meter {
@@ -73,7 +85,19 @@ impl Meter {
         };
         self.entry.allowed += work::allowance(bytes).min(limit);
         let limit = has_proposer.then_some(limit.min(COMMAND_MAX));
-        self.command = Some(CommandAccount { began: self.spent.get(), limit });
+        self.command =
+            Some(CommandAccount { began: self.spent.get(), limit, ..Default::default() });
+    }
+
+    /// Only a command that would otherwise be rejected gains by it, so ordinary entries stay short.
+    pub fn begin_part(&mut self, allowance: Work) {
+        let (spent, is_over) = (self.spent_by_command(), self.is_over());
+        let command = self.command.as_mut().filter(|it| it.limit == Some(COMMAND_MAX));
+        // One that is over has had reads fail or writes dropped, so it must stay over.
+        if let Some(command) = command.filter(|_| !is_over) {
+            command.parts_used += (spent - command.part_began).min(command.part_allowance);
+            (command.part_began, command.part_allowance) = (spent, allowance);
+        }
     }
 
     pub fn end_command(&mut self) -> Result<(), Overrun> {
@@ -131,7 +155,7 @@ impl Meter {
     }
 
     pub fn has_room_for(&self, work: Work) -> bool {
-        let limit = self.command.as_ref().and_then(|command| command.limit);
+        let limit = self.command.as_ref().and_then(CommandAccount::limit_with_parts);
         limit.is_none_or(|limit| self.spent_by_command().saturating_add(work) <= limit)
     }
 }

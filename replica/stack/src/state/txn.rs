@@ -114,6 +114,15 @@ impl Txn {
         self.meter.spent_by_command() >= work::STEP
     }
 
+    /// For a command that may have thousands of small parts, such as the rows of a write. What it
+    /// does from here to its next part counts towards rejection only beyond `allowance`. All
+    /// parts together get at most ten times a command's own limit.
+    pub fn begin_part(&mut self, allowance: Work) {
+        if self.format() >= Format::Second {
+            self.meter.begin_part(allowance);
+        }
+    }
+
     /// Stops a command whose reply of so many bytes would put it over its budget, as the stack will
     /// once it has that reply. Call it before making one that takes long to encode.
     pub fn check_reply_size(&self, bytes: usize) -> Result<(), Fault> {

@@ -20,6 +20,8 @@ pub(crate) const ASK: Work = 2 * ROW_WRITTEN;
 
 /// A command that needs more is rejected.
 pub(crate) const COMMAND_MAX: Work = 64 << 20;
+/// What the parts of one command may do between them, on top of that.
+pub(crate) const PARTS_MAX: Work = 10 * COMMAND_MAX;
 /// For one step of work that cannot be refused, and for the commands of one costly entry.
 pub(crate) const STEP: Work = COMMAND_MAX / 4;
 /// What an ordinary entry may do beyond its commands' allowances.

@@ -4,14 +4,17 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use stratum::admin_client::AdminClient;
+use stratum_host::sim::Sim;
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_layers::sessions::SessionId;
+use stratum_stack::DatasetId;
 use stratum_table_api::pb::{GetRequest, Key};
 use stratum_table_api::stub;
 
 use super::{N1, attempt, block_on, certs, dialer, run_certs};
 use crate::json::Curl;
 use crate::members::{join_command, spare_host};
-use crate::{start, stratum};
+use crate::{config, start, stratum};
 
 /// Makes a client, and waits until every node knows of its rights.
 pub(super) fn enrol(cluster: &ScratchCluster, client: &str, grants: &[&str]) {
@@ -260,6 +263,27 @@ fn a_session_is_of_no_use_to_another_client() {
         assert_eq!(owner.ok(&add("owner", request))["rows"][0]["columns"]["n"], request);
         stranger.fails(&add("stranger", request), 410, "another client");
     }
+}
+
+/// Such as the first release issued. The hashes of the two names end in the same ten bits.
+#[test]
+fn an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first() {
+    let cluster = &start(1, &["--tls"]);
+    let [owner, twin] = ["owner", "twin382"].map(|name| {
+        Curl::new(cluster, "root").ok(&format!("PUT tables/{name}"));
+        enrol(cluster, name, &[&format!("write table {name}")]);
+        Curl::new(cluster, name)
+    });
+    let add = |table, session: &str| {
+        format!(r#"POST tables/{table}/rows/p?session={session}&request=1 [{{"add": {{"n": 1}}}}]"#)
+    };
+    let (secret, host) = (config(cluster, N1).secret.0, Sim::new(0).host());
+    let unbound = SessionId::issue_to("owner", &host, secret.as_bytes(), DatasetId(0));
+    let unbound = hex::encode(unbound.to_bytes());
+    twin.fails(&add("twin382", &unbound), 410, "before an upgrade");
+    owner.fails(&add("owner", &unbound), 410, "before an upgrade");
+    let session = owner.token("POST sessions", "session");
+    assert_eq!(owner.ok(&add("owner", &session))["rows"][0]["columns"]["n"], 1);
 }
 
 #[test]

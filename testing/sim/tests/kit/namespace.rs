@@ -18,7 +18,7 @@ fn the_namespace_passes() {
 
 fn command(sim: &Sim, replies: &[Reply]) -> Command {
     let timeout = sim.between(Duration::from_secs(2)..Duration::from_secs(10));
-    let connect = Connect { resume: None, password: [7; 16], timeout };
+    let connect = Connect { resume: None, password: [7; 16], timeout, if_held_since: None };
     // A reply with no effects is to a connect, or else to a close.
     let connected = replies.iter().rfind(|reply| reply.effects.is_empty());
     let Some(epoch) = connected.map(|reply| connect.epoch(reply.zxid)) else {

@@ -1,5 +1,7 @@
 //! Reads, and the watches that come with them.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use stratum_access::SMALL_BYTES_MAX;
 use stratum_stack::{Abort, BriefReader, FailureKind, HeldView, Slow, View};
@@ -19,6 +21,7 @@ const LONG_READ_BYTES: usize = 512 << 10;
 /// A small multiRead may ask for the same large node again and again. Its reply is encoded in one
 /// go.
 const MULTI_BYTES_MAX: usize = 16 << 20;
+const READ_WAIT_MAX: Duration = Duration::from_secs(60);
 
 type Looked = Result<Checked<Found>, Slow>;
 
@@ -137,7 +140,13 @@ impl Connection<'_> {
     ) -> Result<(), Hangup> {
         let (pinned, view) = (self.pinned.clone(), self.frontend.handle.hold(view));
         self.frontend.host().mark("namespace.cold_read");
-        self.meanwhile(pinned.warm(view, read)).await
+        self.await_read(pinned.warm(view, read)).await
+    }
+
+    /// Its pings are answered meanwhile, so the client would never leave a disk that hangs.
+    async fn await_read<T>(&mut self, read: impl Future<Output = T>) -> Result<T, Hangup> {
+        let host = self.frontend.host();
+        self.meanwhile(host.timeout(READ_WAIT_MAX, read)).await?.map_err(|_| Hangup::Unavailable)
     }
 
     /// No answer is kept while it waits for its turn.
@@ -165,7 +174,7 @@ impl Connection<'_> {
     ) -> Result<Option<T>, Hangup> {
         let pinned = self.pinned.clone();
         self.frontend.host().mark("namespace.long_read");
-        match self.meanwhile(pinned.read_large(view, read, bytes_of)).await? {
+        match self.await_read(pinned.read_large(view, read, bytes_of)).await? {
             Err(failure) if failure.kind == FailureKind::OverBudget => Ok(None),
             Err(failure) if failure.kind == FailureKind::Overloaded => Err(Hangup::NoRoom),
             found => Ok(Some(found?)),

@@ -130,7 +130,8 @@ impl Connection<'_> {
             let pinned = self.pinned.clone();
             turn = Some(self.meanwhile(pinned.take_turn()).await?);
         };
-        let absence = Absence { path, mode, since, who, deletions, has_all_deletions };
+        let outlines = frontend.outlines.join(&frontend.handle);
+        let absence = Absence { path, mode, since, who, deletions, has_all_deletions, outlines };
         // If there is too much to compare, it is told no more than that something has changed.
         let in_short = vec![(Change::Children, absence.path.clone())];
         let bytes_of = |missed: &Result<Vec<(Change, String)>, _>| {

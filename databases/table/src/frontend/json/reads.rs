@@ -4,6 +4,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use stratum_stack::Format;
 use stratum_table_api::json::parse_key;
 use stratum_table_api::pb::{self, Key};
 use stratum_table_api::shallow::{RowsPage, ScanResponse, table_store_server::TableStore};
@@ -64,23 +65,28 @@ pub(super) async fn scan(mut call: Call, partition: Bytes) -> Answer {
         limit: call.number("limit")?.unwrap_or(0),
         backward: call.flag("backward")?,
     };
-    let (bound, first_id) = call.parsed("page", AS_GIVEN, parse_scan_page)?.unwrap_or_default();
+    let (bound, first_stamp) = call.parsed("page", AS_GIVEN, parse_scan_page)?.unwrap_or_default();
+    let served = &call.service.0.served;
+    let is_unknown =
+        !bound.is_empty() && first_stamp.is_none() && served.common_format() >= Format::Second;
     if !bound.is_empty() {
         *(if scan.backward { &mut scan.to } else { &mut scan.from }) = bound;
     }
     let ScanResponse { rows, next, table_id } =
         call.service.scan(call.request(scan)?).await?.into_inner();
-    if first_id.is_some_and(|id| id != table_id) {
+    let stamp = served.cluster().map_or(0, |cluster| cluster.0) ^ u64::from(table_id);
+    if is_unknown || first_stamp.is_some_and(|first| first != stamp) {
         return Err(invalid(
-            "the table has been dropped and made again; begin with the first page",
+            "the page is of another cluster, or from before an upgrade, or the table has been \
+             dropped and made again; begin with the first page",
         ));
     }
-    let next = next.map(|next| format!("{}-{table_id}", hex::encode(next)));
+    let next = next.map(|next| format!("{}-{stamp}", hex::encode(next)));
     reply(Page { next, rows: call.pace_rows(rows).await })
 }
 
-/// A sort key, and the table's ID unless the first release gave the page.
-fn parse_scan_page(page: &str) -> Option<(Bytes, Option<u32>)> {
+/// A sort key, and a stamp of the cluster and the table unless the first release gave the page.
+fn parse_scan_page(page: &str) -> Option<(Bytes, Option<u64>)> {
     let (sort, id) = page.split_once('-').map_or((page, None), |(sort, id)| (sort, Some(id)));
     Some((hex::decode(sort).ok()?.into(), id.map(str::parse).transpose().ok()?))
 }

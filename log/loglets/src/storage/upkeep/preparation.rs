@@ -18,6 +18,9 @@ use crate::storage::state::LogFile;
 /// How long a file should last at the present traffic.
 const FILE_LIFE: Duration = Duration::from_secs(4);
 
+/// Each file is kept open, so a log that is not trimmed gets larger ones, whatever its traffic.
+const SHARES_OF_HELD: u64 = 32;
+
 /// One burst says little about the traffic, so sizes go up by at most this factor a file.
 const GROWTH_MAX: u64 = 4;
 
@@ -47,7 +50,7 @@ impl Preparer {
     ) -> io::Result<Option<(FileNumber, LogFile)>> {
         let Shared { host, settings, state, .. } = shared;
         let written_before = self.written_bytes;
-        let (number, spare, bytes_per_second) = {
+        let (number, spare, bytes_per_second, held_bytes) = {
             let state = &mut *state.lock();
             if state.files.has_ready() {
                 return Ok(None);
@@ -55,7 +58,8 @@ impl Preparer {
             // The newest spare, so that those that are not needed grow old and are removed.
             let spare = state.spares.pop_back().map(|(spare, _)| spare);
             let traffic = self.measure_traffic(host.now(), state.files.written_bytes());
-            (state.files.next_number(), spare, traffic)
+            let held_bytes: u64 = state.files.iter().map(|(_, file)| file.bytes()).sum();
+            (state.files.next_number(), spare, traffic, held_bytes)
         };
         let reused = spare.filter(|spare| state.lock().files.is_reusable(*spare));
         if reused.is_some() {
@@ -76,7 +80,8 @@ impl Preparer {
         if room == 0 && spare.is_none() && self.files_made > 2 {
             return Err(DiskSpace::exhausted());
         }
-        let size = self.choose_size(bytes_per_second, size_max, settings);
+        let suited = bytes_per_second.saturating_mul(FILE_LIFE.as_secs());
+        let size = self.choose_size(suited.max(held_bytes / SHARES_OF_HELD), size_max, settings);
         // Only zeros keep the room from being taken by something else.
         let zeroed = bytes_per_second <= settings.zeroing_bytes_per_second_max || room < 2 * size;
         let zeroed_bytes = if zeroed { size } else { 0 };
@@ -95,8 +100,7 @@ impl Preparer {
         rate as u64
     }
 
-    fn choose_size(&mut self, bytes_per_second: u64, size_max: u64, settings: &Settings) -> u64 {
-        let suited = bytes_per_second.saturating_mul(FILE_LIFE.as_secs());
+    fn choose_size(&mut self, suited: u64, size_max: u64, settings: &Settings) -> u64 {
         let allowed = (self.size * GROWTH_MAX).min(settings.file_bytes_max).min(size_max);
         self.size = suited.min(allowed).max(settings.file_bytes_min);
         self.size

@@ -10,8 +10,7 @@ A cursor names a table ID, an era and a version. All three begin the same in eve
 The era in a cursor is mixed with the cluster's ID, so another cluster finds the cursor too old, and the client begins again. That holds
 for every database's watches. A replica does so once its shard is in the second format, since one of e51ed8b would not know the era.
 
-A cursor that e51ed8b gave out names no cluster, and is still taken, by any. Refusing those would make every watcher start over at the
-upgrade. A watch that runs has a new one within two seconds.
+A cursor that e51ed8b gave out names no cluster, and is [refused once the upgrade has ended](bug-b5-cursors-from-before-an-upgrade.md).
 
 ## Tests
 `json::a_watch_does_not_go_on_from_the_cursor_of_another_cluster`, which failed with the old program.

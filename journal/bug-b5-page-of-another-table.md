@@ -11,7 +11,7 @@ A page's cursor was only a key. It named no table and no cluster.
 scans, for index queries, for every database, and across a restore.
 
 A node of e51ed8b takes a whole cursor for a key. So the stamp is put just after the page's last key, where such a node goes on with the
-same rows. A cursor with no stamp is an old node's, and is trusted.
+same rows. A cursor with no stamp is an old node's, and is trusted [until the upgrade has ended](bug-b5-cursors-from-before-an-upgrade.md).
 
 ## Tests
 `json::a_page_is_not_taken_by_another_cluster_or_by_a_later_table_of_its_name`, which failed with the old program.

@@ -26,8 +26,8 @@ upgrade and after a restore. Now a layer that the record does not name is off on
 the replicas' reports, which e51ed8b gives too. `a_layer_that_is_off_on_the_home_shard_with_no_record_is_off_in_a_later_shard_too` failed
 without that, and both cases now pass on real processes.
 
-So `--shard s1` reaches later shards too, until the layer has been switched everywhere once. What is left: a shard that a node of e51ed8b made
-after the switch has leases on until the command is given again, as `stratum layer list` shows. A layer that starts off is not inherited.
+So `--shard s1` reaches later shards too, until the layer has been switched everywhere once. A shard that a node of e51ed8b made
+after the switch [loses its leases when the upgrade ends](bug-b6-leases-left-on-by-the-old-build.md). A layer that starts off is not inherited.
 
 That change was attacked in turn, by a helper who did not write it.
 - **Broken (run): no table could get a new shard whose node lacked a layer that was to be off.** The home shard reports a layer that starts off as

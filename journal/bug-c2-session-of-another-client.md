@@ -36,16 +36,12 @@ With TLS an ID has 52 bytes instead of 36, and each write hashes its sender's na
 its frontends, where e51ed8b ignores it. A lost node that returns with the old build sends the longer IDs to other nodes.
 `SessionId::parse` now takes the sender.
 
-**Still open, for sessions that were opened before the upgrade ended,** for as long as their clients keep them.
-A stranger who knows such an ID and whose name shares the ten bits can still write first on a shard where the owner has not. The owner
-is then told that the session has expired, and opens another. Answers that were kept before the second format have only the
-ten bits to guard them, until their owner next writes to that shard.
-`an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first` shows the first of these, and is expected to fail.
+The shorter IDs left two gaps, which were [closed by expiring them](bug-c2-sessions-from-before-an-upgrade.md).
 
 ## Attacked
 - Run: `a_session_is_of_no_use_to_another_client` fails, with a 200, if the node does not tell the layer that it has TLS.
 - Run: sessions that e51ed8b had opened served their owner through a rolling upgrade with TLS.
-- Run, and **still open** for the shorter IDs: both gaps above are real. `twin382` shares the ten bits of `owner`. After an upgrade from e51ed8b it read the
+- Run, and open at that time for the shorter IDs: both gaps above are real. `twin382` shares the ten bits of `owner`. After an upgrade from e51ed8b it read the
   owner's kept answer, and it expired a session that the owner had not used yet. No write is lost or applied twice by that.
 
 For those we worked three cures through on paper, and built none.

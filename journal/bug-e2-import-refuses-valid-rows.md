@@ -11,7 +11,7 @@ The import sized its writes by their own bytes alone, and refused a row by an es
 A write that is rejected is sent again in halves, down to one row. A row that the estimate finds too large is measured as the server
 does it.
 
-Not changed: a client's own write of 10,000 mutations can still be too much work on a table with an index.
+A client's own write of 10,000 mutations was [mended later](bug-e2-long-writes-and-multis.md).
 
 ## Tests
 `import::small_rows_are_imported_over_large_ones_that_an_index_has_to_read` and
@@ -24,5 +24,5 @@ The import copies each write's rows once more. That was not measured.
 The import's fix was read, and nothing was found.
 
 A client's own write of 10,000 tiny rows was run. With one index it is taken. With two it is rejected once it replaces rows, and with
-sixteen at once. **This is still open.** Such a write may have to read 10 GB of old rows and change 320,000 entries, all in one step, while a command's
+sixteen at once. That was left open at the time. Such a write may have to read 10 GB of old rows and change 320,000 entries, all in one step, while a command's
 bound is what keeps one client from stalling a shard. A higher bound would only move the failure, and no attempt was made.

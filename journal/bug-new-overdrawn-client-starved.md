@@ -17,4 +17,4 @@ calls, and a modest connection goes on. At one and a half times none is read, as
 
 ## Cost
 Under 1,000 writes at once on each of 3,000 connections, a node grew by 1.0 to 1.1 GB, and by 0.7 to 0.8 before this. It was the same after 15 s and 40 s.
-The difference was not traced. A connection that holds over 64 KB, as with five open calls, may still wait as long as its client floods.
+The difference was not traced. A connection that holds over 64 KB, as with five open calls, still waited, [until later](bug-new-overdrawn-clients-busy-connections.md).

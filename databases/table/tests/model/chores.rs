@@ -314,3 +314,17 @@ fn a_write_of_ten_thousand_rows_is_taken_with_any_number_of_indexes_from_the_sec
         });
     }
 }
+
+/// An open bug: see `journal/bug-e2-long-writes-and-multis.md`.
+#[test]
+#[should_panic = "OverBudget"]
+fn a_write_may_replace_many_large_rows_that_an_index_has_to_read() {
+    run(async |rig| {
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
+        for row in 0..50 {
+            let large = puts(row..row + 1, Kind::Blob(vec![0; 1_000_000].into()), 0);
+            rig.replica.propose(&large).await.unwrap().unwrap();
+        }
+        rig.replica.propose(&puts(0..50, Kind::Flag(true), 0)).await.unwrap().unwrap();
+    });
+}

@@ -17,6 +17,10 @@ use crate::{Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
 /// After its own entry a node waits this many times what that took, so that others get turns too.
 const REST_FACTOR: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(500);
+/// Only a command of thousands of parts takes longer. Every node rests after that, whoever sent it,
+/// or else such entries would follow one another from all nodes, with hardly a gap for small writes.
+const USUAL_TIME_MAX: Duration = Duration::from_millis(100);
+const COMMON_REST_MAX: Duration = Duration::from_millis(1500);
 
 /// Counts a shard's costly entries.
 pub(super) type Turn = u64;
@@ -45,6 +49,10 @@ impl Replica {
             costly.next_turn = next + 1;
             if inbox.issued(ticket) {
                 costly.note_applied(was_full, now - began, now);
+            }
+            let rest = (now - began).saturating_sub(USUAL_TIME_MAX) * REST_FACTOR;
+            if !rest.is_zero() {
+                costly.rests_until = costly.rests_until.max(now + rest.min(COMMON_REST_MAX));
             }
         });
         Ok(outcome)

@@ -108,7 +108,8 @@ impl StackSystem {
                 peer_address: address(id),
                 frontends: Default::default(),
                 location: self.upkeep.map(|it| it.location(id)).unwrap_or_default(),
-            },
+            }
+            .of_this_build(),
             listen: address(id),
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),

@@ -45,7 +45,7 @@ impl Nodes {
             cluster: "sim".into(),
             secret: b"secret".into(),
             id,
-            record: NodeRecord { peer_address: address(id), frontends, location },
+            record: NodeRecord { peer_address: address(id), frontends, location }.of_this_build(),
             listen: address(id),
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),

@@ -1,0 +1,29 @@
+# C2: a similar name could use a session from before an upgrade
+
+## How it showed
+`session_of_a_twin`: after an upgrade from e51ed8b, a stranger whose name shared ten bits of its hash with the owner's read the owner's
+kept answer, and made an unused session expire by writing first.
+
+## Cause
+Such an ID and its answers hold [nothing more of the name](bug-c2-session-of-another-client.md), and stayed good for as long as the client kept it.
+
+## Fix
+Where new IDs are bound to a name (with TLS, once no node runs e51ed8b), the node that takes a write refuses an ID that is not, from
+everybody. The refusal is `session_expired`, which has always meant that this try changed nothing and that earlier ones are unknown. Both clients
+open a new session, and send the write again only if no try is in doubt. Nothing reaches the log, so replay is as it was.
+
+A window for each sender would have spared the owner that. But a retry that crosses the change of format must then be looked up in two
+windows, and a mistake there applies a write twice.
+
+## Tests
+`an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first` is now on a real node, where the check is. It failed with the program from before.
+
+**It replaces a test of that name, and the script.** Both demanded that the owner be served under the old ID, and the script still fails on that
+alone: the stranger read nothing. The new test demands that both are refused, and that the owner's write then applies once in a new session.
+
+Run, on three processes with TLS: a rolling upgrade from e51ed8b under retried adds. The session expired once, as the last node came back,
+and each of 131 adds counted once.
+
+## Cost
+With TLS every table session expires once, when the upgrade ends. A write that is in doubt just then ends as "outcome unknown".
+Until the upgrade has ended the gap is there, as it is at every node of e51ed8b. So it is again while a lost node is back with that build.

@@ -15,6 +15,9 @@ If the client is still waiting at that node, which was then merely behind, the n
 `a_connect_that_lands_late_does_not_take_the_session_from_its_new_connection`, which failed without the fix, and the guard
 `a_node_that_has_not_seen_a_sessions_last_move_still_resumes_it`.
 
+The whole-stack simulation must reach `namespace.session_moved`, and with the fix no seed did. So a quarter of its clients' moves now leave the
+old socket open, which is the proper way there.
+
 ## Cost
 One more field in `Connect`, and a second trip through the log at a node that is behind. A node that has not heard that its client left
 also tries again, within the third of a timeout that it gives a hello.

@@ -63,10 +63,13 @@ impl Visitor {
     }
 
     async fn visit(mut self) {
+        // A node may not hear that its client has left, and must then learn it from the log.
+        let mut _left_open = None;
         loop {
             let mut client = self.connect().await;
             let parting = self.converse(&mut client).await;
-            self.session = client.session;
+            self.session = client.session.clone();
+            _left_open = self.clients.stage.sim.chance(0.25).then_some(client);
             self.claim.lose_connection();
             (self.unanswered, self.last_update) = Default::default();
             if let Parting::Abandoned = parting {

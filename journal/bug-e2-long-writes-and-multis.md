@@ -13,8 +13,9 @@ its index entries, and the namespace each step. What a part leaves unused is gon
 times the old limit at most. That holds only in a costly entry, of which a shard takes one at a time.
 
 With that alone, three clients that kept sending the heaviest such write (16 indexes, 100,000 columns) held a bystander up for 4.2 s. So after
-a costly entry that took over 100 ms, *every* node now rests for twice the excess before it sends another. The bystander then waited 1.1 s.
-Each is one run, with three nodes, on a machine whose load average was over 200. Writes of 1,200 rows held it up for 0.2 s before any of this.
+a costly entry that took over 100 ms, *every* node now rests for twice the excess before it sends another. The bystander then waited 1.1 s,
+and 1.8 s in a second run, on eight cores that were set aside. **That is close to the 2 s allowed.** All had three nodes, on a machine whose load
+average was over 200. Writes of 1,200 rows held it up for 0.2 s before any of this.
 
 ## Tests
 `a_write_of_ten_thousand_rows_is_taken_with_any_number_of_indexes_from_the_second_format_on` and

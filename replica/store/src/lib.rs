@@ -19,7 +19,7 @@ mod relay;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 
-pub use buffered::Buffered;
+pub use buffered::{BufferPool, Buffered};
 pub use cached::{Cached, RowCache};
 pub use contract::{
     COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, ColdRows, Direction, END_OF_KEYS,

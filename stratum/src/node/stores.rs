@@ -7,7 +7,9 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use stratum_cluster::Stores;
 use stratum_host::Host;
-use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache, Store, StoreError};
+use stratum_store::{
+    BufferPool, Buffered, Cached, RocksEngine, RocksStore, RowCache, Store, StoreError,
+};
 use stratum_types::LogId;
 
 use super::config::Config;
@@ -21,7 +23,7 @@ pub(super) struct RocksStores {
     folder: PathBuf,
     rows: RowCache,
     engine: RocksEngine,
-    buffer_bytes: usize,
+    buffers: BufferPool,
     /// Shared by those who open a store, and taken by one who takes a store away.
     removal: RwLock<()>,
 }
@@ -38,7 +40,7 @@ impl RocksStores {
         }
         let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 4));
         let (host, removal) = (host.clone(), RwLock::new(()));
-        Ok(Self { host, folder, rows, engine, buffer_bytes: memory / 8, removal })
+        Ok(Self { host, folder, rows, engine, buffers: BufferPool::new(memory / 8), removal })
     }
 
     fn path(&self, shard: LogId) -> PathBuf {
@@ -50,7 +52,7 @@ impl Stores for RocksStores {
     fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
         let _opening = self.removal.read();
         let cached = Cached::new(&self.rows, RocksStore::open(&self.engine, &self.path(shard))?);
-        Ok(Arc::new(Buffered::new(self.host.clone(), cached, self.buffer_bytes)))
+        Ok(Arc::new(Buffered::sharing(self.host.clone(), cached, &self.buffers)))
     }
 
     fn stamp_path(&self, shard: LogId) -> PathBuf {

@@ -41,19 +41,11 @@ pub(super) fn outcomes(
     requests: Requests,
     account: &Account,
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
-    let ((window, waiting, ending), charge) = (Default::default(), account.hold(0));
+    let ((slots, oldest_decided, waiting, ending), charge) = (Default::default(), account.hold(0));
+    let window = Arc::new(Window { slots, oldest_decided, charge: Mutex::new(charge) });
     let outage = outage::until_lasting(host, log.clone()).boxed().fuse();
-    let appending = Appending {
-        log,
-        outage,
-        admit_to_disk,
-        congestion,
-        requests,
-        waiting,
-        ending,
-        window,
-        charge,
-    };
+    let appending =
+        Appending { log, outage, admit_to_disk, congestion, requests, waiting, ending, window };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
@@ -70,8 +62,6 @@ struct Appending {
     /// How the requests ended. The stream ends likewise, once all that came before is answered.
     ending: Option<Result<(), Status>>,
     window: Arc<Window>,
-    /// For the unanswered entries.
-    charge: Charge,
 }
 
 impl Appending {
@@ -82,7 +72,7 @@ impl Appending {
             let opened = congestion.opened.notified();
             self.append_waiting();
             let (outcomes, unanswered_bytes) = self.window.take_decided();
-            self.charge.set(unanswered_bytes);
+            self.window.charge.lock().set(unanswered_bytes);
             if !outcomes.is_empty() {
                 return Ok(Some(pb::Outcomes { outcomes }));
             }
@@ -92,7 +82,7 @@ impl Appending {
             let may_read = self.ending.is_none()
                 && self.waiting.is_empty()
                 && unanswered_bytes < UNANSWERED_BYTES_MAX
-                && self.charge.allows(unanswered_bytes + 1);
+                && self.window.charge.lock().allows(unanswered_bytes + 1);
             tokio::select! {
                 biased;
                 why = &mut self.outage => self.give_up(why),
@@ -160,10 +150,11 @@ fn weight(entry: &Bytes) -> usize {
 }
 
 /// The unanswered entries. A refusal is decided at once, and waits here for those before it.
-#[derive(Default)]
 struct Window {
     slots: Mutex<Slots>,
     oldest_decided: Notify,
+    /// The log keeps the entries, and so this, also when their stream has gone.
+    charge: Mutex<Charge>,
 }
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Tests of a bare log that nobody trims, whose chain fills its register.
+//! Tests of one bare log in memory: mostly of one that nobody trims, whose chain fills its register.
 
 use std::future::pending;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use stratum_access::{Budget, Permit};
 use stratum_host::Host;
@@ -107,14 +107,18 @@ struct OneLog {
 }
 
 impl OneLog {
-    /// Four segments crowd its chain, and five do not fit.
-    async fn crowded(host: Host) -> Self {
+    async fn open(host: Host) -> Self {
         let (meta, provider) = (Arc::<MemoryMetaStore>::default(), Arc::<Provider>::default());
         let (kind, details) = ("memory".into(), vec![1; 240_000].into());
         let chain = Chain::new(LogletConfig { kind, servers: vec![], sequencer: None, details });
         meta.swap(&chain_key(LOG), Version(0), chain.encode()).await.unwrap();
         let log = VirtualLog::open(host.clone(), LOG, meta, provider.clone(), Settings::default());
-        let node = Self { host, log: log.await, provider };
+        Self { host, log: log.await, provider }
+    }
+
+    /// Four segments crowd its chain, and five do not fit.
+    async fn crowded(host: Host) -> Self {
+        let node = Self::open(host).await;
         for position in 0..3 {
             assert_eq!(node.append().await, Ok(position));
             node.halt_live_loglet().await;
@@ -129,14 +133,22 @@ impl OneLog {
     }
 
     /// One entry, as a client's stream brings it.
-    async fn append(&self) -> Result<u64, String> {
-        let request = AppendRequest { log: String::new(), entries: vec![Bytes::from("entry")] };
-        let (requests, budget) = (stream::iter([Ok(request)]).boxed(), Budget::default());
+    fn stream(
+        &self,
+        entry: Bytes,
+        budget: &Budget,
+    ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + Unpin {
+        let request = AppendRequest { log: String::new(), entries: vec![entry] };
+        let requests = stream::iter([Ok(request)]).boxed();
         let window = Frontend::new(self.clone()).windows.of(&self.host, &self.log);
         let (admit, account) = (self.disk_admission(LOG).unwrap(), budget.open_account("client"));
         let (host, log) = (self.host.clone(), self.log.clone());
-        let outcomes = append::outcomes(host, log, admit, window, requests, &account);
-        match Box::pin(outcomes).next().await.unwrap().unwrap().outcomes.remove(0).result.unwrap() {
+        Box::pin(append::outcomes(host, log, admit, window, requests, &account))
+    }
+
+    async fn append(&self) -> Result<u64, String> {
+        let outcomes = self.stream("entry".into(), &Budget::default()).next().await;
+        match outcomes.unwrap().unwrap().outcomes.remove(0).result.unwrap() {
             outcome::Result::Position(position) => Ok(position),
             outcome::Result::Failure(failure) => Err(format!("{failure:?}")),
         }
@@ -216,5 +228,18 @@ fn a_log_that_is_down_with_a_full_chain_is_trimmed_and_serves_again() {
         sim.sleep(Duration::from_secs(1)).await;
         assert_eq!(node.trim(3).await, Ok(3..4));
         assert_eq!(node.append().await, Ok(4));
+    });
+}
+
+#[test]
+fn an_entry_is_charged_until_it_is_committed_though_its_stream_has_gone() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (node, budget) = (OneLog::open(sim.host()).await, Budget::default());
+        // The log gets no turn before the stream is dropped.
+        assert!(node.stream(vec![0; 1 << 20].into(), &budget).next().now_or_never().is_none());
+        assert!(budget.bytes() >= 1 << 20, "{} bytes are charged", budget.bytes());
+        sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!((node.log.committed().0, budget.bytes()), (1, 0));
     });
 }

@@ -7,6 +7,7 @@ mod below;
 mod buffer;
 mod chunks;
 mod handover;
+mod pool;
 mod snapshot;
 mod stripe;
 
@@ -21,6 +22,8 @@ use stratum_host::Host;
 use self::below::{DroppedAside, KnownSize};
 use self::buffer::Buffer;
 use self::handover::Handover;
+pub use self::pool::BufferPool;
+use self::pool::Share;
 use self::snapshot::{SharedBuffer, Strata};
 use self::stripe::Serial;
 use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
@@ -33,7 +36,7 @@ struct Inner {
     host: Host,
     below: DroppedAside<Arc<dyn Store>>,
     below_size: Arc<KnownSize>,
-    buffer_bytes_max: usize,
+    share: Share,
     deletions: AtomicU64,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
@@ -50,6 +53,10 @@ struct State {
 
 impl Buffered {
     pub fn new(host: Host, below: impl Store + 'static, buffer_bytes_max: usize) -> Self {
+        Self::sharing(host, below, &BufferPool::new(buffer_bytes_max))
+    }
+
+    pub fn sharing(host: Host, below: impl Store + 'static, pool: &BufferPool) -> Self {
         let below: Arc<dyn Store> = Arc::new(below);
         let state = Mutex::new(State::over(&host, below.snapshot()));
         let below_size = Arc::<KnownSize>::default();
@@ -58,7 +65,7 @@ impl Buffered {
             below: DroppedAside::new(&host, below),
             below_size,
             host,
-            buffer_bytes_max,
+            share: pool.join(),
             deletions: AtomicU64::new(0),
             state,
             writing_below: Mutex::new(()),
@@ -66,7 +73,11 @@ impl Buffered {
     }
 
     fn is_full(&self, state: &State) -> bool {
-        state.now.filling.buffer.bytes() >= self.0.buffer_bytes_max
+        state.now.filling.buffer.bytes() >= self.0.share.buffer_bytes_max()
+    }
+
+    fn count(&self, now: &Strata) {
+        self.0.share.set(now.buffers().map(|shared| shared.buffer.bytes()).sum());
     }
 
     fn buffered_bytes(&self) -> u64 {
@@ -92,6 +103,7 @@ impl Buffered {
         self.measure_below();
         let now = &mut self.0.state.lock().now;
         (now.draining, now.below) = (None, below);
+        self.count(now);
         Ok(())
     }
 
@@ -112,6 +124,7 @@ impl Buffered {
         self.forget_handover();
         replace()?;
         *self.0.state.lock() = State::over(&self.0.host, self.0.below.snapshot());
+        self.0.share.set(0);
         self.measure_below();
         Ok(())
     }
@@ -177,6 +190,7 @@ impl Store for Buffered {
         buffer
             .write(state.now.serial, changes.inspect(|it| deletions += u64::from(it.1.is_none())));
         self.0.deletions.fetch_add(deletions, Relaxed);
+        self.count(&state.now);
         Ok(())
     }
 

@@ -1,0 +1,39 @@
+//! The write buffers of a node's stores, taken together.
+
+use stratum_host::sim::Sim;
+use stratum_store::{BufferPool, Buffered, MemoryStore, Store};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Writes four buffers' worth to each store, and gives the most that all have held at once. Nothing
+/// is awaited, so no buffer drains until a writer needs its room.
+fn fill(stores: &[(Buffered, MemoryStore)]) -> usize {
+    let held = |(store, below): &(Buffered, MemoryStore)| {
+        (store.footprint().unflushed_bytes - below.footprint().unflushed_bytes) as usize
+    };
+    let mut most = 0;
+    for key in 0..1024_u32 {
+        for (store, _) in stores {
+            store.write(&mut [(&key.to_be_bytes()[..], Some(&[0; 1024][..]))].into_iter()).unwrap();
+        }
+        most = most.max(stores.iter().map(held).sum());
+    }
+    most
+}
+
+#[test]
+fn many_busy_stores_hold_no_more_than_twice_what_one_does() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let (host, pool) = (sim.machine("n1").boot(), BufferPool::new(BUFFER_BYTES));
+        let below = |number| MemoryStore::open(host.disk(), format!("s{number}")).unwrap();
+        let stores = Vec::from_iter(
+            (0..16).map(below).map(|it| (Buffered::sharing(host.clone(), it.clone(), &pool), it)),
+        );
+        let of_one = fill(&stores[..1]);
+        assert!(of_one > BUFFER_BYTES * 15 / 8, "idle stores cost a busy one room: {of_one}");
+        let of_all = fill(&stores);
+        assert!(of_all <= 2 * of_one, "{of_all} bytes, and {of_one} for one");
+        assert!(stores.iter().all(|(it, _)| it.snapshot().get(&[0; 4]).unwrap().is_some()));
+    });
+}

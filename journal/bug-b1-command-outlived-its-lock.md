@@ -42,3 +42,5 @@ Attacked again, by another. The lock was given up while a step ran, in two more 
 Attacked a third time. Run: with its standard error full, as behind a pager, the program blocked when it said for whom it waits. It then no longer
 watched its lock, and a step ran on after the lock was lost. Now a thread of its own says it.
 `a_holder_whose_errors_are_not_read_still_kills_a_step_when_its_lock_is_lost` was seen to fail before. The count of threads was only read, and is right.
+
+That thread was only read, in the second session. It holds nothing but the standard error, which the watch of the lock does not need.

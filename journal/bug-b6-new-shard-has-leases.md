@@ -37,3 +37,5 @@ That change was attacked in turn, by a helper who did not write it.
   While it is down, the creation fails after 30 s as "not confirmed", and succeeds once it is back.
 - **Only read:** founding and restores, where nothing was found. A report is not a linearizable read, so a lagging replica that alone answers may
   miss a fresh `--shard s1`. A record that says *on* for a layer which a later build has dropped still stops new shards.
+
+The refusal that is passed over was only read, in the second session, and not broken. A shard that does not answer still fails the creation, and so does a layer that is to be on.

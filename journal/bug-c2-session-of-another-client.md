@@ -62,7 +62,7 @@ The longer ID came of this attack. On three processes, with TLS, we ran:
 Another helper, who had no hand in the longer ID, then attacked that.
 - **Broken, and mended: a joining node made IDs short again.** `stratum node join` put it on the map without `format 2`, so it counted as
   e51ed8b until it had started, or was lost. Sessions opened meanwhile stayed unbound for good, in a cluster that never had the old build.
-  `sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started` was seen to fail before. Nobody else has attacked this mend.
+  `sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started` was seen to fail before. In the second session this build joined a cluster of e51ed8b, and e51ed8b one of this build. Each became a replica, and the cluster took a write.
 - Run, on four processes with TLS, over HTTP: at every node the owner's retries applied once, also after its certificate was renewed, and the
   twin and root were refused. So was the owner in root's session, and an ID spliced from two. The command line, which uses the Rust client, wrote
   with a client's certificate and with a node's.

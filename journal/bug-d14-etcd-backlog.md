@@ -43,3 +43,6 @@ and the next append had not entered after 65 s.
 **Cost.** Each large batch on such a link wastes a try or more. After a large batch has failed slowly on every member, a silent member can hold
 it up for longer: by at most 80 s for 2 MiB, and about 5 minutes for the largest. The probe of 8.5 MiB that precedes a move to etcd gets no
 grace, so on such a link the move fails with an error.
+
+**Attacked** in the second session, only by reading, and not broken. The grace starts at zero for each batch, and grows only after every member has failed.
+A seal gets none, so no failover waits for it. A try that is answered late is the same batch at the same place, and enters once.

@@ -45,3 +45,6 @@ warning that wrongly points to the MTU. A wholly paused node's connections are r
 their own, without the limit. A timeout ends a connection as a reset does, and neither forwarder takes that for a refusal. `names.rs` has no race
 that was found: one lock covers the start of a look-up and its answer, and the list of waiters is never empty in between. Links that are
 slow, but never stop, were not tried.
+
+The rule for temporary failures was only read, in the second session, and not broken. A name that was denied keeps its last address, which is dialled again if
+the name servers then fail. Whoever has that address by then is refused by the handshake.

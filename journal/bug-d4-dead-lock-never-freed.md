@@ -61,3 +61,7 @@ the log passed for slow long after a slow spell, so short outages gave no full t
   at e51ed8b, and then an expiry. No line of that build's liveness tests is changed. Trap 23 was planted, and is caught. So is the removal of the rule of refusals,
   of eight commits, or of two trials. No test caught that of failovers: now `each_failover_of_a_slow_log_grants_a_full_timeout` does. None catches that of 5 s.
 - Read: a trial and the barrier after it are one break. So where barriers are as slow as commits, expiry may stop from 2.5 s a commit, and not only from 5 s.
+
+**That last change was attacked in the second session, and not broken.** Read: an expiry's own commit can only lower the time that a commit is taken to need. So more
+breaks count as outages, and nothing expires sooner. It takes an expiry that held, so it cannot put off all of them. Run: floods of renewals, of questions about a
+lease and of grants that expire had no node cut a ZooKeeper client off.

@@ -26,3 +26,5 @@ failed without that. The case of two relays was only read.
 That change was attacked in turn, by a helper who did not write it. **Broken (run): a slow node whose relays were silent, or of e51ed8b, never asked
 the members,** and n34 has only one relay. It now asks them unless a relay answers. `a_slow_wall_clock_is_noticed_though_the_nodes_relays_are_silent`
 failed without that. By reading, no minority of the members moves anybody, and a slow node learns nothing while most of them are silent.
+
+That was only read, in the second session, and not broken: silent relays lead only to a question, and most members must still be ahead.

@@ -26,3 +26,8 @@ With no sound replica, each meeting with the sector stops a replica for 2 to 5 s
 Under writes a compaction comes to the sector on either build, and the replicas then stop at every flush. With a flush every 2 s, in one
 run each, 16 of 40 reads were answered on three nodes (e51ed8b: 27) and 21 on a lone one (23). A cure for that is to serve from a store
 that cannot be written.
+
+## Attacked
+Only read, in the second session, and nothing was broken. A store that bears an earlier mark keeps it, since this path clears none. A bad sector in apply stores
+nothing of its batch. A verdict of divergence that comes while the replica is stopped is dropped, and no audit follows now. But the rolling digest is
+compared again after every load, and a majority that gave such a verdict has a snapshot to give.

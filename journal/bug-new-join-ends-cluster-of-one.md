@@ -23,7 +23,7 @@ A node that is called before it has a map waits for one, for up to 10 s, before 
 **Run.** The stray node was started again whenever it exited, as by systemd, for 22 s and with `replace_after` at 3 s. The first node
 stayed. Then the first was restarted while the stray went on calling, and it exited four times of four. It had no map yet.
 **Mended:** it now waits for its map before it judges. `a_cluster_of_one_starts_again_while_a_node_with_a_used_folder_calls_on_it` was seen
-to fail before. Nobody has attacked that wait.
+to fail before. That wait was only read, in the second session: the node judges as soon as it has a map, and one that gets none still stops.
 
 **Only read.** The fix opens A2 again only if every caller from the true cluster is on the wrong folder's map, while that folder's
 MetaStore never grew. An operator would have had to join those very IDs to it. One caller that is not on the map still stops the node,

@@ -18,3 +18,7 @@ calls, and a modest connection goes on. At one and a half times none is read, as
 ## Cost
 Under 1,000 writes at once on each of 3,000 connections, a node grew by 1.0 to 1.1 GB, and by 0.7 to 0.8 before this. It was the same after 15 s and 40 s.
 The difference was not traced. A connection that holds over 64 KB, as with five open calls, may still wait as long as its client floods.
+
+## Attacked
+Run in the second session, and not broken. Without TLS, a bystander at the flood's own address waited 0.9 s at most while 300 connections each asked for
+one lock 1,000 times, and the nodes grew by 375 MB. With TLS, 1,000 writes at once on each of up to 8,000 connections grew a node by 524 MB.

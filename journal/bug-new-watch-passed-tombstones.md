@@ -19,3 +19,8 @@ shows only that the look is brief, and that no event is lost when it gives up.
 
 ## Cost
 A watcher whose range has over 1,000 versions or so, or a run of some hundred deleted keys, reads every key's changes, as in e51ed8b. The limit was 7,000.
+
+## Attacked
+In the second session, and not broken. Read: a look that is stopped gives an error, and never a short list, so no event is lost. The history that is read instead
+has no tombstones from the compacted revision on. Run: large deletions again and again under 90,000 watches held a bystander for 0.4 s.
+A *write* [still passes them](bug-new-write-passes-tombstones.md).

@@ -89,7 +89,7 @@ pub struct Tuning {
     /// The most threads that serve clients. They start as the load needs them. The default is one
     /// for each core. Control work and each busy shard have their own.
     pub threads: Option<usize>,
-    /// Three quarters go to caches that shards share. Each busy shard may buffer a quarter more.
+    /// Three quarters go to caches that shards share. Write buffers take a quarter more, or a half.
     pub store_memory_mib: usize,
     /// For the requests, replies and watches of all clients, at all ports.
     pub clients_memory_mib: usize,

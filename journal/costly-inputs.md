@@ -29,7 +29,7 @@ and [a congestion window](bytes-in-flight.md) cured the floods of 60 KB writes a
 The rest were measured again in the last round, and scaled up. That was **on a loaded machine** (a load average of 60 to 130), with three nodes, TLS,
 18 cores and a build that was less optimized. The scripts were new, so the figures do not compare with the earlier ones. Each is one run, and the
 bystander is served if any node takes its write. One input could end a node, and [is mended](bug-new-evicted-calls-piled-up.md). None held the
-bystander up for 2 s. A quiet machine is still owed: there a client can send faster.
+bystander up for 2 s.
 
 | the client | a node grew by | the bystander waited |
 | --- | --- | --- |
@@ -44,3 +44,31 @@ bystander up for 2 s. A quiet machine is still owed: there a client can send fas
 
 Most of these are still well over a client's budget of 160 MB, for reasons that were not traced. Granting leases was not measured again: it now has
 [a quota](bug-c11-leases-filled-memory.md).
+
+## Measured again, and a new search
+
+In the second session a helper with no hand in the fixes measured these again, with three nodes and TLS. The nodes and the client had eight cores that nothing else
+used. **The disk was shared with eight builds**, so the machine was not wholly quiet. Each is one run, and the bystander writes ten times a second.
+
+| the client | a node grew by | the bystander waited |
+| --- | --- | --- |
+| floods multis that are over the budget, on up to 2,000 sessions | 365 MB | 0.3 s |
+| makes 1,000 writes at once on each of up to 8,000 connections | 524 MB | 0.2 s |
+| leaves 3,280 large answers in JSON unread | 457 MB | 0.2 s |
+| follows a bare log of tiny entries 100,000 times | 205 MB | 0.1 s |
+| floods grants of leases, which then expire | 298 MB | 0.3 s |
+| revokes a lease of 1.5 million keys, 4,000 times at once | 300 MB | 0.3 s |
+| lets 472,000 rows with 16 indexes expire at once (two replicas still lagged 20 s later) | 193 MB | 0.3 s |
+| lists 5,000 tables 20,000 times | 129 MB | 0.1 s |
+
+The same helper read the three databases' frontends and state machines, the bare logs' service and the grants, and found no way past a grant, and none to halt a replica.
+
+- Two inputs could end a node, and are mended: [writes to many shards](bug-new-write-buffers-grew-with-shards.md), and [abandoned appends](bug-new-abandoned-appends-uncharged.md).
+- Two can hold others up for 2 s, and are open: [a write over tombstones](bug-new-write-passes-tombstones.md), and [a flood to many logs](bug-new-floods-to-many-logs.md).
+- These did neither, with TLS and without: floods of renewals, of questions about a lease, of calls that are reset, of HTTP/2's control frames, of ZooKeeper sessions
+  that are left behind and of waiting locks; noise on every port; request numbers that fall in the middle of a full session; long reads and costly writes on 600 connections.
+  The last held a bystander for 1.8 and 2.0 s on the busy cores, just after the locks, and for 0.4 s on the quiet ones.
+- Nor did these, with TLS: the largest numbers in many fields; making logs, and making and dropping tables; deep paths under watches at each depth; firing
+  120,000 persistent watches again and again; large deletions under 90,000 watches; abandoning large writes to 16 shards.
+
+The referee's `many-clients.json` passed its promises, on a machine too busy for its rate. No node's counters showed a refusal, an eviction or a session that was cut off.

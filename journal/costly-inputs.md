@@ -69,6 +69,6 @@ The same helper read the three databases' frontends and state machines, the bare
   that are left behind and of waiting locks; noise on every port; request numbers that fall in the middle of a full session; long reads and costly writes on 600 connections.
   The last held a bystander for 1.8 and 2.0 s on the busy cores, just after the locks, and for 0.4 s on the quiet ones.
 - Nor did these, with TLS: the largest numbers in many fields; making logs, and making and dropping tables; deep paths under watches at each depth; firing
-  120,000 persistent watches again and again; large deletions under 90,000 watches; abandoning large writes to 16 shards.
+  120,000 persistent watches again and again; large deletions under 90,000 watches.
 
 The referee's `many-clients.json` passed its promises, on a machine too busy for its rate. No node's counters showed a refusal, an eviction or a session that was cut off.

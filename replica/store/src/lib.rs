@@ -20,7 +20,7 @@ mod relay;
 mod rocks;
 mod row_sum;
 
-pub use buffered::Buffered;
+pub use buffered::{BufferPool, Buffered};
 pub use cached::{Cached, RowCache};
 pub use contract::{
     COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, ColdRows, Direction, END_OF_KEYS,

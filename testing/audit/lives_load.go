@@ -113,19 +113,19 @@ func (b *Brief) end() {
 	} else {
 		b.ask(Call{b.op(Configure), "CreateIndex", b.request().text(2, b.column()), ignoreResponse, nil})
 	}
-	b.await("a change of settings", func() bool {
+	b.await("a change of settings", func(patience context.Context) bool {
 		isUsed := b.use(isFeed)
-		described := b.try(anyUp(b.frontends), b.describe())
-		return described != nil && (isUsed || !described.Applied)
+		described := b.insistWithin(patience, b.describe())
+		return described.Outcome == Done && (isUsed || !described.Applied)
 	})
 	b.finish(life, Done)
 
 	drop := Call{b.op(Drop), "DropTable", b.request().number(2, id), ignoreResponse, nil}
 	b.ask(drop)
-	b.await("a drop", func() bool {
+	b.await("a drop", func(patience context.Context) bool {
 		outcomes := map[bool]int{}
 		for i := range briefRows {
-			if op := b.try(anyUp(b.frontends), b.get(i)); op != nil {
+			if op := b.insistWithin(patience, b.get(i)); op.Outcome == Done {
 				outcomes[op.Applied]++
 			}
 		}
@@ -134,8 +134,11 @@ func (b *Brief) end() {
 	b.insist(drop)
 }
 
-func (b *Brief) await(what string, isSettled func() bool) {
-	if !eventually(changePatience, func() bool { return b.ctx.Err() != nil || isSettled() }) {
+// await lets a slow answer count, but only if it comes within the patience for the whole change.
+func (b *Brief) await(what string, isSettled func(patience context.Context) bool) {
+	patience, cancel := context.WithTimeout(b.ctx, changePatience)
+	defer cancel()
+	if !eventually(changePatience, func() bool { return isSettled(patience) || b.ctx.Err() != nil }) {
 		b.note(Anomaly, fmt.Sprint(what, " stays half done in life ", b.number, " of ", b.name))
 	}
 }

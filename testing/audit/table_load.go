@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	crand "crypto/rand"
 	"fmt"
 	"hash/crc32"
@@ -115,10 +116,13 @@ func (l *Load) attempt(frontend *Frontend, call Call) bool {
 }
 
 // insist tries node after node until one answers, and leaves the slow attempts running.
-func (l *Load) insist(call Call) *Op {
+func (l *Load) insist(call Call) *Op { return l.insistWithin(l.ctx, call) }
+
+// insistWithin gives an empty Op if `patience` ends first.
+func (l *Load) insistWithin(patience context.Context, call Call) *Op {
 	ended := make(chan *Op, 1024)
 	call.ended = func(op *Op) { ended <- op }
-	for l.ctx.Err() == nil {
+	for patience.Err() == nil {
 		l.attempt(anyUp(l.frontends), call)
 		if rand.IntN(10) == 0 {
 			l.attempt(pick(l.frontends), call) // a retry that races its original

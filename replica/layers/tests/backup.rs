@@ -368,3 +368,24 @@ fn a_new_leader_of_an_idle_shard_takes_no_snapshot() {
         assert_eq!(rig.catalog().await.windows().len(), 1);
     });
 }
+
+/// e51ed8b reads only format 3. It must refuse what it cannot restore, and still know the archive.
+#[test]
+fn rows_and_entries_of_a_raised_shard_are_in_a_format_that_the_first_build_refuses() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 2 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 1).await;
+        let earlier = rig.archive.objects.lock().clone();
+        rig.write_for(1, 5).await;
+        let objects = rig.archive.objects.lock().clone();
+        let format = |name: &str| objects[name]["stratum backup\n".len() + 8];
+        for folder in ["/rows/", "/log/"] {
+            let is_new = |name: &&String| name.contains(folder) && !earlier.contains_key(*name);
+            let formats = Vec::from_iter(objects.keys().filter(is_new).map(|name| format(name)));
+            assert!(!formats.is_empty() && formats.iter().all(|&it| it > 3), "{formats:?}");
+        }
+        assert_eq!(format("identity"), 3);
+        rig.check_restore(rig.rung[30]).await;
+    });
+}

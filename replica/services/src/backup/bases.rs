@@ -96,7 +96,8 @@ impl Backup {
             let (began, name) = (host.now(), base.part_name(job.shard, parts));
             let (view, vault) = (view.clone(), job.vault.clone());
             let sealing = move || {
-                read_part(&view, &from).map(|(rows, next)| (vault.seal(&name, &rows), name, next))
+                read_part(&view, &from)
+                    .map(|(rows, next)| (vault.seal(&name, view.format(), &rows), name, next))
             };
             let (object, name, next) = host.unblock(sealing).await.inspect_err(|fault| {
                 self.context.report(fault.clone());

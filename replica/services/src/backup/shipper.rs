@@ -154,7 +154,8 @@ impl Backup {
         let reach = Reach { until, time: if until < goal.until { last.time } else { goal.time } };
         let (vault, name) =
             (job.vault.clone(), Segment { from: last.until, reach }.name(job.shard));
-        let sealing = move || (vault.seal(&name, &entries), name);
+        let format = self.context.format();
+        let sealing = move || (vault.seal(&name, format, &entries), name);
         let (object, name) = self.context.host().unblock(sealing).await;
         job.vault.put_sealed(&name, object).await.map(|()| reach)
     }

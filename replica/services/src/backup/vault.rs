@@ -12,15 +12,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Failure, Fault};
+use stratum_stack::{Failure, Fault, Format};
 use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Archive;
 
 const MAGIC: &[u8] = b"stratum backup\n";
-const FORMAT: u32 = 3;
+const FORMAT_MIN: u32 = format_of(Format::First);
+const FORMAT_MAX: u32 = format_of(Format::NEWEST);
 const IDENTITY: &str = "identity";
+
+/// An object with a shard's rows or entries follows that shard's format, so a build that could not
+/// restore it refuses it. All others keep the oldest, since in an upgrade old nodes go on shipping.
+const fn format_of(shard: Format) -> u32 {
+    3 + shard as u32
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackupError {
@@ -98,7 +105,7 @@ impl Vault {
     }
 
     pub async fn put(&self, name: &str, contents: &impl Serialize) -> Result<(), BackupError> {
-        self.put_sealed(name, self.seal(name, contents)).await
+        self.put_sealed(name, self.seal(name, Format::First, contents)).await
     }
 
     pub async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T, BackupError> {
@@ -133,8 +140,8 @@ impl Vault {
     }
 
     /// The first half of `put`, for contents so large that it belongs on another thread.
-    pub(super) fn seal(&self, name: &str, contents: &impl Serialize) -> Bytes {
-        let mut object = [MAGIC, &[0; 8], &FORMAT.to_le_bytes()].concat();
+    pub(super) fn seal(&self, name: &str, shard: Format, contents: &impl Serialize) -> Bytes {
+        let mut object = [MAGIC, &[0; 8], &format_of(shard).to_le_bytes()].concat();
         wire::encode_into(contents, &mut object);
         let (checksum, checked) = object[MAGIC.len()..].split_at_mut(8);
         checksum.copy_from_slice(&self.checksum(name, checked));
@@ -152,12 +159,13 @@ impl Vault {
         let parts = sound.and_then(|(_, checked)| checked.split_first_chunk());
         let (format, contents) = parts.ok_or_else(damaged)?;
         match u32::from_le_bytes(*format) {
-            FORMAT => wire::decode(contents).map_err(|why| {
+            FORMAT_MIN..=FORMAT_MAX => wire::decode(contents).map_err(|why| {
                 BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
             }),
             other => Err(BackupError::Refused(format!(
-                "{name} is in format {other}, and this program reads {FORMAT}; use {} release",
-                if other > FORMAT { "a newer" } else { "an older" }
+                "{name} is in format {other}, and this program reads {FORMAT_MIN} to {FORMAT_MAX}; \
+                 use {} release",
+                if other > FORMAT_MAX { "a newer" } else { "an older" }
             ))),
         }
     }
@@ -192,7 +200,7 @@ mod tests {
     fn an_object_is_refused_if_it_is_changed_cut_renamed_foreign_or_newer() {
         let vault = |id| Vault::new(Arc::new(MemoryArchive::default()), BackupId(id));
         let read = |id, name, object: &[u8]| vault(id).unseal::<String>(name, object);
-        let object = vault(1).seal("a", &"contents").to_vec();
+        let object = vault(1).seal("a", Format::NEWEST, &"contents").to_vec();
         assert_eq!(read(1, "a", &object).unwrap(), "contents");
         assert!(read(2, "a", &object).is_err() && read(1, "b", &object).is_err());
         for at in 0..object.len() {
@@ -201,9 +209,11 @@ mod tests {
             assert_eq!(read(1, "a", &flipped), Err(BackupError::Damaged("a".into())));
             assert_eq!(read(1, "a", &object[..at]), Err(BackupError::Damaged("a".into())));
         }
-        let checked = (FORMAT + 1).to_le_bytes();
+        let checked = (FORMAT_MAX + 1).to_le_bytes();
         let newer = [MAGIC, &vault(1).checksum("a", &checked), &checked].concat();
-        for newer in [&newer[..], &vault(1).seal("a", &("contents", "and a new field"))] {
+        for newer in
+            [&newer[..], &vault(1).seal("a", Format::First, &("contents", "and a new field"))]
+        {
             assert!(read(1, "a", newer).unwrap_err().to_string().contains("newer release"));
         }
     }

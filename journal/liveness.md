@@ -21,6 +21,7 @@ We took out each of the seven in turn, and each time a test failed. For the fift
 only once we had written a test for it.
 
 Since [D4](bug-d4-dead-lock-never-freed.md), a break that slow commits explain is no outage, and mostly adds only its length.
+Nor do stalls [keep a silent client alive for ever](bug-new-no-expiry-on-an-uneven-log.md).
 
 ## Options not taken
 Reasoned, not measured.

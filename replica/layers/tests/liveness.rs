@@ -3,7 +3,7 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::Command::{Set, Start, Stop};
+use common::Command::{Set, Start, StartLarge, Stop};
 use common::{Bells, assert_replicas_agree, rings, send};
 use futures::future::join_all;
 use stratum_host::sim::Sim;
@@ -222,6 +222,99 @@ fn the_silent_expire_while_a_commit_and_a_barrier_together_last_as_long_as_an_ou
         };
         futures::join!(slowing, ping(sim, &shard, 3, 300));
         assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0), "{pace:?}");
+    });
+}
+
+/// Nothing fails. The log is quick, but for a while in each `period` it does nothing.
+async fn stall_now_and_then(sim: &Sim, shard: &TestShard, stall: Duration, period: Duration) {
+    loop {
+        sim.sleep(period - stall).await;
+        shard.log.hold_barriers(true);
+        commit_slowly(sim, shard, stall, stall).await;
+        shard.log.hold_barriers(false);
+    }
+}
+
+#[test]
+fn an_uneven_log_expires_the_silent_and_nobody_else() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        let stall = SECOND * (8 + sim.seed() as u32) / 10;
+        tokio::select! {
+            biased;
+            () = ping(sim, &shard, 3, 40) => {}
+            () = stall_now_and_then(sim, &shard, stall, stall + SECOND) => {}
+        }
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0), "{stall:?}");
+    });
+}
+
+/// Each large one takes an entry of its own, and holds the log up. Nothing else does.
+#[test]
+fn the_time_that_large_expiries_take_does_not_save_those_behind_them() {
+    with_client(async |sim, shard| {
+        join_all((100..110).map(|id| send(&shard, 2, StartLarge { id, timeout: TIMEOUT }))).await;
+        send(&shard, 2, Start { id: 110, timeout: TIMEOUT }).await;
+        let ended = || (100..=110).filter(|&id| !rings(&shard, 1, id).is_empty()).count();
+        let holding_up = async {
+            loop {
+                let before = ended();
+                commit_slowly(sim, &shard, SECOND / 50, SECOND / 50).await;
+                shard.log.hold_barriers(true);
+                sim.sleep(SECOND / 200).await;
+                assert!(ended() <= before + 1, "an entry had room for two");
+                sim.sleep(SECOND * (ended() - before) as u32).await;
+                shard.log.hold_barriers(false);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = ping(sim, &shard, 3, 17) => {}
+            () = holding_up => {}
+        }
+        assert_eq!((ended(), expiries(&shard, 3)), (11, 0));
+    });
+}
+
+/// A new term gives every watch its full timeout, and these stalls are too far apart to be remembered.
+#[test]
+fn rare_long_stalls_do_not_depose_the_expiry_leader_and_so_keep_a_long_watch_alive() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: SECOND * 30 }).await;
+        let stall = SECOND * (10 + 3 * sim.seed() as u32) / 10;
+        tokio::select! {
+            biased;
+            () = ping(sim, &shard, 3, 240) => {}
+            () = stall_now_and_then(sim, &shard, stall, SECOND * 20) => {}
+        }
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0), "{stall:?}");
+    });
+}
+
+/// By then the others would wait 20 s for one that is not down.
+#[test]
+fn an_expiry_leader_that_is_cut_from_the_others_after_a_very_slow_spell_expires_nobody() {
+    with_client(async |sim, shard| {
+        let slowing = async {
+            shard.log.hold_barriers(true);
+            for _ in 0..30 {
+                commit_slowly(sim, &shard, SECOND * 3, SECOND * 3).await;
+                shard.log.pass_held_barriers();
+            }
+            shard.log.hold_barriers(false);
+            sim.sleep(SECOND).await;
+        };
+        futures::join!(slowing, ping(sim, &shard, 3, 91));
+        let leader = 1 + sim.seed() as u32 / 2;
+        for other in (1..=5).filter(|&other| other != leader) {
+            let (leader, other) = (format!("n{leader}"), format!("n{other}"));
+            match sim.seed() % 2 {
+                0 => sim.cut(&other, &leader),
+                _ => sim.cut(&leader, &other),
+            }
+        }
+        ping(sim, &shard, 1 + leader % 5, 30).await;
+        assert_eq!(expiries(&shard, 3), 0);
     });
 }
 

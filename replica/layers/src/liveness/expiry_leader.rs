@@ -26,8 +26,12 @@ pub(super) const GAP_MAX: Duration = Duration::from_millis(700);
 /// A longer time with no answer from the log is an outage, after which every watch gets its full
 /// timeout anew. A slow log may take this long over a commit, and as long again over a barrier.
 const OUTAGE: Duration = Duration::from_secs(5);
-/// So is a break that lasted for as long as this many commits take. Slowness does not explain it.
-const OUTAGE_COMMITS: u32 = 8;
+/// A break that lasted for as long as this many commits take is a stall. Slowness does not explain
+/// it, so it counts as an outage too.
+const STALL_COMMITS: u32 = 8;
+/// But only among the first breaks in a client's silence, or nothing would expire on a log that is
+/// merely uneven.
+const STALL_BREAKS_MAX: u32 = 6;
 /// A log that stalls again and again must not pass for quick by two commits in one instant.
 const TRIAL_PAUSE: Duration = Duration::from_millis(50);
 /// How long a replica that does not lead goes unconfirmed before it claims to be expiry leader.
@@ -55,6 +59,7 @@ impl Liveness {
                 let state = &mut *self.state.lock();
                 state.inherited_term = Some(state.term.number);
             }
+            self.probe_if_unconfirmed().await;
             if let Some((over, by, support)) = self.claim()
                 && self.holds_claim(&Header::Claim { over, by, support }).await
                 && by == self.context.me()
@@ -66,6 +71,23 @@ impl Liveness {
                 self.preside(over + 1).await;
             }
             self.context.host().sleep(CHECK_INTERVAL / 2).await;
+        }
+    }
+
+    /// The log may have stalled for everybody, and then a new term would only keep the dead alive.
+    /// The log's leader does not wait to find out: it takes over once, and failovers stay quick.
+    async fn probe_if_unconfirmed(&self) {
+        let (host, log) = (self.context.host(), self.context.log());
+        let (began, log_leader) = (host.now(), log.members().leader);
+        let expiry_leader = self.state.lock().term.expiry_leader;
+        if began - self.confirmed() > GAP_MAX
+            && expiry_leader == Some(log_leader)
+            && log_leader != self.context.me()
+            && let Ok(Ok(_)) = host.timeout(OUTAGE, self.context.barrier()).await
+            && log.members().leader == log_leader
+        {
+            // A report waits for two barriers.
+            self.state.lock().note_lag(2 * (host.now() - began));
         }
     }
 
@@ -122,7 +144,10 @@ impl Liveness {
         let (now, mut state) = (self.context.host().now(), self.state.lock());
         for (key, age) in report.renewed {
             if let Some(watched) = state.watched.get_mut(&key) {
-                watched.renewed = watched.renewed + (now - watched.renewed).saturating_sub(age);
+                let later_by = (now - watched.renewed).saturating_sub(age);
+                if !later_by.is_zero() {
+                    (watched.renewed, watched.breaks) = (watched.renewed + later_by, 0);
+                }
             }
         }
         let (mut waiting, is_urgent) =
@@ -140,6 +165,7 @@ impl Liveness {
         let host = self.context.host();
         let log = self.context.log();
         let mut count = Count::new(log.members().leader, host.now());
+        self.state.lock().forget_breaks();
         let mut trial = None::<BoxFuture<Option<Duration>>>;
         loop {
             let (tick, waiting) = (host.now(), take(&mut *self.pending_reports.waiting.lock()));
@@ -178,9 +204,11 @@ impl Liveness {
                 } else if count.needs_trial() {
                     let pause = TRIAL_PAUSE * count.trials.len() as u32;
                     trial = Some(self.trial(term, as_of, tick, pause).boxed());
-                } else if !self.holds(&Header::Expire { term, as_of, keys }).await {
-                    return;
                 } else {
+                    self.state.lock().condemn(&keys);
+                    if !self.holds(&Header::Expire { term, as_of, keys }).await {
+                        return;
+                    }
                     count.note_expiry(tick, host.now());
                 }
                 let is_due = self.state.lock().checks.first().is_some_and(|&(at, _)| at <= now);
@@ -225,8 +253,8 @@ impl Liveness {
 
 /// For how long an expiry leader has been able to hear and to commit.
 ///
-/// A break is an outage, or else the log is slow. Often only a trial can tell which, so it is
-/// excused at once, and taken for an outage later, but before anything expires.
+/// A break is an outage, a stall, or else the log is slow. Only a trial can tell the last two apart,
+/// so it is excused at once, and taken for a stall later, but before anything expires.
 struct Count {
     /// The start of its term, or the end of the last outage.
     alert_since: Instant,
@@ -238,8 +266,10 @@ struct Count {
     is_broken: bool,
     /// And the log has refused work, which a slow one does not, or has long been silent.
     is_outage: bool,
-    /// The length of the longest break since `alert_since`, and the end of the last.
-    breaks: Option<(Duration, Instant)>,
+    /// Since the last outage or stall.
+    longest_break: Option<Duration>,
+    /// The end of the last break that was counted. The tick after one is late too, and is not.
+    last_break: Instant,
     /// How long each has taken, since something became overdue.
     trials: Vec<Duration>,
 }
@@ -254,7 +284,8 @@ impl Count {
             log_leader,
             is_broken: false,
             is_outage: false,
-            breaks: None,
+            longest_break: None,
+            last_break: now,
             trials: Vec::new(),
         }
     }
@@ -276,22 +307,26 @@ impl Count {
         let was_broken = take(&mut self.is_broken) || uncounted > GAP_MAX;
         let was_failover = replace(&mut self.log_leader, log_leader) != log_leader && was_broken;
         if take(&mut self.is_outage) || was_failover {
-            (self.alert_since, self.breaks) = (now, None);
+            (self.alert_since, self.longest_break) = (now, None);
+            state.forget_breaks();
         } else if was_broken {
-            state.excuse(uncounted.saturating_sub(CHECK_INTERVAL), self.alert_since, now);
-            let longest = self.breaks.map_or(GAP_MAX, |(longest, _)| longest);
-            self.breaks = Some((longest.max(uncounted), now));
+            let is_new = now - self.last_break > GAP_MAX;
+            if is_new {
+                self.last_break = now;
+            }
+            state.excuse(uncounted.saturating_sub(CHECK_INTERVAL), is_new, now);
+            self.longest_break = Some(self.longest_break.unwrap_or(GAP_MAX).max(uncounted));
         }
         if let Some(&commit) = self.trials.iter().min()
-            && let Some((_, end)) = self.breaks.take_if(|it| it.0 > OUTAGE_COMMITS * commit)
+            && self.longest_break.take_if(|it| *it > STALL_COMMITS * commit).is_some()
         {
-            self.alert_since = end;
+            state.excuse_stall();
         }
     }
 
     /// One slow trial may have met an outage. Only two show that the log is slow.
     fn needs_trial(&self) -> bool {
-        self.trials.len() < if self.breaks.is_some() { 2 } else { 1 }
+        self.trials.len() < if self.longest_break.is_some() { 2 } else { 1 }
     }
 }
 
@@ -333,10 +368,29 @@ impl State {
 
     /// The first break in a client's silence gives it its full timeout anew. Later ones give it only
     /// their `length`, or else nothing would expire while the disks are slow.
-    fn excuse(&mut self, length: Duration, alert_since: Instant, now: Instant) {
-        for Watched { renewed, excused_until, .. } in self.watched.values_mut() {
-            let is_first = *excused_until <= alert_since.max(*renewed);
-            *excused_until = if is_first { now } else { now.min(*excused_until + length) };
+    fn excuse(&mut self, length: Duration, is_new: bool, now: Instant) {
+        for Watched { excused_until, stalled_until, breaks, .. } in self.watched.values_mut() {
+            *breaks = breaks.saturating_add(is_new.into());
+            for (until, breaks_max) in [(excused_until, 1), (stalled_until, STALL_BREAKS_MAX)] {
+                *until = if *breaks <= breaks_max { now } else { now.min(*until + length) };
+            }
+        }
+    }
+
+    fn excuse_stall(&mut self) {
+        self.watched.values_mut().for_each(|watched| watched.excused_until = watched.stalled_until);
+    }
+
+    fn forget_breaks(&mut self) {
+        self.watched.values_mut().for_each(|watched| watched.breaks = 0);
+    }
+
+    /// An entry may have no room for all of them. The time that it takes must not save the rest.
+    fn condemn(&mut self, keys: &[Key]) {
+        for &key in keys {
+            self.watched.entry(key).and_modify(|watched| {
+                (watched.stalled_until, watched.breaks) = (watched.excused_until, u32::MAX);
+            });
         }
     }
 

@@ -96,14 +96,24 @@ struct Watched {
     renewed: Instant,
     /// Its silence counts from here, if breaks in the count have put that after its last renewal.
     excused_until: Instant,
+    /// Or from here, if one of them turns out to have been a stall.
+    stalled_until: Instant,
+    /// How many there have been since its last renewal, or the last outage.
+    breaks: u32,
     check_at: Instant,
 }
 
 impl State {
     fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
         self.stop(key);
-        let watched =
-            Watched { timeout, renewed: now, excused_until: now, check_at: now + timeout };
+        let watched = Watched {
+            timeout,
+            renewed: now,
+            excused_until: now,
+            stalled_until: now,
+            breaks: 0,
+            check_at: now + timeout,
+        };
         self.watched.insert(key, watched);
         self.checks.insert((now + timeout, key));
     }

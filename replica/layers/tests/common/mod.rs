@@ -28,6 +28,12 @@ pub enum Command {
     Stop(u64),
     /// Does it, and is then rejected.
     Regret(Box<Command>),
+    /// Like `Start`, but its expiry leaves no room for another in the same entry.
+    StartLarge {
+        id: u64,
+        timeout: Duration,
+    },
+    RingLong(u64),
 }
 
 impl Database for Bells {
@@ -59,6 +65,14 @@ impl Database for Bells {
             Command::Start { id, timeout } => {
                 let on_expiry = Addressed::to::<Self>(&Command::Ring(id));
                 txn.ask(KeepAlive::Start { id, timeout, on_expiry });
+            }
+            Command::StartLarge { id, timeout } => {
+                let on_expiry = Addressed::to::<Self>(&Command::RingLong(id));
+                txn.ask(KeepAlive::Start { id, timeout, on_expiry });
+            }
+            Command::RingLong(bell) => {
+                (0..3000).for_each(|_| txn.delete(b"nothing"));
+                self.apply(txn, Command::Ring(bell), &mut Vec::new())?;
             }
             Command::Stop(id) => txn.ask(KeepAlive::Stop { id }),
             Command::Regret(command) => {

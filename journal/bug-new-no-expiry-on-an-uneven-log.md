@@ -1,0 +1,28 @@
+# A dead client's lock was not freed while the log was uneven
+
+## How it showed
+`promises/run mayhem`, scenario `mayhem-bulk`. With no fault, and writes that took from 0.04 to 2 s, dead sessions of 4 s kept their nodes for over 50 s.
+
+## Cause
+Three, each of which was enough in the simulator. The first two came with the fix of [D4](bug-d4-dead-lock-never-freed.md) or were left by it.
+- A break as long as eight of the quickest commits was an outage, and gave every watch its full timeout anew, however often it came.
+- An entry has room for one large session's end, and the time that this takes was such a break. So each of those behind it waited a timeout more.
+- In a stall of over a second the replicas deposed the expiry leader, unless they still remembered the last. A new term gives full timeouts too.
+
+## Fix
+- A refusal, a failover and 5 s of silence are outages, and give a full timeout every time, as before. A stall in which nothing fails does so among
+  the first six breaks since the client's last renewal or the last outage. Later ones add their own length.
+  There must be some such limit: a client that stays silent through every stall cannot be told from a dead one.
+- What an expiry named and had no room for gets no more full timeouts from stalls, unless it is renewed.
+- A replica that goes unconfirmed times a barrier of its own before it claims. If the log is slow for it too, it is that much more patient.
+
+`apply` and the messages are as they were.
+
+## Tests
+`an_uneven_log_expires_the_silent_and_nobody_else`, `the_time_that_large_expiries_take_does_not_save_those_behind_them` and
+`rare_long_stalls_do_not_depose_the_expiry_leader_and_so_keep_a_long_watch_alive`. Each has a live client too. No older test is changed.
+
+## Cost
+A client that gets no renewal through in six breaks, nor in a whole timeout of service between later ones, is now expired.
+A dead one may last for seven timeouts of service, if the stalls come at the worst times. Each large session that died before it adds a commit and a
+barrier, since they end in order. A watch takes up to 24 bytes more.

@@ -20,3 +20,11 @@ The dead watch, of 4 s, now ends after 97 to 153 s. It was not run on real proce
 ## Cost
 After a spell in which reports or claims took over 2 s, a leader that is up but stuck is replaced after up to 20 s, where 8.3 s was the most. One that
 is down is replaced as soon as before. Nothing expires while one commit takes over 5 s, which is an outage.
+
+## Attacked
+By another. The change was not broken, but [an uneven log](bug-new-no-expiry-on-an-uneven-log.md) still stopped expiry.
+- Run, and held: the expiry leader is cut from the others, either way, after 90 s of commits and barriers of 3 s, when they are at their most patient.
+  No live client expired (`an_expiry_leader_that_is_cut_from_the_others_after_a_very_slow_spell_expires_nobody`). Patience does not apply to one that is seen as down.
+- Read: a leader that is up but stuck passes no barrier, and so counts no silence while the others wait. A break of 5 to 10 s with an answer
+  in the middle is no outage any more, but is excused, and is a stall if commits are quick. A replica that is behind may now hold back its
+  renewals for 20 s, but sends its clients away as soon as before.

@@ -103,6 +103,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A5: a log on etcd left its earlier entries behind](bug-a5-old-entries-left-behind.md)
 - [A5: a log on etcd was trimmed on two stores' word](bug-a5-trim-on-two-stores.md)
 - [A6: two folders went back on running machines, and writes were lost](bug-a6-known-rollbacks.md)
+- [A6: the MetaStore went on after most of its disks had gone back](bug-a6-metastore-majority-went-back.md)
 - [A7: a parent that went back served its child's old rows](bug-a7-parent-takes-back-its-childs-rows.md)
 - [A7: `recover` believed an old map](bug-a7-recover-on-an-old-map.md)
 - [A8: an import deleted rows that never expire](bug-a8-import-expiry-zero.md)
@@ -115,8 +116,10 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [B4: a shard was restored to after a split, and the map to before it](bug-b4-restore-split-with-skew.md)
 - [B4: a restore ignored its time's zone](bug-b4-restore-zone.md)
 - [B5: a watch went on from another cluster's cursor](bug-b5-cursor-of-another-cluster.md)
+- [B5: any cluster took a cursor of e51ed8b](bug-b5-cursors-from-before-an-upgrade.md)
 - [B5: a page went on in another table](bug-b5-page-of-another-table.md)
 - [A frozen leaseholder trusted its steady clock alone](bug-b6-frozen-leaseholder.md)
+- [B6: a shard of e51ed8b kept leases that had been switched off](bug-b6-leases-left-on-by-the-old-build.md)
 - [A new shard had leases, though they were switched off](bug-b6-new-shard-has-leases.md)
 - [B7: a bare log's bounds were stale](bug-b7-stale-bounds.md)
 - [B8: a recursive watch missed a deletion in silence](bug-b8-forgotten-deletion-untold.md)
@@ -125,6 +128,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [B11: values changed or matched in silence](bug-b11-values-changed.md)
 - [C1: retries of a large answer took gigabytes](bug-c1-retries-of-large-answers.md)
 - [C2: a client could use another's session](bug-c2-session-of-another-client.md)
+- [C2: a similar name could use a session from before an upgrade](bug-c2-sessions-from-before-an-upgrade.md)
 - [C3: a revoked key went on working](bug-c3-revoked-keys-work.md)
 - [C4: one client took every connection, and strangers the last files](bug-c4-connections.md)
 - [C4: HTTP/2's buffers were in no budget](bug-c4-uncharged-frames.md)
@@ -140,12 +144,17 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [C12: each expiry passed millions of deleted entries](bug-c12-expiry-tombstones.md)
 - [C12: folding the sessions stalled a shard](bug-c12-session-folds-stall.md)
 - [D3: a forgotten connection, and silent name servers](bug-d3-idle-connections-and-silent-dns.md)
+- [D3: a sequencer that got no large packets kept its place](bug-d3-sequencer-gets-no-large-packets.md)
 - [D3: a sequencer that lost its large packets kept its place](bug-d3-sequencer-loses-large-packets.md)
 - [D4: a dead client's lock was never freed](bug-d4-dead-lock-never-freed.md)
+- [D4: nothing expired while commits and barriers took over 2.5 s](bug-d4-no-expiry-on-a-very-slow-log.md)
 - [D5: a large deletion never ended while keys were added after it](bug-d5-deletion-never-ended.md)
+- [D5: a crowd of recursive watches got no answer for a minute](bug-d5-recursive-watch-storm.md)
 - [D5: with 1,024 watches open, every other call hung](bug-d5-stream-limit-hung-calls.md)
 - [D5: a watcher waited in silence for room that never came](bug-d5-watch-stuck-at-large-revision.md)
 - [D5: each watcher that was behind read every key's history](bug-d5-watchers-each-read-all-history.md)
+- [D6: sealing out took a vote, and so had to wait ten seconds](bug-d6-sealing-out-took-a-vote.md)
+- [D7: proofs were voided needlessly](bug-d7-proofs-voided.md)
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
 - [D9: a bare log's clients stayed on a node that was cut off](bug-d9-bare-log-cut-off-node.md)
 - [D9: the Rust client hung, or failed every write, until it was restarted](bug-d9-rust-client-stuck.md)
@@ -164,35 +173,57 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D14: a log on etcd starved a distant node](bug-d14-etcd-far-node.md)
 - [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
 - [E2: valid rows could not be imported](bug-e2-import-refuses-valid-rows.md)
+- [E2: the longest writes and multis were rejected as too much work](bug-e2-long-writes-and-multis.md)
 - [E3: a watch died as too old, or could not resume](bug-e3-watch-cannot-go-on.md)
 - [E4: a watch on an unreadable node was accepted, and never fired](bug-e4-exists-watch-never-fired.md)
 - [E4: a ZooKeeper quota was accepted, and ignored](bug-e4-quota-ignored.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
 - [A node with a slow wall clock issued only expired sessions](bug-e6-slow-clock-dead-sessions.md)
+- [Entries of append streams that had gone were in no budget](bug-new-abandoned-appends-uncharged.md)
 - [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
+- [With every disk filled from outside, reads are refused too (open)](bug-new-all-disks-full-no-reads.md)
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
+- [A row that changed in a replica's memory was served](bug-new-flipped-bit-in-memory.md)
+- [A flood to hundreds of bare logs holds everyone up (open)](bug-new-floods-to-many-logs.md)
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
+- [A shard with a full chain could not be trimmed](bug-new-full-chain-of-a-shard.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)
+- [A ZooKeeper Connect that landed late took the session back](bug-new-late-connect.md)
+- [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
+- [A restore gave writes that the shard had lost](bug-new-moments-after-a-rollback.md)
+- [An older build called a newer one's backup sound, and its restore never ended](bug-new-newer-backup-called-sound.md)
+- [A dead client's lock was not freed while the log was uneven](bug-new-no-expiry-on-an-uneven-log.md)
 - [One service's flood stopped all that share its name or address](bug-new-overdrawn-client-starved.md)
+- [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
+- [`recover` found no MetaStore when the map was large](bug-new-recover-large-map.md)
 - [`recover` left out the entries of a log whose move no node had saved](bug-new-recover-loses-a-moved-log.md)
 - [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
+- [A restore that was given again revived a revoked right](bug-new-restore-revives-a-right.md)
+- [A store that was tried again answered before its audit](bug-new-retried-store-answered-unaudited.md)
 - [A store that was tried again was not audited, and could replace sound ones](bug-new-retried-store-spread-its-damage.md)
 - [The old build could neither join a new node nor start on its config](bug-new-settings-refused-by-old-build.md)
 - [The control thread read rows after a skip](bug-new-skip-read-on-control-thread.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
+- [A move that was stuck for an hour shunned sound spares](bug-new-stuck-move-shuns-spares.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
+- [An untrimmed log gained an open file every four seconds](bug-new-untrimmed-log-open-files.md)
+- [An upgrade from e51ed8b cannot be taken back (open)](bug-new-upgrade-cannot-be-taken-back.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
+- [New: a voter was added in one step, and one old disk lost a write](bug-new-voter-added-in-one-step.md)
 - [A watch passed millions of deleted keys on a thread that others need](bug-new-watch-passed-tombstones.md)
+- [One writer of a table with many shards filled a node's memory](bug-new-write-buffers-grew-with-shards.md)
+- [One small etcd write can hold the home shard for seconds (open)](bug-new-write-passes-tombstones.md)
+- [A ZooKeeper read on a disk that hangs waited for ever](bug-new-zookeeper-read-hung.md)
 - [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
 - [The storm's test ran out of time on a busy machine](bug-test-storm-quadratic.md)
 - [Tests that failed on a busy machine](bug-tests-on-a-busy-machine.md)

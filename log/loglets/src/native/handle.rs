@@ -69,7 +69,10 @@ pub(crate) fn open(
         let (patience, blockage) = (service.settings.seal_out_after, service.blockage.clone());
         let for_two = service.settings.seal_out_two_after.min(patience);
         tasks.push(native.until_ended(|it| async move {
-            futures::join!(it.watch_for_deaths(patience, for_two), it.watch_for_deafness(&blockage));
+            futures::join!(
+                it.watch_for_deaths(patience, for_two),
+                it.watch_for_deafness(&blockage)
+            );
         }));
     }
     let way_in =

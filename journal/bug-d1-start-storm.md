@@ -22,3 +22,6 @@ A caller that says nothing keeps a file at the peers' port for 5 s in place of 1
 ## Seen, and left
 On such a starved machine, the controller moved a few shards for balance just after the founding. Probably the census for new shards had
 missed busy nodes.
+
+## Attacked
+One [new bug, mended](bug-new-paused-duplicate-takes-over.md). The rest was only read, and not broken.

@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use crate::dial::dial_at;
+use crate::handshake::HANDSHAKE_TIME_MAX;
 use crate::strand::Strand;
 use crate::{Lane, Peers};
 
@@ -19,12 +20,15 @@ const SILENCE_MAX: Duration = Duration::from_secs(15);
 impl Peers {
     /// Whether a process with this node's ID, other than this one, answers at `address`.
     pub async fn has_duplicate_at(&self, address: &str) -> bool {
-        let began = self.host().now();
-        while self.host().now() - began < SILENCE_MAX {
+        let mut silence = Duration::ZERO;
+        while silence < SILENCE_MAX {
+            let began = self.host().now();
             match dial_at(self, self.me(), address, Strand::first_of(Lane::Control)).await {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
                 dialled => return dialled.is_err_and(|error| is_about_duplicate(&error)),
             }
+            // If a dial took longer than it may, this process was paused, and not the other.
+            silence += HANDSHAKE_TIME_MAX.min(self.host().now() - began);
         }
         false
     }

@@ -43,15 +43,17 @@ struct Route {
 
 impl Route {
     /// A replica for a call that has had to pass the best ones by. Any other node could only pass
-    /// the call on to these, so that is left for when the client cannot reach them.
+    /// the call on to these, so that is left for when the client cannot reach them, or the call
+    /// keeps failing.
     fn detour(&self, nodes: &Nodes, tried: &[Arc<Node>]) -> Option<Arc<Node>> {
         let (open, closed): (Vec<_>, Vec<_>) =
             self.writers.iter().cloned().partition(|node| node.is_open());
         let again = || first_usable(&open, rand::random::<u32>() as usize, &[]);
         first_usable(&open, 0, tried).or_else(|| match first_usable(&closed, 0, tried) {
             Some(node) if nodes.may_open_detour() => Some(node),
+            _ if tried.len() == TRIED_MAX => None,
             Some(_) => again().or_else(|| self.writers.iter().find(|it| it.was_heard()).cloned()),
-            None => again().filter(|_| tried.len() < TRIED_MAX),
+            None => again(),
         })
     }
 }
@@ -157,5 +159,22 @@ mod tests {
         // Besides the best node of each shard, there are eight detours and five contacts.
         assert!(nodes_tried(40, 5).await.len() <= 40 + 8 + 5);
         assert!(nodes_tried(0, 0).await.len() <= 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_may_open_no_detour_turns_to_a_contact_in_the_end() {
+        let client = Client::new(["127.0.0.1:1"]).unwrap();
+        let [contact, failing, closed] =
+            [1, 2, 3].map(|port| client.nodes().at(&format!("127.0.0.1:{port}")));
+        let get = Request::Get(GetRequest::default());
+        let _in_flight = failing.link_for(&get).call(&get, Instant::now() + AGE_MAX);
+        let writers = vec![failing.clone(), closed];
+        let routes = vec![Route { last_hash: u64::MAX, readers: Vec::new(), writers }];
+        let state = Mutex::new(State { routes, is_fetching: true, ..State::default() });
+        let routes = Arc::new(Routes { table: "hosts".into(), state });
+        while client.nodes().may_open_detour() {}
+        let after = |failures| routes.pick(&client, &get, &vec![failing.clone(); failures]);
+        assert_eq!(after(TRIED_MAX - 1).address, failing.address);
+        assert_eq!(after(TRIED_MAX).address, contact.address);
     }
 }

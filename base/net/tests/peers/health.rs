@@ -262,3 +262,26 @@ fn while_many_peers_fall_silent_and_return_few_new_ones_are_taken_on() {
         assert_eq!(admitted(), 100);
     });
 }
+
+/// An open bug: see `journal/bug-new-few-slow-peers-pass-for-an-overload.md`.
+#[test]
+#[should_panic = "three slow peers passed for an overload"]
+fn three_slow_peers_among_forty_do_not_put_off_the_finding_of_a_pause() {
+    pair_for(0..1, async |sim, n1, _n2| {
+        let others = Vec::from_iter((4..43).map(NodeId));
+        let mut nodes = Vec::new();
+        for &other in &others {
+            nodes.push(Node::boot(sim, other).await);
+            n1.peers.set_address(other, format!("{other}:7000"));
+            n1.until(other, Up).await;
+        }
+        n1.keep_busy(N2);
+        others[..3].iter().for_each(|slow| sim.delay(&slow.to_string(), "n1", ms(450)));
+        for _ in 0..60 {
+            others.iter().for_each(|&other| _ = n1.peers.health(other));
+            sim.sleep(ms(1000)).await;
+        }
+        sim.machine("n2").pause();
+        assert!(n1.until(N2, Silent).await < ms(610), "three slow peers passed for an overload");
+    });
+}

@@ -4,6 +4,7 @@ mod appender;
 mod follower;
 
 use std::error::Error;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -124,7 +125,9 @@ impl Log {
         if since.elapsed() > self.patience {
             return Err(Code::Refused.because(format!("no node serves the log; {why}")));
         }
-        let pause = (since.elapsed() / 4).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+        // A dead node needs no sparing, and many may be listed before the first that lives.
+        let lost = if found_nobody(status) { Duration::ZERO } else { since.elapsed() };
+        let pause = (lost / 4).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
         tokio::time::sleep(rand::random_range(pause / 2..=pause)).await;
         Ok(())
     }
@@ -177,10 +180,18 @@ fn kept(bounds: pb::Bounds) -> Range<Position> {
     Position(bounds.first_kept)..Position(bounds.tail)
 }
 
+fn causes(status: &Status) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    std::iter::successors(status.source(), |&error| error.source())
+}
+
+fn found_nobody(status: &Status) -> bool {
+    let mut errors = causes(status).filter_map(|cause| cause.downcast_ref::<io::Error>());
+    errors.any(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
 /// Such as "connection refused", where the status itself only says "transport error".
 fn root_cause(status: &Status) -> String {
-    let causes = std::iter::successors(status.source(), |&error| error.source());
-    causes.last().map_or_else(|| status.message().into(), ToString::to_string)
+    causes(status).last().map_or_else(|| status.message().into(), ToString::to_string)
 }
 
 #[cfg(test)]
@@ -199,5 +210,23 @@ mod tests {
         };
         assert!(log.call(refuse).await.is_err());
         assert!(tries < 50, "{tries}");
+    }
+
+    /// It takes about two seconds. With growing pauses it would take over a minute.
+    #[tokio::test]
+    async fn a_long_run_of_dead_nodes_is_passed_in_time() {
+        let mut log = Log::new("events", vec!["127.0.0.1:1".into(); 200]);
+        log.patience = Duration::from_secs(30);
+        let mut dead = 0..200;
+        let ask = |mut stub: Stub, log| {
+            let is_dead = dead.next().is_some();
+            async move {
+                if is_dead {
+                    stub.locate(named(log)).await?;
+                }
+                Ok(Response::new(()))
+            }
+        };
+        log.call(ask).await.unwrap();
     }
 }

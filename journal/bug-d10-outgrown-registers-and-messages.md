@@ -34,7 +34,7 @@ log's refusal of entries, and its trim while it is down.
   64 MiB once the members are upgraded. Smaller answers are as they were.
 
 ## Attacked
-**Broken, and [mended up to 63 MiB](bug-new-recover-large-map.md).** `recover_large_map` (run): with 40 MB of chains and three disks lost, `recover` says that no node holds
+**Broken, and [mended](bug-new-recover-large-map.md).** `recover_large_map` (run): with 40 MB of chains and three disks lost, `recover` says that no node holds
 any of the MetaStore. It changes nothing, and with 4 MB it works. Both its probe and the state that it hands out would need pages.
 
 **Held.**

@@ -16,3 +16,6 @@ It asks again after ten seconds.
 
 ## Cost
 One message to itself every ten seconds, on each member.
+
+## Attacked
+Read, and held: the renewed poll is the one that other nodes already renew every two seconds.

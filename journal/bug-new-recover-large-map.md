@@ -10,11 +10,19 @@ Each node answered with its store and with all that it had heard, so with the ma
 An answer with over 1 MiB of values names each by its digest. The asker then fetches each value once, in pages, so hundreds of nodes do not each send
 the map either. `recover` waits 5 s for the answers. That uncovered [another bug](bug-new-member-deaf-on-a-large-map.md).
 
-**Still open:** the rebuilt store goes to each member in one message. Over 63 MiB `recover` now refuses, says why, and changes nothing. The mend is to send
-`ReplaceState` in pieces, as a snapshot is. That was not tried, since the members' code was being changed for other bugs at the time.
+A rebuilt store of over 63 MiB goes to the members in pieces. None takes it up until all have theirs, and each checks the whole by its digest.
 
 ## Tests
-`a_store_that_takes_most_of_a_message_is_rebuilt`. `a_store_that_is_larger_than_a_message_is_rebuilt` is expected to fail.
+`a_store_that_takes_most_of_a_message_is_rebuilt`. `a_store_that_is_larger_than_a_message_is_rebuilt` was expected to fail until there were pieces.
 
 ## Cost
-Two new requests. A node of e51ed8b is asked, and answered, in the old way.
+Four new requests. A node of e51ed8b is asked, and answered, in the old way, but cannot be given over 63 MiB.
+
+## Attacked
+Read, and held: a value that changes between the probe and its page drops that node's answer, and never mixes two states.
+
+Run, and held: `an_operator_rebuilds_a_store_whose_quorums_are_narrowed`, with two of the [core](bug-d6-sealing-out-took-a-vote.md) away or emptied. If the
+survivor was the leader, it says so for six seconds after the loss, and a rebuilding is refused until then. The test first waited five.
+
+`rebuild_a_store_of` was changed with the poller's fix: the survivor has its second copy from a saved map, and no longer from a watch. It is as strict, since
+its answer has each value twice either way and the same values are checked.

@@ -31,6 +31,8 @@ use crate::{AdminError, MEMBERS_MAX, Settings};
 
 const ENQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
 const SETTLE_TIME_MAX: Duration = Duration::from_secs(15);
+/// A founding is given again for this long, while its members are merely slow.
+const FOUNDING_TIME_MAX: Duration = Duration::from_secs(120);
 const SETTLE_CHECK: Duration = Duration::from_millis(10);
 
 /// One node's MetaStore: always a client, and a member if it has been made one. Dropping it stops
@@ -72,6 +74,22 @@ impl Meta {
     /// version 1. Returns once they all vote. If they hold the work of an earlier call with the
     /// same arguments, this only waits for that to finish.
     pub async fn found(
+        &self,
+        members: Vec<NodeId>,
+        initial: Vec<(String, Bytes)>,
+    ) -> Result<(), AdminError> {
+        let host = self.client.peers.host();
+        let deadline = host.now() + FOUNDING_TIME_MAX;
+        loop {
+            match self.try_founding(members.clone(), initial.clone()).await {
+                Err(AdminError::Unfinished | AdminError::Absent(CallError::TimedOut(_)))
+                    if host.now() < deadline => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_founding(
         &self,
         members: Vec<NodeId>,
         initial: Vec<(String, Bytes)>,

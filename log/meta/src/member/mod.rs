@@ -40,7 +40,9 @@ use openraft::errors::Fatal;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 pub use slot::MemberSlot;
-pub use slot_messages::{AskCluster, Enquire, Found, Occupancy, ReplaceState};
+pub use slot_messages::{
+    AskCluster, Enquire, Found, Occupancy, ReplaceState, ReplaceWithStaged, StagePiece,
+};
 use stratum_host::Host;
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::{BootId, NodeId};

@@ -9,13 +9,15 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_net::{Handler, Peers, Responder};
-use stratum_types::{BootId, DataStamp};
+use stratum_types::{BootId, DataStamp, wire};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::gate::{Admission, Gate};
 use super::proof::Voided;
 use super::slot_messages::{
-    AskCluster, Enlist, Enquire, Found, Occupancy, ReplaceState, first_log,
+    AskCluster, Enlist, Enquire, Found, Occupancy, ReplaceState, ReplaceWithStaged, StagePiece,
+    first_log,
 };
 use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
@@ -27,7 +29,8 @@ use crate::view::Directory;
 /// Clients' operations in progress on one member. More are turned away.
 const OPERATIONS_MAX: usize = 4096;
 
-type Replacement = (Contents, Responder<ReplaceState>);
+/// With what to call once it is durable.
+type Replacement = (Contents, Box<dyn FnOnce() + Send>);
 
 struct Taken {
     founding: Founding,
@@ -46,6 +49,8 @@ pub struct MemberSlot {
     running: Mutex<Option<Task>>,
     room: Arc<Semaphore>,
     disk_failed: Notify,
+    /// The pieces of a rebuilt store that have come so far.
+    staged: Mutex<Vec<u8>>,
 }
 
 impl MemberSlot {
@@ -68,6 +73,7 @@ impl MemberSlot {
             running: Mutex::default(),
             room: Arc::new(Semaphore::new(OPERATIONS_MAX)),
             disk_failed: Notify::new(),
+            staged: Mutex::default(),
         });
         if let Some(contents) = contents {
             contents.membership().inspect(|it| slot.node.directory.growth().note(it));
@@ -114,7 +120,7 @@ impl MemberSlot {
 
     pub fn listen(self: &Arc<Self>) -> Vec<Handler> {
         let peers = &self.node.peers;
-        let [a, b, c, d, e, f] = std::array::from_fn(|_| self.clone());
+        let [a, b, c, d, e, f, g, h] = std::array::from_fn(|_| self.clone());
         let owner = peers.owner().clone();
         vec![
             peers.serve(move |_, AskCluster, responder| responder.reply(&owner.cluster())),
@@ -123,9 +129,16 @@ impl MemberSlot {
             peers.serve(move |_, enlist, responder| c.enlist(enlist, responder)),
             peers.serve(move |_, ask, responder| d.ask(ask, responder)),
             peers.serve(move |from, poll, responder| e.node.feed.poll(from, poll, responder)),
-            peers.serve(move |_, replace_state, responder| {
-                f.replace_state(replace_state, responder)
+            peers.serve(move |_, ReplaceState(contents), responder| {
+                f.replace_state((contents, Box::new(move || responder.reply(&()))))
             }),
+            peers.serve(move |_, StagePiece { offset, bytes }, responder| {
+                let mut staged = g.staged.lock();
+                staged.truncate(offset);
+                staged.extend_from_slice(&bytes);
+                responder.reply(&());
+            }),
+            peers.serve(move |_, staged, responder| h.replace_with_staged(staged, responder)),
         ]
     }
 
@@ -151,14 +164,24 @@ impl MemberSlot {
         }
     }
 
-    fn replace_state(
+    fn replace_with_staged(
         self: &Arc<Self>,
-        ReplaceState(contents): ReplaceState,
-        responder: Responder<ReplaceState>,
+        ReplaceWithStaged(digest): ReplaceWithStaged,
+        responder: Responder<ReplaceWithStaged>,
     ) {
+        let staged = std::mem::take(&mut *self.staged.lock());
+        match (xxh3_64(&staged) == digest).then(|| wire::decode(&staged)) {
+            Some(Ok(contents)) => {
+                self.replace_state((contents, Box::new(move || responder.reply(&true))))
+            }
+            _ => responder.reply(&false),
+        }
+    }
+
+    fn replace_state(self: &Arc<Self>, (contents, confirm): Replacement) {
         let taken = self.take(Contents::blank(contents.founding, self.fresh), Admission::Full);
         if let Some(taken) = taken.filter(|taken| taken.id == contents.me) {
-            let _ = taken.replace_state.try_send((contents, responder));
+            let _ = taken.replace_state.try_send((contents, confirm));
         }
     }
 
@@ -235,7 +258,7 @@ impl MemberSlot {
             let member = Member::start(self.node.clone(), storage.clone(), gate).await?;
             let handlers = member.listen();
             *self.member.lock() = Some(member.clone());
-            let (contents, responder) = tokio::select! {
+            let (contents, confirm) = tokio::select! {
                 biased;
                 why = member.run() => return Err(why),
                 Some(replacement) = replacements.recv() => replacement,
@@ -254,7 +277,7 @@ impl MemberSlot {
             storage.replace(contents);
             storage.change(Change::ResetTokens(self.node.peers.host().random()));
             flush().await?;
-            responder.reply(&());
+            confirm();
             admission = Admission::Full;
         }
     }

@@ -8,20 +8,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_log::Versioned;
 use stratum_types::{NodeId, wire};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{RecoverySurvey, SurvivingState, list};
 use crate::AdminError;
-use crate::member::ReplaceState;
+use crate::member::{ReplaceState, ReplaceWithStaged, StagePiece};
 use crate::raft::{Ballot, LogId, MemberId, Membership, SnapshotMeta, Vote, fence};
 use crate::storage::{Contents, Snapshot};
 
 /// More elections, entries or writes than the lost members can have had without the others.
 pub(super) const LEAP: u64 = 1_000_000_000;
-/// It goes in one message.
-const STATE_BYTES_MAX: usize = 63 << 20;
+/// A store up to this size goes in one message, which the first release takes too.
+const WHOLE_BYTES_MAX: usize = 63 << 20;
+const PIECE_BYTES_MAX: usize = 8 << 20;
 const REPLACE_STATE_TIME_MAX: Duration = Duration::from_secs(30);
 
 impl RecoverySurvey {
@@ -44,24 +47,39 @@ impl RecoverySurvey {
             return refuse(format!("most members must run; start more of {absent}, if only empty"));
         }
         let snapshot = self.snapshot(best, values);
-        if snapshot.registers.len() > STATE_BYTES_MAX {
-            let size = snapshot.registers.len() >> 20;
-            return refuse(format!(
-                "it has {size} MiB, and at most {} can be handed out; bring back the disks that it \
-                 awaits, or restore a backup",
-                STATE_BYTES_MAX >> 20
-            ));
-        }
         let last = snapshot.meta.last_log_id;
         let vote = last.map(|last| Vote::new(last.leader_id.term, last.leader_id.node_id));
-        let replace_state = async |me: MemberId| {
+        let states = present.into_iter().map(|me| {
             let (snapshot, blank) = (Some(snapshot.clone()), Contents::blank(best.founding, me));
-            let contents = Contents { vote, snapshot, purged: last, ..blank };
-            self.peers.call(me.node, &ReplaceState(contents), REPLACE_STATE_TIME_MAX).await
-        };
-        try_join_all(present.into_iter().map(replace_state)).await?;
+            Contents { vote, snapshot, purged: last, ..blank }
+        });
+        if snapshot.registers.len() <= WHOLE_BYTES_MAX {
+            let replace = |it: Contents| {
+                self.peers.call(it.me.node, &ReplaceState(it), REPLACE_STATE_TIME_MAX)
+            };
+            try_join_all(states.map(replace)).await?;
+        } else {
+            // No member changes until all have their pieces.
+            let staged = try_join_all(states.map(|it| self.stage(it))).await?;
+            let replace = |(node, digest)| {
+                self.peers.call(node, &ReplaceWithStaged(digest), REPLACE_STATE_TIME_MAX)
+            };
+            if try_join_all(staged.into_iter().map(replace)).await?.contains(&false) {
+                return refuse("a member has lost what it was sent; give the command again".into());
+            }
+        }
         self.peers.host().mark("meta.rebuilt");
         Ok(())
+    }
+
+    /// Returns the member's node, and the digest of what that was sent.
+    async fn stage(&self, contents: Contents) -> Result<(NodeId, u64), AdminError> {
+        let (node, whole): (_, Bytes) = (contents.me.node, wire::encode(&contents));
+        for offset in (0..whole.len()).step_by(PIECE_BYTES_MAX) {
+            let bytes = whole.slice(offset..whole.len().min(offset + PIECE_BYTES_MAX));
+            self.peers.call(node, &StagePiece { offset, bytes }, REPLACE_STATE_TIME_MAX).await?;
+        }
+        Ok((node, xxh3_64(&whole)))
     }
 
     fn snapshot(&self, best: &SurvivingState, values: BTreeMap<String, Versioned>) -> Snapshot {

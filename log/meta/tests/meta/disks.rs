@@ -134,9 +134,7 @@ fn a_store_that_takes_most_of_a_message_is_rebuilt() {
     rebuild_a_store_of(40);
 }
 
-/// An open bug: see `journal/bug-new-recover-large-map.md`.
 #[test]
-#[should_panic = "can be handed out"]
 fn a_store_that_is_larger_than_a_message_is_rebuilt() {
     rebuild_a_store_of(70);
 }
@@ -158,6 +156,9 @@ fn rebuild_a_store_of(megabytes: u8) {
         }
         cluster.sim.sleep(millis(5_000)).await;
         cluster.rebuild(2).await.unwrap();
+        cluster.until_caught_up(1..=3).await;
+        cluster.machine(3).lose_power();
+        cluster.boot(3).await;
         cluster.until_caught_up(1..=3).await;
         let listed = cluster.on(3, async |meta| meta.list("k").await).await.unwrap();
         assert!((0..megabytes).all(|key| listed[&format!("k{key}")].value == value(key)));
@@ -221,6 +222,20 @@ fn slow_disks_cost_only_time() {
             cluster.sim.sleep(sync * 30).await;
             [leader, dead].into_iter().for_each(|node| cluster.machine(node).kill());
             write_through(b, "after two deaths").await;
+        });
+    }
+}
+
+#[test]
+fn a_founding_outlasts_a_disk_that_stalls() {
+    for members in [1, 3] {
+        for_seeds(0..5, members, async |cluster| {
+            let stalling = async {
+                cluster.machine(members).set_disk_hung(true);
+                cluster.sim.sleep(millis(25_000)).await;
+                cluster.machine(members).set_disk_hung(false);
+            };
+            tokio::join!(biased; stalling, cluster.found(members));
         });
     }
 }

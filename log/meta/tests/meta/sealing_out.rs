@@ -203,3 +203,39 @@ fn a_member_whose_vote_an_older_build_took_gets_it_back() {
         cluster.until("it votes", || cluster.status(5).voting).await;
     });
 }
+
+/// Two of the core are away, or have lost their disks as has one of the others. Those that are away
+/// return after the rebuilding.
+#[test]
+fn an_operator_rebuilds_a_store_whose_quorums_are_narrowed() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], kept).await;
+        if cluster.sim.chance(0.5) {
+            [b, c].iter().for_each(|&node| cluster.machine(node).lose_power());
+            cluster.machine(kept).lose_power();
+            cluster.boot(kept).await;
+            [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+            cluster.sim.sleep(millis(5_000)).await;
+            cluster.rebuild(d).await.unwrap();
+            check_that_it_serves(&cluster, &[kept, d, e]).await;
+            for node in [b, c] {
+                cluster.boot(node).await;
+            }
+        } else {
+            [b, c, d].iter().for_each(|&node| cluster.machine(node).wipe());
+            cluster.machine(e).resume();
+            for node in [b, c, d] {
+                cluster.boot(node).await;
+            }
+            // A survivor that led takes some seconds to find that it no longer does.
+            cluster.sim.sleep(millis(10_000)).await;
+            cluster.rebuild(d).await.unwrap();
+            check_that_it_serves(&cluster, &[d]).await;
+        }
+        cluster.until_caught_up(1..=5).await;
+        assert_eq!(cluster.read(b, "j").await.unwrap().value, "v");
+        check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
+    });
+}

@@ -43,3 +43,6 @@ Run, and a limit: a seal cut off all of a log's first segment, which was therefo
 Run, and held: `recover_ends_after_any_changes` makes random moves, splits, seals and writes that the members miss, cuts the power in their midst,
 mostly loses the saved maps, wipes up to two more disks, and half of the time cuts the first `recover` short. On 200 seeds it always ended, with every
 flushed row. So the one hang that the list of defects tells of did not show again. It may have been [the wait for a leaver](bug-d13-recover-waits-for-leaver.md).
+
+Run on real processes, and held: 15 nodes of e51ed8b, a move and a seal that two members missed, three members' disks lost, and then the upgrade. `recover` found
+every entry at its position, and a table's unflushed row.

@@ -15,7 +15,7 @@ mended before the parent serves, so a `recover` that is cut short can be given a
 If nothing of the parent has the fork, it used to serve the rows as they were before it, while the child's stores lay unused. So `recover` also asks
 every node for its stores of shards that the map lacks. Such a store says what it inherited. It is the parent's child if that is the top of the
 parent's ranges, and if both are in one era: in another, an earlier recovery went on without it, and the parent's rows are the newer.
-If all stores of an elder child are lost, a younger one is not at the top, and is not found (by reading).
+If all stores of an elder child are lost, a younger one is not at the top: that is [another bug](bug-new-recover-loses-a-younger-child.md).
 
 ## Tests
 `recover_finds_the_splits_that_no_map_knows_of` and `recover_finishes_a_split_that_no_map_knows_of` failed without the fix on each of four

@@ -5,6 +5,7 @@
 //! along without their knowing. Both halves then sweep out what is the other's, and ask the reclaim
 //! service for the space.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -121,15 +122,25 @@ impl Split {
         given: Vec<(LogId, Vec<Slice>)>,
         due: Option<Fork>,
     ) {
+        // A shard gives away its top first, and the fork may stand in for a child that was lost.
+        let forked = due.iter().flat_map(|fork| &fork.slices);
+        let forked = BTreeMap::from_iter(forked.map(|slice| (slice.dataset, slice.first_hash)));
+        let is_below = |it: &Slice| forked.get(&it.dataset).is_some_and(|&at| it.first_hash < at);
+        let (younger, elder) = given.into_iter().partition(|it| it.1.iter().any(is_below));
+        Self::cede_all(txn, elder);
+        if let Some(fork) = due.filter(|fork| !txn.ownership().has_child(fork.child)) {
+            let _its_entry_fails_too = Self::record_fork(txn, &fork, position);
+        }
+        Self::cede_all(txn, younger);
+    }
+
+    fn cede_all(txn: &mut LayerTxn, given: Vec<(LogId, Vec<Slice>)>) {
         for (child, slices) in given {
             let mut ownership = txn.ownership().clone();
             if !ownership.has_child(child) {
                 ownership.cede(&slices, child);
                 txn.set_ownership(ownership);
             }
-        }
-        if let Some(fork) = due.filter(|fork| !txn.ownership().has_child(fork.child)) {
-            let _its_entry_fails_too = Self::record_fork(txn, &fork, position);
         }
     }
 

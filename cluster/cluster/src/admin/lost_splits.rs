@@ -155,15 +155,49 @@ impl Node {
         orphans.retain(|(_, (_, it))| it.era == own.era || own.position == Position::ZERO);
         // IDs rise, so a child comes before its own children, and before the parent's next.
         orphans.sort_by_key(|(_, (child, _))| *child);
+        orphans.dedup_by_key(|(_, (child, it))| (*child, it.ownership.inherited().len()));
         for (_, (child, state)) in orphans {
             let slices = state.ownership.inherited().to_vec();
-            let is_own = is_top_of(&self.map(), parent, child, &slices);
-            if is_own {
-                let fork = Fork { child, start: start_of_log_at(state.position), slices };
-                self.record_lost_split(SplitPlan { parent, fork }, false, found).await?;
+            if left_above(&self.map(), parent, child, &slices).is_none() {
+                continue;
             }
+            // It came first, and the map may not have its routes yet.
+            let unfinished = unfinished_split_of(&self.map(), parent);
+            if let Some(plan) = unfinished {
+                self.record_lost_split(plan.clone(), true, found).await?;
+                self.reroute(&plan).await.map_err(unavailable)?;
+            }
+            let Some(above) = left_above(&self.map(), parent, child, &slices) else { continue };
+            if !above.is_empty() {
+                if self.is_splitting(parent) {
+                    found.caveats.push(format!(
+                        "{parent} serves the rows that it gave to {child} as they were before \
+                         that split, since too much is lost of its other children. The newer rows \
+                         are in stores/{child}"
+                    ));
+                    continue;
+                }
+                self.replace_lost_child(parent, own.position, above, found).await?;
+            }
+            let fork = Fork { child, start: start_of_log_at(state.position), slices };
+            self.record_lost_split(SplitPlan { parent, fork }, false, found).await?;
         }
         Ok(())
+    }
+
+    /// Nothing is left of the child that took `slices`, and `parent` cannot keep hashes above a
+    /// younger child's. So it forks once more, and a new child has those rows as they were.
+    async fn replace_lost_child(
+        &self,
+        parent: LogId,
+        position: Position,
+        slices: Vec<Slice>,
+        found: &mut Findings,
+    ) -> Result<(), AdminError> {
+        let (chain, start) = (self.chain(parent).await?, child_start(position));
+        let child = self.claim_log(Chain::starting_at(start, chain.live().config.clone())).await?;
+        let fork = Fork { child, start, slices };
+        self.record_lost_split(SplitPlan { parent, fork }, true, found).await
     }
 
     async fn record_lost_split(
@@ -251,16 +285,30 @@ fn accounted_for(map: &Map) -> Vec<LogId> {
         .collect()
 }
 
-/// Whether a split of `parent` may have given `child` these: the top of its range of each dataset
-/// that is left. A `recover` that was cut short may have rerouted some.
-fn is_top_of(map: &Map, parent: LogId, child: LogId, slices: &[Slice]) -> bool {
-    let datasets = map.datasets.values().flat_map(|by_name| by_name.values());
-    let fits = Vec::from_iter(datasets.filter_map(|dataset| {
-        let slice = slices.iter().find(|slice| slice.dataset == dataset.id)?;
-        let range = dataset.ranges.iter().find(|range| range.last_hash == slice.last_hash);
-        Some(range.is_some_and(|it| {
-            it.shard == child || (it.shard == parent && it.first_hash < slice.first_hash)
-        }))
-    }));
-    !fits.is_empty() && !fits.contains(&false)
+/// Either half's record may lack it.
+fn unfinished_split_of(map: &Map, parent: LogId) -> Option<SplitPlan> {
+    map.shards.values().filter_map(|it| it.lineage.split.clone()).find(|it| it.parent == parent)
+}
+
+/// What `parent` has above the `slices` of `child`, and so must have given to an elder child. `None`
+/// unless they lie in its range of each dataset that is left. A `recover` that was cut short may have
+/// rerouted some.
+fn left_above(map: &Map, parent: LogId, child: LogId, slices: &[Slice]) -> Option<Vec<Slice>> {
+    let mut above = None;
+    for dataset in map.datasets.values().flat_map(|by_name| by_name.values()) {
+        let Some(slice) = slices.iter().find(|it| it.dataset == dataset.id) else { continue };
+        let (range, above) =
+            (dataset.range_of(slice.last_hash), above.get_or_insert_with(Vec::new));
+        if range.shard == child {
+            continue;
+        }
+        if range.shard != parent || range.first_hash >= slice.first_hash {
+            return None;
+        }
+        if range.last_hash > slice.last_hash {
+            let (first_hash, last_hash) = (slice.last_hash + 1, range.last_hash);
+            above.push(Slice { dataset: dataset.id, first_hash, last_hash });
+        }
+    }
+    above
 }

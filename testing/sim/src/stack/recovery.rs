@@ -267,6 +267,66 @@ pub fn recover_finds_the_children_that_nothing_of_their_parent_tells_of(
     })
 }
 
+/// All that is left of the parent is from before it split twice, and nothing is left of the first
+/// child. So its rows come from the parent, and the second child's from its own stores.
+pub fn recover_finds_a_child_whose_elder_is_lost(sim: &Sim) -> Result<(), String> {
+    lose_every_other_child(sim, 1)
+}
+
+/// The same, and then again with a third child and a fourth.
+pub fn recover_finds_two_children_whose_elders_are_lost(sim: &Sim) -> Result<(), String> {
+    lose_every_other_child(sim, 2)
+}
+
+fn lose_every_other_child(sim: &Sim, pairs: usize) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        let dataset = stage.newest::<Table>(table::NAME).expect("it was made");
+        let hash = |name: &String| table::place_of(name.as_bytes()).hash;
+        let range = dataset.ranges.iter().find(|it| it.shard == SHARD).expect("it has some");
+        // Three names for each child, oldest first, and then for the parent.
+        let (mut early, mut late, mut last_hash) = (Vec::new(), Vec::new(), range.last_hash);
+        for child in 0..=2 * pairs {
+            let kept = range.first_hash.midpoint(last_hash);
+            let names = (0..).map(|index| format!("p{index}"));
+            let names = names.filter(|it| (kept + 1..=last_hash).contains(&hash(it))).take(3);
+            if child % 2 == 0 {
+                early.extend(names)
+            } else {
+                late.extend(names)
+            }
+            last_hash = kept;
+        }
+        let write = async |names: &[String]| {
+            let served = stage.served::<Table>(THIRD_FIVE[0]).expect("it is up");
+            for name in names.iter().cloned() {
+                let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+                written.expect("a majority runs").expect("a plain put");
+            }
+            sim.sleep(ms(12_000)).await;
+        };
+        write(&early).await;
+        let splitting = async |node: &Node| {
+            let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+            for _ in 0..pairs {
+                node.split_shard(SHARD).await?;
+                let younger = node.split_shard(SHARD).await?;
+                node.move_shard(younger, THIRD_FIVE.into()).await?;
+            }
+            write(&late).await;
+            scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
+            SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(())
+        };
+        scene.recover_after(splitting).await;
+        sim.sleep(ms(20_000)).await;
+        assert!(!scene.node(MEMBERS[0]).is_splitting(SHARD));
+        scene.assert_rows_of([late, early].concat()).await;
+    })
+}
+
 /// The child has split too, and has gone elsewhere.
 pub fn recover_finds_the_splits_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 15, async |scene| {

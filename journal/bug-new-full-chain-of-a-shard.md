@@ -17,3 +17,9 @@ By reading, one case is left. A split that is unfinished forbids any trim, and o
 
 ## Cost
 During an outage each replica asks the others for their progress, and not only one.
+
+## Attacked
+Run, and broken: it trimmed [what the backup still needed](bug-new-backup-hole-after-an-outage.md). That is mended.
+
+Read, and held: every replica needs a quorum's fresh word for a trim, a parent with an unreleased child counts for none, and one that begins to trim gives
+each other replica its full time.

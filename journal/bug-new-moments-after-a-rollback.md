@@ -20,5 +20,7 @@ That test was expected to fail, and passes. `an_idle_shard_loses_no_moment_to_a_
 `a_busy_shard_loses_no_moment_to_a_restart_of_all` guard the cost.
 
 ## Cost
-A hole remains possible with no rollback: an idle shard's first new writes are flushed but not yet shipped, and then all its replicas restart. The moments from
-the last shipment until the new snapshot begins are refused. In return, an idle shard takes no snapshot at a restart. No format changed.
+An idle shard takes no snapshot at a restart any more. No format changed.
+
+## Attacked
+Run, and broken: the rule left [holes with no rollback](bug-new-backup-hole-after-a-restart.md). They are mended.

@@ -18,3 +18,6 @@ a backup that goes on through a rolling upgrade.
 
 ## Cost
 Format 4 is new. e51ed8b may also refuse the last round of the log before a shard was raised, since a restore reads one round past its moment.
+
+## Attacked
+Read, and held. A segment takes the shard's format after its entries were applied, and a format never falls, so no object claims an older one than its contents have.

@@ -15,3 +15,7 @@ A client's register is written only if it never was. A revocation leaves an empt
 
 ## Cost
 A client whose rights an operator sets before the restore has ended keeps just those, and gets none from the backup.
+
+## Attacked
+Read, and held. Every change of rights writes the client's register, also one that leaves it as it was, and a rebuilt MetaStore keeps empty registers. So no repeat
+revives a right. One is lost only as under Cost.

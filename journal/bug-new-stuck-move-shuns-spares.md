@@ -16,3 +16,6 @@ function. A simulation of the whole hour took minutes and ran into the simulator
 
 ## Cost
 None.
+
+## Attacked
+Read. Nothing was found that harms data. A move that is stuck in its seal, with every newcomer ready, now shuns nobody, and goes on trying.

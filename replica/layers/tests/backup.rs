@@ -1,9 +1,10 @@
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_layers::time::Time;
 use stratum_services::backup::{
     Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
@@ -395,6 +396,87 @@ fn an_idle_shard_loses_no_moment_to_a_restart_of_all_or_a_new_plan() {
             rig.check_restore(rig.rung[55]).await;
         });
     }
+}
+
+/// Its first new writes are flushed and not shipped. Then all restart, and the leader may be one that
+/// has lost its disk.
+#[test]
+fn an_idle_shard_loses_no_moment_to_a_restart_between_a_flush_and_its_shipment() {
+    for is_emptied in [false, true] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+            rig.write_for(1, 5).await;
+            sim.sleep(10 * SECOND).await;
+            assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+            rig.archive.is_down.store(true, Relaxed);
+            rig.write_for(1, 3).await;
+            (1..=3).for_each(|node| rig.shard.machine(node).lose_power());
+            if is_emptied {
+                rig.shard.machine(1).wipe();
+            }
+            for node in (1..=3).rev() {
+                rig.shard.restart(node).await;
+                rig.assign(node);
+            }
+            sim.sleep(5 * SECOND).await;
+            rig.archive.is_down.store(false, Relaxed);
+            rig.write_for(1, 5).await;
+            rig.check_restore(rig.rung[65]).await;
+        });
+    }
+}
+
+/// The first release trims to the archive's very end, and takes no notes.
+#[test]
+fn an_upgrade_of_all_at_once_leaves_no_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 3).await;
+        for machine in (1..=3).map(|node| rig.shard.machine(node)) {
+            let is_note = |path: &Path| path == Path::new("idle-s1");
+            machine.lose_power();
+            machine.restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_note));
+        }
+        rig.archive.is_down.store(false, Relaxed);
+        let names = Vec::from_iter(rig.archive.objects.lock().keys().cloned());
+        for name in names.iter().filter(|name| name.contains("/log/")) {
+            let entries: Vec<Bytes> = rig.vault.get(name).await.unwrap();
+            rig.vault.put(name, &entries).await.unwrap();
+        }
+        for node in 1..=3 {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        rig.write_for(1, 5).await;
+        rig.check_restore(rig.rung[65]).await;
+    });
+}
+
+/// The leader dies with entries unshipped, and the log is down for longer than a pin is honoured.
+#[test]
+fn a_long_outage_of_the_log_leaves_no_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 3).await;
+        rig.shard.machine(1).lose_power();
+        (2..=3).for_each(|node| rig.shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(3 * CATCH_UP_MAX).await;
+        (2..=3).for_each(|node| rig.shard.log.set_cut_off(NodeId(node), false));
+        rig.shard.log.set_leader(NodeId(2));
+        rig.write_for(2, 1).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(2, 5).await;
+        rig.check_restore(rig.rung[65]).await;
+    });
 }
 
 /// The stores have flushed more than was shipped, so the log is trimmed as far as the backup lets it.

@@ -176,12 +176,19 @@ impl Trim {
 
     async fn keep_trimming(&self) {
         let (host, log) = (self.context.host(), self.context.log());
-        let (mut claimants, mut samples) = (BTreeMap::new(), VecDeque::new());
+        let (mut claimants, mut samples) = (BTreeMap::<_, Claimant>::new(), VecDeque::new());
+        let (mut looked, mut was_down) = (host.now(), false);
         loop {
             host.sleep(self.settings.flush_every / 4).await;
             self.take_sample(&mut samples);
+            // Nobody can catch up on a log that is down, or ship it. And it takes no more room.
+            let (now, is_down) = (host.now(), log.check().is_err());
+            if (was_down || is_down) && !self.context.quota().is_any_short() {
+                claimants.values_mut().for_each(|it| it.goal_due = it.goal_due + (now - looked));
+            }
+            (looked, was_down) = (now, is_down);
             // A log may be down for want of a trim, and then its dead leader is never replaced.
-            let may_trim = log.members().leader == self.context.me() || log.check().is_err();
+            let may_trim = log.members().leader == self.context.me() || is_down;
             if !may_trim || log.trimmed() == log.committed() {
                 claimants.clear();
                 continue;

@@ -10,6 +10,7 @@ mod archive;
 mod bases;
 mod catalog;
 mod forks;
+mod idle;
 mod restore;
 mod shipper;
 mod vault;
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 
 pub use self::archive::{Archive, MemoryArchive};
 pub use self::catalog::{Catalog, Reach};
+use self::idle::{AskIdleNote, IdleNote};
 pub use self::restore::Recipe;
 use self::shipper::just_before;
 pub use self::vault::{BackupError, BackupId, Vault};
@@ -76,8 +78,8 @@ pub struct Backup {
     /// Up to where some leader has shipped this job's log, as this replica last heard since it
     /// started.
     heard_shipped: watch::Sender<Position>,
-    /// Where this replica last saw that all was shipped, under any job, and the log's time there.
-    idle_at: Mutex<Option<(Position, WallTime)>>,
+    /// Where this replica last saw that all was shipped, under any job. It is on disk too.
+    idle_note: Mutex<Option<IdleNote>>,
     /// While this replica leads: when the archive should next be up to date.
     due: Mutex<Option<Instant>>,
     /// Since when each other part that a restore needs has been failing.
@@ -86,9 +88,9 @@ pub struct Backup {
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (idle_at, due, held_up) = Default::default();
+        let (idle_note, due, held_up) = Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
-        Self { context, job: watch::Sender::new(None), heard_shipped, idle_at, due, held_up }
+        Self { context, job: watch::Sender::new(None), heard_shipped, idle_note, due, held_up }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -132,14 +134,13 @@ impl Backup {
         let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
         loop {
             let shipped = *self.heard_shipped.borrow();
-            let _pin = self.context.view().ok().map(|view| {
-                let is_idle = view.position() == shipped;
-                if is_idle {
-                    *self.idle_at.lock() = Some((shipped, (job.latest_before)(shipped)));
-                }
-                let needed = if is_idle { shipped } else { just_before(shipped) };
-                self.context.pin(needed.max(self.context.log().trimmed()))
-            });
+            let applied = self.context.view().ok().map(|view| view.position());
+            let is_noted = self.has_noted_idle_at(shipped);
+            let needed = if is_noted { shipped } else { just_before(shipped) };
+            let _pin = applied.map(|_| self.context.pin(needed.max(self.context.log().trimmed())));
+            if applied == Some(shipped) && !is_noted {
+                self.note_idle_at(job, shipped).await;
+            }
             self.context.host().sleep(TICK).await;
         }
     }
@@ -188,6 +189,11 @@ impl Service for Backup {
         &[Rule::Needs("time", "a restore stops at the first entry whose time is after its moment")];
 
     async fn run(self: Arc<Self>) {
+        self.load_idle_note().await;
+        let backup = self.clone();
+        let _serving = self.context.peers().serve(move |_, AskIdleNote, responder| {
+            responder.reply(&*backup.idle_note.lock());
+        });
         let mut jobs = self.job.subscribe();
         loop {
             let job = jobs.borrow_and_update().clone();

@@ -59,7 +59,11 @@ impl Backup {
                 ));
             }
             let is_own = match end == trimmed {
-                true => self.is_older_than(job, catalog, end),
+                // A shard that went back wrote those entries after the archive last heard of it.
+                true => {
+                    self.is_older_than(job, end, catalog.last_reach()).await
+                        || ends_in_first_format(job, catalog, end).await?
+                }
                 false => self.has_last_entry_of(job, catalog, end).await?,
             };
             if is_own {
@@ -73,13 +77,6 @@ impl Backup {
         }
         // One entry early, so that the next leader has one to compare.
         Ok(just_before(position).max(trimmed))
-    }
-
-    /// For when no entry is left to compare, as is usual when idle. A shard that went back has
-    /// written its entries before `end` since the archive last heard of it.
-    fn is_older_than(&self, job: &Job, catalog: &Catalog, end: Position) -> bool {
-        let noted = self.idle_at.lock().filter(|&(at, _)| at == end);
-        noted.map_or_else(|| (job.latest_before)(end), |(_, time)| time) <= catalog.last_reach()
     }
 
     /// Entries carry their time and their proposer's numbers, so one stands for all before it.
@@ -165,6 +162,20 @@ impl Backup {
         for node in self.context.log().members().replicas {
             self.context.peers().send(node, &Shipped(shipped));
         }
+    }
+}
+
+/// The first release trims to the archive's very end and takes no notes, so an upgrade has to trust it.
+async fn ends_in_first_format(
+    job: &Job,
+    catalog: &Catalog,
+    end: Position,
+) -> Result<bool, BackupError> {
+    let segment = catalog.segments.iter().rfind(|segment| segment.reach.until == end);
+    let rows = catalog.bases.last().map(|base| base.part_name(job.shard, 0));
+    match segment.map(|segment| segment.name(job.shard)).or(rows) {
+        Some(name) => job.vault.is_in_first_format(&name).await,
+        None => Ok(false),
     }
 }
 

@@ -114,7 +114,7 @@ impl Flood<'_> {
             proposing
                 .by(ClientId(1))
                 .then(move |answer| _ = taken.fetch_add(answer.is_ok().into(), Relaxed));
-            if number % 100 == 0 {
+            if number.is_multiple_of(100) {
                 self.coordinate(1 + number as u32 / 100 % 2);
             }
             self.sim.sleep(SECOND / (2 * COMMANDS_MAX as u32)).await;
@@ -195,6 +195,17 @@ fn a_replica_that_dies_or_hangs_while_it_catches_up_holds_nobody_back() {
             assert!(flood.go_on_for(5).await >= 85);
         });
     }
+}
+
+#[test]
+fn a_replica_that_gains_well_by_itself_holds_nobody_back_even_if_it_has_asked() {
+    after_an_absence(&[1], 150, async |flood| {
+        flood.go_on_for(1).await;
+        flood.shard.machine(3).set_isolated_work_hung(true);
+        flood.go_on_for(3).await;
+        flood.shard.machine(3).set_isolated_work_hung(false);
+        assert!(flood.go_on_for(30).await >= 95);
+    });
 }
 
 #[test]

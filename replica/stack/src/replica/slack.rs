@@ -33,6 +33,8 @@ const CYCLE: Duration = Duration::from_secs(30);
 const UNPACED: Duration = Duration::from_millis(1500);
 /// A replica that plays less than this share of that would gain too little.
 const HOPELESS_BELOW: f64 = 0.55;
+/// One that plays so many times as much gains well enough, and has only had a bad moment.
+const UNAIDED_ABOVE: f64 = 1.4;
 /// Time that went unused, and the most that one large entry makes others wait.
 const CREDIT_MAX: Duration = Duration::from_millis(20);
 const DEBT_MAX: Duration = Duration::from_millis(500);
@@ -125,7 +127,9 @@ impl Slack {
         if measured_for >= UNPACED {
             let measured = self.cycle_bytes as f64 / measured_for.as_secs_f64();
             let unpaced_rate = *self.unpaced_rate.get_or_insert(measured);
-            if played_rate > unpaced_rate * HOPELESS_BELOW {
+            // It may play faster for the very slack that it is left.
+            let is_needed = self.is_pacing(now) || played_rate < unpaced_rate * UNAIDED_ABOVE;
+            if is_needed && played_rate > unpaced_rate * HOPELESS_BELOW {
                 self.rate_max = played_rate.max(unpaced_rate) / 2.0;
                 (self.paced_until, self.own_share) = (self.heard_until, 0.5 / replicas as f64);
             }

@@ -239,7 +239,8 @@ mod tests {
 
     #[test]
     fn a_row_that_has_changed_in_the_buffer_is_neither_served_nor_flushed() {
-        let uses: [fn(&Buffered) -> Result<(), StoreError>; 3] = [
+        type Use = fn(&Buffered) -> Result<(), StoreError>;
+        let uses: [Use; 3] = [
             |store| store.snapshot().get(b"key").map(drop),
             |store| {
                 store

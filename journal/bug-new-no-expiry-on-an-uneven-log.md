@@ -11,7 +11,7 @@ Three, each of which was enough in the simulator. The first two came with the fi
 
 ## Fix
 - A refusal, a failover and 5 s of silence are outages, and give a full timeout every time, as before. A stall in which nothing fails does so among
-  the first six breaks since the client's last renewal or the last outage. Later ones add their own length.
+  the first six breaks since the client's last renewal or the last outage. Later ones add what they last beyond 0.7 s.
   There must be some such limit: a client that stays silent through every stall cannot be told from a dead one.
 - What an expiry named and had no room for gets no more full timeouts from stalls, unless it is renewed.
 - A replica that goes unconfirmed times a barrier of its own before it claims. If the log is slow for it too, it is that much more patient.

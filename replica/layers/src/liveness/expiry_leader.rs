@@ -314,7 +314,7 @@ impl Count {
             if is_new {
                 self.last_break = now;
             }
-            state.excuse(uncounted.saturating_sub(CHECK_INTERVAL), is_new, now);
+            state.excuse(uncounted, is_new, now);
             self.longest_break = Some(self.longest_break.unwrap_or(GAP_MAX).max(uncounted));
         }
         if let Some(&commit) = self.trials.iter().min()
@@ -367,10 +367,13 @@ impl State {
     }
 
     /// The first break in a client's silence gives it its full timeout anew. Later ones give it only
-    /// their `length`, or else nothing would expire while the disks are slow.
-    fn excuse(&mut self, length: Duration, is_new: bool, now: Instant) {
+    /// their length, or else nothing would expire while the disks are slow. After many, they give
+    /// only what exceeds [`GAP_MAX`], since on a busy log nearly every tick is one.
+    fn excuse(&mut self, uncounted: Duration, is_new: bool, now: Instant) {
         for Watched { excused_until, stalled_until, breaks, .. } in self.watched.values_mut() {
             *breaks = breaks.saturating_add(is_new.into());
+            let counted = if *breaks <= STALL_BREAKS_MAX { CHECK_INTERVAL } else { GAP_MAX };
+            let length = uncounted.saturating_sub(counted);
             for (until, breaks_max) in [(excused_until, 1), (stalled_until, STALL_BREAKS_MAX)] {
                 *until = if *breaks <= breaks_max { now } else { now.min(*until + length) };
             }

@@ -20,7 +20,11 @@ Three, each of which was enough in the simulator. The first two came with the fi
 
 ## Tests
 `an_uneven_log_expires_the_silent_and_nobody_else`, `the_time_that_large_expiries_take_does_not_save_those_behind_them` and
-`rare_long_stalls_do_not_depose_the_expiry_leader_and_so_keep_a_long_watch_alive`. Each has a live client too. No older test is changed.
+`rare_long_stalls_do_not_depose_the_expiry_leader_and_so_keep_a_long_watch_alive`. Each has a live client too. Each was seen to fail
+without its part of the fix. No older test is changed.
+
+`mayhem-bulk` was run again at a load average of 300. Dead sessions ended under the load: those that died after the faults within about 14 to 29 s, and a
+backlog from the faults within 32 s of their end. No live one was reported expired. The run itself failed before its last listing, for a replica that was still catching up (D2).
 
 ## Cost
 A client that gets no renewal through in six breaks, nor in a whole timeout of service between later ones, is now expired.

@@ -30,3 +30,8 @@ in that. The limit of 140% was added since, and it then passed with 40 of 40 MB/
 ## Cost
 An overloaded shard takes half as much, for about as long as the replica was behind. A replica that is somewhat slow for good costs that for a fifth of the time.
 A snapshot takes a whole core of each replica but the leader, for a third as long. Two new messages, `replica.plays_at` and `checksum.hurry`, which e51ed8b ignores.
+
+## Attacked
+In the simulator, with 20 and 200 small writes a second that must not be shed, and one replica whose every read of the log takes 0.3 to 2 s.
+From 0.6 s on it is left slack that cannot help it. Writes then took up to 0.5 s, in place of 5 ms. None was refused, and no queue grew. That cost was left.
+By the code "overloaded" is said only before the log, and renewals and layers' own entries are never paced.

@@ -20,3 +20,7 @@ which guards it. The simulator has a new fault, `miss_large_packets`, which no s
 ## Cost
 Three new messages: `native.try_way`, `native.padding` and `native.blocked`. e51ed8b ignores them, so the failover needs most servers upgraded.
 No rule of seals has changed. Writes still hang for about 12 s, and the bad node stays a replica. It may be picked again at a later failover.
+
+## Attacked
+By reading. A complaint needs a connection that has timed out while pings pass, so a slow sequencer draws none. One that reads nothing for 10 s may, and so may a
+partition that heals just before its connections time out. That would cost one failover. No older test had been changed.

@@ -26,3 +26,7 @@ Four bytes and a hash for each row that is written or read, and one more pass ov
 ## What cannot be mended
 A bit can flip after any check: in a request, in a reply, in a row that is being applied or compacted, or in a pointer or an index. Only ECC memory covers those.
 A flipped *key* in the buffer hides that row's latest value until the next flush finds it.
+
+## Attacked
+By reading only. No false alarm was found: a version is checked only while a reader holds it, or as its key's newest. A bad buffer cannot condemn a last store, since
+the mark is never flushed either. The retry then fails as a disk would, and the store is opened again and replays its log. The slow third run was not explained.

@@ -30,3 +30,8 @@ backlog from the faults within 32 s of their end. No live one was reported expir
 A client that gets no renewal through in six breaks, nor in a whole timeout of service between later ones, is now expired.
 A dead one may last for seven timeouts of service, if the stalls come at the worst times. Each large session that died before it adds a commit and a
 barrier, since they end in order. A watch takes up to 24 bytes more.
+
+## Attacked
+Random stalls of commits, barriers or both, of up to 4.8 s and as little as 1 ms apart, while 60 large watches expired. A client with a timeout of 2 or 4 s that pinged three
+times in each was expired in none of 120 runs. Ten such are kept as `a_client_that_pings_outlives_any_run_of_stalls`. That client stays with one node, and does not reconnect.
+By the code no deadline comes before a timeout from the last renewal, whatever `breaks` and `condemn` do, and what confirms a renewal is unchanged. So no way to two holders of a lock was found.

@@ -25,3 +25,12 @@ That also closes the three gaps which that attack listed.
 No format or message changes. When every replica meets damage, the shard is down for an audit, which reads the whole store, and not for 2 s. So a query
 that meets a database's bug costs that each time. Two last stores that differ serve nobody until a third comes, or an operator moves one away.
 A bad sector, which gives no wrong bytes, needs no audit, as before.
+
+## Attacked
+Four bugs were found and mended: [a split left both shards down](bug-new-unaudited-stores-stuck-at-a-fork.md), and there were
+[three ways past the audit](bug-new-three-ways-past-the-audit.md). The runbook's way out for two stores that differ did not work, since the one that is kept remembers the
+dispute. It now says to restart that one too, which `of_two_stores_that_differ_an_operator_can_keep_one` follows.
+Watches, the lease, trimming and lending were read, with no finding. No older test had been changed.
+
+A store that two others outvote, while two more of five are dead, has no majority against it. By the code it stays out of service, and asks for an audit every
+8 s, until those are replaced.

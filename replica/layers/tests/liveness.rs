@@ -617,3 +617,39 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
         assert!(known > 0 && sim.marked("liveness.gap") > gaps);
     });
 }
+
+/// Stalls of any length under an outage's, with hardly any service between, while others expire.
+#[test]
+fn a_client_that_pings_outlives_any_run_of_stalls() {
+    with_client(async |sim, shard| {
+        let (seed, timeout) = (sim.seed() as usize, SECOND * 2);
+        let up_to = |millis| Duration::from_millis(1 + sim.below(millis) as u64);
+        send(&shard, 2, Start { id: CLIENT, timeout }).await;
+        let start = |id| send(&shard, 2, StartLarge { id, timeout: SECOND * (id - 99) as u32 });
+        join_all((100..160).map(start)).await;
+        let stalling = async {
+            loop {
+                sim.sleep(up_to([2, 100, 1000][seed % 3])).await;
+                let stall = up_to([1500, 4800][seed % 2]);
+                shard.log.hold_barriers(sim.below(4) > 0);
+                match sim.below(4) {
+                    0 => sim.sleep(stall).await,
+                    _ => commit_slowly(sim, &shard, stall, stall).await,
+                }
+                shard.log.hold_barriers(false);
+            }
+        };
+        let pinging = async {
+            for _ in 0..200 {
+                frontend(&shard, 3).keep_alive::<Bells>(CLIENT);
+                sim.sleep(timeout / 3).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = pinging => {}
+            () = stalling => {}
+        }
+        assert_eq!(expiries(&shard, 1), 0);
+    });
+}

@@ -142,7 +142,10 @@ impl<S: Service> Context<S> {
     /// Has every layer that is on [examine](crate::Roles::examines) this replica's state.
     pub async fn examine(&self) -> Result<(), String> {
         let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
-        levels.examine().await
+        for examine in levels.switched_on(&levels.hooks.examine) {
+            examine().await?;
+        }
+        Ok(())
     }
 
     /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which

@@ -13,12 +13,17 @@ async fn found(cluster: &Cluster) {
     cluster.found_five().await;
 }
 
+/// A flood is 125,000 bytes in a quarter second, and a record weighs 48 more than its payload.
 #[test]
 fn a_moderate_load_with_large_entries_is_not_relayed() {
     simulate(&[], async |cluster| {
         found(cluster).await;
         cluster.append_paced(1, 1000, 300, ms(1)).await;
+        // Those two loads together would be one.
+        cluster.sim.sleep(ms(250)).await;
         cluster.append_paced(1, 3, 40_000, ms(300)).await;
+        let large = cluster.append_paced(1, 3, 40_000, ms(300));
+        tokio::join!(biased; cluster.append_paced(1, 1000, 252, ms(1)), large);
         assert_eq!(cluster.sim.marked("native.store_relayed"), 0);
     });
 }

@@ -220,7 +220,7 @@ impl Checksum {
     /// about to try theirs, so it passes on its own word only if none has had a digest for a while.
     async fn examine_retried(&self) -> Result<(), String> {
         let (context, host) = (&self.digests.context, self.digests.context.host());
-        let (began, mut pause, mut is_disputed) = (host.now(), AUDIT_RETRY_PAUSE, false);
+        let (mut began, mut pause, mut is_disputed) = (host.now(), AUDIT_RETRY_PAUSE, false);
         self.digests.state.lock().may_be_unreadable = true;
         while context.log().members().replicas != [context.me()] {
             let has_waited = host.now() - began >= LONE_PATIENCE;
@@ -237,6 +237,9 @@ impl Checksum {
                     _ if has_waited && !is_disputed => return Ok(()),
                     _ => {}
                 }
+            } else {
+                // While the log is down, so may the others be, and they cannot try their stores.
+                began = host.now();
             }
             host.sleep(pause).await;
             pause = (pause * 2).min(AUDIT_RETRY_PAUSE_MAX);

@@ -1,6 +1,7 @@
 //! Starting another shard's replica on this node from this one's state.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use stratum_types::{Position, wire};
 
@@ -44,9 +45,15 @@ impl Replica {
         }
 
         let _unreplaced = self.shared.replacing_store.lock().await;
-        let Some(view) = self.shared.view().ok().filter(|view| view.position() == position) else {
+        // A store that awaits an audit forks too, since that audit's entry lies beyond the fork. The
+        // copy has its mark, and awaits an audit of its own.
+        let view = self.shared.condition.borrow().view().cloned();
+        let is_stepped_down = self.shared.is_stepped_down.load(SeqCst);
+        let Some(view) = view.ok().filter(|view| view.position() == position && !is_stepped_down)
+        else {
             return Ok(false);
         };
+        let is_unaudited = self.shared.is_unaudited.load(SeqCst);
         let levels = self.levels.clone();
         let handing_down = move || {
             let mut txn = LayerTxn::new(view, std::iter::empty());
@@ -57,8 +64,12 @@ impl Replica {
         };
         let mut txn = self.shared.peers.host().isolate(handing_down).await?;
         txn.put(CURSOR, wire::encode(&start));
-        let (origin, store) = (Arc::clone(&self.shared.store), Arc::clone(&child.shared.store));
-        child.shared.rescue(move || store.fork_from(&*origin, &mut txn.changes())).await?;
+        let (origin, copy) = (Arc::clone(&self.shared.store), Arc::clone(&child.shared));
+        let forking = move || {
+            copy.is_unaudited.store(is_unaudited, SeqCst);
+            copy.store.fork_from(&*origin, &mut txn.changes())
+        };
+        child.shared.rescue(forking).await?;
         Ok(has_state().await)
     }
 }

@@ -77,13 +77,6 @@ impl Levels {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
     }
 
-    pub async fn examine(&self) -> Result<(), String> {
-        for examine in self.switched_on(&self.hooks.examine) {
-            examine().await?;
-        }
-        Ok(())
-    }
-
     /// Does the background work at this index of the hooks whenever its level is switched on.
     pub async fn run(&self, index: usize) {
         let (level, run) = &self.hooks.run[index];

@@ -128,8 +128,10 @@ impl Replica {
         let audit_passed = Notify::new();
         let auditing = async {
             if self.shared.is_unaudited.load(SeqCst) {
-                match self.levels.examine().await {
-                    Ok(()) => audit_passed.notify_one(),
+                // By layers that are switched off too, since this store is known to be suspect.
+                let findings = self.levels.hooks.examine.iter().map(|(_, examine)| examine());
+                match futures::future::try_join_all(findings).await {
+                    Ok(_) => audit_passed.notify_one(),
                     Err(why) => self.shared.report(Fault::Damaged(why)),
                 }
             }

@@ -160,7 +160,9 @@ impl Shared {
 
     /// A view with everything that was committed before this call.
     pub async fn barrier(&self) -> Result<View, Failure> {
-        self.catch_up_to(self.checked_tail(self.log.barrier()).await?).await
+        let view = self.catch_up_to(self.checked_tail(self.log.barrier()).await?).await?;
+        // The store may have met damage meanwhile, and been tried again.
+        self.check_in_service().map(|()| view)
     }
 
     /// Awaits `tail`, which must not begin its search until it is polled.

@@ -35,3 +35,7 @@ A snapshot takes a whole core of each replica but the leader, for a third as lon
 In the simulator, with 20 and 200 small writes a second that must not be shed, and one replica whose every read of the log takes 0.3 to 2 s.
 From 0.6 s on it is left slack that cannot help it. Writes then took up to 0.5 s, in place of 5 ms. None was refused, and no queue grew. That cost was left.
 By the code "overloaded" is said only before the log, and renewals and layers' own entries are never paced.
+On real processes, a follower whose syncs took 0.7 or 2 s asked for none, and writes were no slower.
+
+`catch_up_under_flood` passed once more, at a load average of 200, with 19 of 19 MB/s and no slack asked for. By the code it can fail through slack: a replica that plays under 140% of
+what is offered, and needs over 30 s, has the shard paced, though the script would give it 90 s. That would fit the one failure, but was not shown.

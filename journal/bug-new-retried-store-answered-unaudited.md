@@ -27,8 +27,8 @@ that meets a database's bug costs that each time. Two last stores that differ se
 A bad sector, which gives no wrong bytes, needs no audit, as before.
 
 ## Attacked
-Four bugs were found and mended: [a split left both shards down](bug-new-unaudited-stores-stuck-at-a-fork.md), and there were
-[three ways past the audit](bug-new-three-ways-past-the-audit.md). The runbook's way out for two stores that differ did not work, since the one that is kept remembers the
+Five bugs were found and mended: [a split left both shards down](bug-new-unaudited-stores-stuck-at-a-fork.md), and there were
+[four ways past the audit](bug-new-four-ways-past-the-audit.md). The runbook's way out for two stores that differ did not work, since the one that is kept remembers the
 dispute. It now says to restart that one too, which `of_two_stores_that_differ_an_operator_can_keep_one` follows.
 Watches, the lease, trimming and lending were read, with no finding. No older test had been changed.
 

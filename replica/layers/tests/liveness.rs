@@ -623,7 +623,7 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
 fn a_client_that_pings_outlives_any_run_of_stalls() {
     with_client(async |sim, shard| {
         let (seed, timeout) = (sim.seed() as usize, SECOND * 2);
-        let up_to = |millis| Duration::from_millis(1 + sim.below(millis) as u64);
+        let up_to = |millis| Duration::from_millis(1 + sim.below(millis));
         send(&shard, 2, Start { id: CLIENT, timeout }).await;
         let start = |id| send(&shard, 2, StartLarge { id, timeout: SECOND * (id - 99) as u32 });
         join_all((100..160).map(start)).await;

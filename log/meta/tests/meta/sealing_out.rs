@@ -70,6 +70,27 @@ fn any_two_disks_may_be_lost_while_two_members_are_sealed_out() {
     assert!(cores_lost.get() > 0);
 }
 
+/// The two missed the narrowing, and their proofs are all that is left beside the one.
+#[test]
+fn two_disks_of_the_core_may_be_lost_while_the_other_two_members_are_killed() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.sim.sleep(millis(1_000)).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        [d, e].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(5_000)).await;
+        cluster.put(kept, "k", "acknowledged").await.unwrap();
+        [b, c].iter().for_each(|&node| cluster.machine(node).wipe());
+        if cluster.sim.chance(0.5) {
+            cluster.boot(kept).await;
+        }
+        for node in [b, c, d, e] {
+            cluster.boot(node).await;
+        }
+        check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
+    });
+}
+
 #[test]
 fn one_disk_of_three_may_be_lost_while_another_member_is_sealed_out() {
     for_seeds(0..20, 3, async |cluster| {

@@ -22,7 +22,7 @@ pub struct Settings {
     /// How long so many members may be silent that a restart of another would have to wait for
     /// them, before they are sealed out until one is back.
     pub seal_out_after: Duration,
-    /// The same, if two are down and nobody was sealed out in the last minute.
+    /// The same, if two are down, unless a majority just was, or some were sealed out in the last minute.
     pub seal_out_two_after: Duration,
     /// How long the log grows before it is compacted.
     pub entries_per_snapshot: u64,

@@ -127,14 +127,51 @@ impl Directory {
             if own.is_some() && heard.voters.len() > 1 && !heard.is_changing {
                 self.growth.note_growth(heard.voters_since);
             }
-            let is_news = heard.has_news_for(view.recency());
+            // e51ed8b takes narrowed quorums for a change that has not ended.
+            let knows_better =
+                (heard.voters_since, !heard.is_changing) > (view.voters_since, !view.is_changing);
+            let is_news = knows_better || heard.has_news_for(view.recency());
             view.winner = view.winner.max(heard.winner);
-            if heard.voters_since > view.voters_since {
+            if knows_better {
                 heard.voters.iter().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
                 (view.voters, view.voters_since) = (heard.voters, heard.voters_since);
                 (view.sealed_out, view.is_changing) = (heard.sealed_out, heard.is_changing);
             }
             is_news
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::sim::Sim;
+    use stratum_net::Identity;
+    use stratum_types::{BootId, DiskId, Incarnation};
+
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn an_older_builds_view_of_narrowed_quorums_does_not_keep_a_node_unhealthy() {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let host = sim.machine("n1").boot();
+            let (done, shown) = tokio::sync::oneshot::channel();
+            let _learning = host.clone().spawn(async move {
+                let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
+                let (cluster, address) = ("test".into(), "n1:1".into());
+                let identity = Identity { cluster, node: NodeId(1), incarnation, address };
+                let peers = Peers::start(host, identity, "n1:1").await.unwrap();
+                let growth = Growth::load(&peers, &Settings::default()).await.unwrap();
+                let directory = Directory::new(peers, growth);
+                let heard = [(7, true), (7, false), (7, true), (8, true)];
+                let _ = done.send(heard.map(|(index, is_changing)| {
+                    let (cluster, voters_since) = (Some(ClusterId(1)), Some(index));
+                    directory.learn(View { cluster, voters_since, is_changing, ..View::default() });
+                    directory.view().is_changing
+                }));
+            });
+            assert_eq!(shown.await, Ok([true, false, false, true]));
         });
     }
 }

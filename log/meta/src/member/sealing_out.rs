@@ -11,7 +11,7 @@ use openraft::EntryPayload;
 use stratum_host::Instant;
 
 use super::large_quorum::{ROUND_TIME_MAX, is_core_enough, large_quorum};
-use super::{Enquire, Member, Occupancy, Standing};
+use super::{Enquire, Member, Occupancy, Standing, majority};
 use crate::raft::{MemberId, Members, Membership, Narrowing, Voters};
 use crate::reach::Reach;
 use crate::registers::Registers;
@@ -26,6 +26,8 @@ const CORE_CHECK: Duration = Duration::from_millis(500);
 pub struct Shortage {
     /// Since when so many voters have seemed lost from here that they should be sealed out.
     pub since: Option<Instant>,
+    /// They have been lost ever since a majority was, so they may only be the last to come back.
+    follows_outage: bool,
     last_narrow: Option<Instant>,
     last_seen: Arc<Membership>,
 }
@@ -36,7 +38,9 @@ impl Member {
     pub(super) fn time_shortage(&self) {
         let (membership, now) = (self.server().membership_config, self.host().now());
         let is_short = self.core_for(&membership, |id| !self.is_lost(id.node)).is_some();
+        let is_outage = !majority(&membership, |id| !self.peers().health(id.node).is_down());
         let mut shortage = self.shortage.lock();
+        shortage.follows_outage = is_outage || (is_short && shortage.follows_outage);
         shortage.since = is_short.then(|| shortage.since.unwrap_or(now));
         // One that was away itself finds only the same members again, in a later entry.
         let before = std::mem::replace(&mut shortage.last_seen, membership.clone());
@@ -65,7 +69,8 @@ impl Member {
     pub(super) fn wait_to_seal_out(&self, membership: &Membership) -> Duration {
         let (settings, now) = (&self.node.settings, self.host().now());
         let down = membership.voter_ids().filter(|id| self.peers().health(id.node).is_down());
-        let is_calm = self.shortage.lock().last_narrow.is_none_or(|last| now - last >= CALM);
+        let Shortage { follows_outage, last_narrow, .. } = *self.shortage.lock();
+        let is_calm = !follows_outage && last_narrow.is_none_or(|last| now - last >= CALM);
         match down.count() >= 2 && is_calm {
             true => settings.seal_out_two_after.min(settings.seal_out_after),
             false => settings.seal_out_after,

@@ -175,8 +175,26 @@ fn a_change_of_leader_does_not_put_off_sealing_out() {
 }
 
 #[test]
+fn a_change_of_leader_does_not_put_off_the_short_wait_either() {
+    for_seeds(0..10, 5, async |cluster| {
+        let (_, left) = lose_a_minority(&cluster, 5).await;
+        for &successor in &left[..2] {
+            cluster.sim.sleep(millis(1000)).await;
+            let to = NodeId(successor);
+            let handing_over = async move |meta: Arc<Meta>| meta.hand_over_leadership(to).await;
+            cluster.on(successor, handing_over).await.unwrap();
+        }
+        assert_eq!(cluster.sim.marked("meta.sealing_out"), 0);
+        cluster.sim.sleep(millis(1500)).await;
+        cluster.machine(left[0]).lose_power();
+        cluster.boot(left[0]).await;
+        cluster.until_caught_up(left.clone()).await;
+    });
+}
+
+#[test]
 fn the_first_majority_to_meet_after_a_long_partition_seals_nobody_out_at_once() {
-    for_seeds_with(long_wait(), 0..10, 5, async |cluster| {
+    for_seeds(0..10, 5, async |cluster| {
         cluster.found(5).await;
         (1..=5).for_each(|node| cluster.sim.isolate(&name(node)));
         cluster.sim.sleep(millis(15_000)).await;

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use stratum_log::{MetaStore, Swap, Version};
 use stratum_meta::Settings;
 
-use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis};
+use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis, name};
 
 /// Pauses `away` until they are sealed out, and writes without them.
 async fn seal_out(cluster: &Cluster, away: &[u32], writer: u32) {
@@ -130,6 +130,54 @@ fn members_that_come_and_go_are_sealed_out_early_only_once() {
             cluster.sim.sleep(millis(1_000)).await;
         }
         assert_eq!(cluster.sim.marked("meta.sealing_out"), 1);
+    });
+}
+
+/// A network that comes back in fits and starts.
+#[test]
+fn any_three_serve_after_another_three_were_the_first_to_meet() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        let [a, b, c, d, e] = cluster.others(&[]);
+        for (away, time) in [(&[a, b, c, d, e][..], 15_000), (&[d, e], 6_000), (&[b, c], 0)] {
+            cluster.sim.heal_all();
+            away.iter().for_each(|&node| cluster.sim.isolate(&name(node)));
+            cluster.sim.sleep(millis(time)).await;
+        }
+        check_that_it_serves(&cluster, &[a, d, e]).await;
+    });
+}
+
+/// An open bug: see `journal/bug-d6-sealing-out-took-a-vote.md`.
+#[test]
+#[should_panic = "the three serve"]
+fn two_that_were_cut_off_for_seconds_can_stand_in_for_two_others() {
+    for_seeds(0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, c, d, e] = cluster.others(&[]);
+        for (away, time) in [([d, e], 5_000), ([b, c], 20_000)] {
+            cluster.sim.heal_all();
+            away.iter().for_each(|&node| cluster.sim.isolate(&name(node)));
+            cluster.sim.sleep(millis(time)).await;
+        }
+        cluster.put(a, "k", "v").await.expect("the three serve");
+    });
+}
+
+/// An open bug: see `journal/bug-d6-sealing-out-took-a-vote.md`.
+#[test]
+#[should_panic = "waited in vain until all are caught up"]
+fn with_two_rollbacks_tolerated_a_reboot_does_not_wait_for_two_long_dead() {
+    let settings = Settings { rollbacks_tolerated: 2, ..Settings::default() };
+    for_seeds_with(settings, 0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, rebooted, d, e] = cluster.others(&[]);
+        [d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.machine(rebooted).lose_power();
+        cluster.boot(rebooted).await;
+        cluster.until_caught_up([a, b, rebooted]).await;
     });
 }
 

@@ -13,10 +13,11 @@ was too dear to do soon.
 - **Nobody loses a vote.** The leader *narrows* the quorums: each must also have a majority of the *core*, which is those that answer.
   Seven majorities are left, and the core is enough for a restart of one of its members. It takes two entries, each way, and only
   after the second is the core enough ([`narrowing.rs`](../log/meta/src/raft/narrowing.rs)).
-- **The wait is 2 s when two are down**, for the logs too. It is still 10 s for one of three, for bad disks, and in the MetaStore for a
-  minute after the last time. So slow disks gain no changes, and a busy machine at most one a minute.
+- **The wait is 2 s when two are down**, for the logs too. It is still 10 s for one of three, for bad disks, and in the MetaStore
+  [after an outage](bug-new-sealed-out-after-an-outage.md) and for a minute after the last time. So slow disks gain no changes, and a busy machine at most one a minute.
 - **If the core loses its majority with its disks**, no leader can widen the quorums. So a member that finds those nodes answering
-  from other disks takes the core out of its own log, and starts Raft again. The core served only a poll that can no longer be answered.
+  from other disks takes the core out of its own log, and starts Raft again. The core served only a poll that can no longer be answered,
+  [unless the disks come back](bug-new-core-given-up-in-error.md).
 
 ## What cannot be mended
 - **One of the core and both the others** wait for a fourth, or for empty disks in place of the missing two. If those three could
@@ -39,7 +40,7 @@ Seen to fail without the fix, in `log/meta/tests/meta/sealing_out.rs`: `either_o
 and a member that e51ed8b had made a learner. Every simulation's ending may now call on those that were sealed out, as a third node
 dies or two disks are lost. It never did before.
 
-Two tests of `bare_majority.rs` tell a story within the ten seconds, and one of the log's must never seal out. They now set the new wait
+One test of `bare_majority.rs` tells a story within the ten seconds, and one of the log's must never seal out. They now set the new wait
 to the old one, and are otherwise as they were.
 
 By hand, on real processes: e51ed8b dropped a voter beside two dead nodes, the three were upgraded with a reboot each, and the two came

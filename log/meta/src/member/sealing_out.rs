@@ -77,8 +77,9 @@ impl Member {
         }
     }
 
-    /// Returns the core once so many of its nodes answer from other disks that it can never have a
-    /// majority again. No leader can then be elected to widen the quorums.
+    /// Returns the core once so many of its nodes answer from other disks that it has no majority,
+    /// while the voters have one. No leader can then be elected to widen the quorums. Any sooner
+    /// would gain nothing, and the disks may yet come back.
     pub(super) async fn until_core_is_lost(&self) -> Voters {
         let mut standing = self.node.standing.subscribe();
         loop {
@@ -86,9 +87,11 @@ impl Member {
                 |it: &Standing| matches!(it, Standing::Leaderless | Standing::Polling { .. });
             let _ = standing.wait_for(is_stuck).await;
             let membership = self.server().membership_config;
-            if let Some(Narrowing { core, .. }) = Narrowing::of(membership.membership()) {
-                let replaced = join_all(core.iter().map(|&id| self.is_replaced(id))).await;
-                if replaced.into_iter().filter(|is_replaced| !is_replaced).count() <= core.len() / 2
+            if let Some(Narrowing { voters, core, .. }) = Narrowing::of(membership.membership()) {
+                let asking = voters.iter().map(async |&id| (id, self.has_its_disk(id).await));
+                let found = BTreeMap::from_iter(join_all(asking).await);
+                if core.iter().filter(|id| found[id] != Some(false)).count() <= core.len() / 2
+                    && voters.iter().filter(|id| found[id] == Some(true)).count() > voters.len() / 2
                 {
                     return core.clone();
                 }
@@ -97,25 +100,26 @@ impl Member {
         }
     }
 
-    async fn is_replaced(&self, member: MemberId) -> bool {
+    /// `None` if its node does not answer, or is in another cluster.
+    async fn has_its_disk(&self, member: MemberId) -> Option<bool> {
         let ours = self.storage.read(|contents| contents.founding);
-        match self.peers().call_unless_down(member.node, Enquire, ROUND_TIME_MAX).await {
-            Ok(Occupancy::Empty(_)) => true,
-            Ok(Occupancy::Taken(founding, id)) => founding == ours && id != member,
-            Err(_) => false,
+        match self.peers().call_unless_down(member.node, Enquire, ROUND_TIME_MAX).await.ok()? {
+            Occupancy::Empty(_) => Some(false),
+            Occupancy::Taken(founding, id) => (founding == ours).then_some(id == member),
         }
     }
 
     /// Stops Raft, and takes `core` out of the memberships on this disk, for a new Raft to start on.
     ///
-    /// Members need not agree on this. Every quorum is a majority of the same voters either way, and
-    /// the narrow ones served only a poll of the whole core, which can never be answered again.
+    /// Members need not agree on this at once. Every quorum is a majority of the same voters either
+    /// way, and the narrow ones served only a poll of the whole core. But a disk that comes back would
+    /// still trust such a poll. So this leaves a joint membership, which a leader must end in its log.
     pub(super) async fn give_up(&self, core: &Voters) {
         tracing::warn!("MetaStore: the members that were sealed out make up for lost disks");
         self.host().mark("meta.core_given_up");
         let _ = self.raft.shutdown().await;
         let widen = |members: &Members| match Narrowing::of(members) {
-            Some(it) if it.core == core => with_configs(members, vec![it.voters.clone()]),
+            Some(it) if it.core == core => with_configs(members, vec![it.voters.clone(); 2]),
             _ => members.clone(),
         };
         self.storage.rewrite(|contents| {

@@ -14,5 +14,6 @@ mod registers;
 mod relays;
 mod restarts;
 mod sealing_out;
+mod shifting_quorums;
 mod sockets;
 mod strangers;

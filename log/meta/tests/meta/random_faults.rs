@@ -17,6 +17,7 @@ use crate::history::History;
 
 const NODES: u32 = 7;
 const FAULTS: usize = 60;
+const PAUSES: [u64; 3] = [2, 40, 200];
 const KEYS: [&str; 2] = ["a", "b"];
 const RARE_PATHS: [&str; 14] = [
     "meta.compacted",
@@ -35,7 +36,7 @@ const RARE_PATHS: [&str; 14] = [
     "meta.voters_changed",
 ];
 
-type Histories = Arc<[Mutex<History>; 2]>;
+pub type Histories = Arc<[Mutex<History>; 2]>;
 
 #[test]
 fn registers_stay_linearizable_and_the_store_recovers() {
@@ -63,7 +64,7 @@ fn a_seed_replays_exactly() {
     (0..4).for_each(|seed| assert_eq!(fingerprint(seed), fingerprint(seed)));
 }
 
-fn seeds() -> Range<u64> {
+pub fn seeds() -> Range<u64> {
     let Ok(text) = std::env::var("SEEDS") else { return 0..60 };
     let (first, end) = text.split_once("..").expect("SEEDS is a range, like 100..200");
     first.parse().unwrap()..end.parse().unwrap()
@@ -75,7 +76,7 @@ async fn story(sim: &Sim) -> u64 {
     cluster.found(5).await;
     sim.set_delay_spikes(*sim.pick(&[0.0, 0.001, 0.02]), millis(300));
     let mut faults = Faults::new(cluster);
-    (1..=NODES).for_each(|node| faults.start_load(node));
+    (1..=NODES).for_each(|node| start_load(&faults.cluster, &faults.histories, node, PAUSES));
     for _ in 0..FAULTS {
         faults.strike().await;
         sim.sleep(sim.between(millis(0)..millis(*sim.pick(&[3, 100, 1_500])))).await;
@@ -93,10 +94,18 @@ async fn story(sim: &Sim) -> u64 {
     histories.iter().map(|history| history.lock().swaps_done).sum()
 }
 
-async fn call_for_ever(host: Host, meta: Arc<Meta>, histories: Histories) {
+/// It waits about as long as one of `pauses`, in milliseconds, before each call.
+pub fn start_load(cluster: &Cluster, histories: &Histories, node: u32, pauses: [u64; 3]) {
+    let (host, meta) = (cluster.peers(node).host().clone(), cluster.meta(node));
+    host.spawn(call_for_ever(host.clone(), meta.clone(), histories.clone(), pauses)).detach();
+    for which in 0..KEYS.len() {
+        host.spawn(watch_for_ever(meta.clone(), histories.clone(), which)).detach();
+    }
+}
+
+async fn call_for_ever(host: Host, meta: Arc<Meta>, histories: Histories, pauses: [u64; 3]) {
     loop {
-        host.sleep(host.jitter(millis(*[2, 40, 200].get(host.random() as usize % 3).unwrap())))
-            .await;
+        host.sleep(host.jitter(millis(pauses[host.random() as usize % 3]))).await;
         let which = host.random() as usize % KEYS.len();
         let (key, history) = (KEYS[which], &histories[which]);
         let least = history.lock().newest();
@@ -143,14 +152,6 @@ impl Faults {
         Self { cluster, histories, old_disks, ailing, has_lost_data: false }
     }
 
-    fn start_load(&self, node: u32) {
-        let (host, meta) = (self.cluster.peers(node).host().clone(), self.cluster.meta(node));
-        host.spawn(call_for_ever(host.clone(), meta.clone(), self.histories.clone())).detach();
-        for which in 0..KEYS.len() {
-            host.spawn(watch_for_ever(meta.clone(), self.histories.clone(), which)).detach();
-        }
-    }
-
     async fn restart(&mut self, node: u32) {
         let machine = self.cluster.machine(node);
         machine.kill();
@@ -158,7 +159,7 @@ impl Faults {
         machine.set_sync_failing(false);
         self.ailing.remove(&node);
         self.cluster.boot(node).await;
-        self.start_load(node);
+        start_load(&self.cluster, &self.histories, node, PAUSES);
     }
 
     /// Ends every fault.

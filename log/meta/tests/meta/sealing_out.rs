@@ -104,6 +104,60 @@ fn one_disk_of_three_may_be_lost_while_another_member_is_sealed_out() {
     });
 }
 
+/// As when it starts before its disk is mounted.
+#[test]
+fn one_of_the_core_may_start_on_an_empty_folder_and_then_on_its_own() {
+    for_seeds(0..10, 3, async |cluster| {
+        cluster.found(3).await;
+        let [kept, mistaken, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        let (machine, own) = (cluster.machine(mistaken), cluster.machine(mistaken).copy_disk());
+        machine.wipe();
+        cluster.boot(mistaken).await;
+        cluster.sim.sleep(millis(5_000)).await;
+        machine.restore_disk(&own);
+        cluster.boot(mistaken).await;
+        check_that_it_serves(&cluster, &[kept, mistaken]).await;
+    });
+}
+
+/// The disk that was believed lost still names the core, and must hear that there is none.
+#[test]
+fn a_core_that_was_given_up_in_error_does_not_forget_a_write() {
+    for_seeds(0..20, 3, async |cluster| {
+        let sim = &cluster.sim;
+        cluster.found(3).await;
+        let [kept, mistaken, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        let (machine, own) = (cluster.machine(mistaken), cluster.machine(mistaken).copy_disk());
+        machine.wipe();
+        cluster.machine(away).resume();
+        cluster.boot(mistaken).await;
+        cluster.until("it is given up", || sim.marked("meta.core_given_up") > 0).await;
+        machine.restore_disk(&own);
+        sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "k", "acknowledged").await.unwrap();
+        let old_disk = cluster.machine(kept).copy_disk();
+        cluster.boot(mistaken).await;
+        cluster.until_caught_up([kept, mistaken]).await;
+        cluster.put(kept, "i", "v").await.unwrap();
+        sim.sleep(millis(5_000)).await;
+        let is_healthy = cluster.status(away).caught_up;
+
+        sim.isolate(&name(mistaken));
+        sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "j", "v").await.unwrap();
+        [kept, away].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(kept).restore_disk(&old_disk);
+        sim.heal_all();
+        cluster.boot(kept).await;
+        sim.sleep(millis(5_000)).await;
+        let is_missing = cluster.read(kept, "j").await.is_ok_and(|it| it.version == Version::ZERO);
+        assert!(!is_missing, "an acknowledged write is lost");
+        assert!(is_healthy);
+    });
+}
+
 #[test]
 fn a_reboot_four_seconds_after_two_deaths_waits_for_nobody() {
     for_seeds(0..20, 5, async |cluster| {

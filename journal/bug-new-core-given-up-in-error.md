@@ -1,0 +1,27 @@
+# New: a core that was given up in error lost a write
+
+## How it showed
+By reading [D6](bug-d6-sealing-out-took-a-vote.md)'s `give_up`, and then in the simulation. One of three is sealed out. Another starts on an empty folder,
+as before its disk is mounted, and then on its own.
+
+- If the sealed-out one was back meanwhile, one rollback at any later time lost an acknowledged write.
+- If it was not, the other two could wait for it for good.
+
+## Cause
+A member that gave the core up rewrote its membership under the same log ID, and left nothing for a leader to do. So the disk that came back kept
+the narrow one for ever. The leader committed with wide quorums, and after its rollback it found the narrow membership in the best log, and polled only the core.
+The models have no disk that comes back from being lost.
+
+## Fix
+- The rewritten membership is a joint one, of the same voters twice. The next leader ends it with a new entry, which reaches every log.
+- The core is given up only while a majority of the voters answer, since no leader could be elected otherwise.
+
+## Tests
+`a_core_that_was_given_up_in_error_does_not_forget_a_write` lost the write, and `one_of_the_core_may_start_on_an_empty_folder_and_then_on_its_own` waited.
+
+## Cost
+One more entry after a lost core.
+
+## What is left
+Until that entry has reached it, the disk that came back counts as one that rolled back, and the guarantees now say so. A second rollback just then
+can lose a write. That lasts longer only if the sealed-out member goes again before a leader is elected (reasoned, not seen).

@@ -1,0 +1,216 @@
+//! Random faults that are aimed at the restart rule. Members are sealed out at once, partitions shift
+//! in the middle of a change of quorums, nodes move between machines, and a disk that goes back is
+//! left with as few witnesses as may be. `SEEDS=100..200` runs other seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stratum_host::sim::{DiskCopy, MachineMemory, Sim};
+use stratum_meta::Settings;
+use stratum_types::NodeId;
+
+use crate::cluster::{Cluster, ids, millis, name};
+use crate::random_faults::{Histories, seeds, start_load};
+
+const FAULTS: usize = 60;
+const PAUSES: [u64; 3] = [100, 500, 1_500];
+const CHANGES: [&str; 5] =
+    ["meta.sealing_out", "meta.widening", "meta.voters_changed", "meta.fenced", "meta.token_kept"];
+const RARE_PATHS: [&str; 3] =
+    ["meta.core_given_up", "meta.memberships_missed", "meta.proof_confirmed"];
+
+#[test]
+fn no_write_is_forgotten_while_the_quorums_shift() {
+    let (mut marks, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
+    for seed in seeds() {
+        let sim = Sim::new(seed);
+        failures.extend(sim.try_run(story(&sim)).err().map(|why| format!("seed {seed}: {why}")));
+        sim.marks().into_iter().for_each(|(path, count)| *marks.entry(path).or_default() += count);
+    }
+    println!("{marks:?}");
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let missed =
+        Vec::from_iter(CHANGES.iter().chain(&RARE_PATHS).filter(|it| !marks.contains_key(*it)));
+    assert!(missed.is_empty(), "never ran: {missed:?}");
+}
+
+async fn story(sim: &Sim) {
+    let (size, members) =
+        *sim.pick(&[(5, 5), (5, 5), (5, 5), (6, 5), (3, 3), (5, 3), (5, 4), (3, 2)]);
+    let settings = Settings {
+        entries_per_snapshot: *sim.pick(&[8, 64, 4096]),
+        seal_out_after: millis(*sim.pick(&[1, 300])),
+        rollbacks_tolerated: *sim.pick(&[1, 1, 1, 2]),
+        ..Settings::default()
+    };
+    let cluster = Cluster::start(sim, size, settings).await;
+    cluster.found(members).await;
+    sim.set_delay_spikes(*sim.pick(&[0.0, 0.0, 0.01]), millis(300));
+    let (histories, old_disks, gone_back) = Default::default();
+    let mut faults = Faults { cluster, histories, old_disks, gone_back, is_wiped: false };
+    for node in 1..=size {
+        start_load(&faults.cluster, &faults.histories, node, PAUSES);
+        faults.old_disks.push((node, faults.cluster.machine(node).copy_disk(), None));
+    }
+    for _ in 0..FAULTS {
+        if !faults.strike().await {
+            return;
+        }
+        faults.wait().await;
+    }
+    faults.make_whole().await;
+}
+
+struct Faults {
+    cluster: Cluster,
+    histories: Histories,
+    /// With the machine that the node left then, if it did.
+    old_disks: Vec<(u32, DiskCopy, Option<MachineMemory>)>,
+    /// Since the store was last whole.
+    gone_back: BTreeSet<u32>,
+    is_wiped: bool,
+}
+
+impl Faults {
+    fn shuffled(&self) -> Vec<u32> {
+        let mut nodes = Vec::from_iter(1..=self.cluster.size);
+        self.cluster.sim.shuffle(&mut nodes);
+        nodes
+    }
+
+    async fn restart(&self, node: u32) {
+        self.cluster.machine(node).kill();
+        self.cluster.boot(node).await;
+        start_load(&self.cluster, &self.histories, node, PAUSES);
+    }
+
+    async fn start_all(&self) {
+        for node in self.shuffled() {
+            self.cluster.machine(node).resume();
+            if !self.cluster.machine(node).is_up() {
+                self.restart(node).await;
+            }
+        }
+    }
+
+    /// Parts `node` and a bare majority from the rest, in place of any earlier partition.
+    fn part(&self, node: u32) {
+        let mut nodes = self.shuffled();
+        nodes.sort_by_key(|it| *it != node);
+        let (with, rest) = nodes.split_at(nodes.len() / 2 + 1);
+        self.cluster.sim.heal_all();
+        for &one in with {
+            rest.iter().for_each(|&other| self.cluster.cut_both_ways(one, other));
+        }
+    }
+
+    /// Often until just after the next step of some change.
+    async fn wait(&self) {
+        let sim = &self.cluster.sim;
+        let steps = || CHANGES.map(|path| sim.marked(path));
+        let end = sim.elapsed() + sim.between(millis(0)..millis(*sim.pick(&[50, 3_000, 6_000])));
+        let (before, is_aimed) = (steps(), sim.chance(0.5));
+        while sim.elapsed() < end && !(is_aimed && steps() != before) {
+            sim.sleep(millis(2)).await;
+        }
+        sim.sleep(sim.between(millis(0)..millis(10))).await;
+    }
+
+    /// Returns whether the story can go on.
+    async fn strike(&mut self) -> bool {
+        let (sim, nodes) = (self.cluster.sim.clone(), self.shuffled());
+        let leader = self.cluster.status(nodes[1]).leader.filter(|_| sim.chance(0.4));
+        let node = leader.map_or(nodes[0], |leader| leader.0);
+        let (machine, fault) = (self.cluster.machine(node), sim.below(24));
+        tracing::info!("fault {fault} on n{node}, {nodes:?}");
+        match fault {
+            0..=5 => self.part(node),
+            6 | 7 => sim.heal_all(),
+            8 => machine.kill(),
+            9 => self.restart(node).await,
+            10 | 11 => {
+                machine.lose_power();
+                self.restart(node).await;
+            }
+            12 => self.start_all().await,
+            13 => self.old_disks.push((node, machine.copy_disk(), None)),
+            14 | 15 => {
+                let memory = machine.leave_machine();
+                self.old_disks.push((node, machine.copy_disk(), Some(memory)));
+                self.restart(node).await;
+            }
+            16..=19 => self.roll_back(node).await,
+            20 if sim.chance(0.3) => {
+                self.is_wiped = true;
+                for &node in &nodes[..nodes.len() / 2] {
+                    self.cluster.machine(node).wipe();
+                    self.restart(node).await;
+                }
+            }
+            21 => {
+                let count = *sim.pick(&[3, nodes.len().min(5)]);
+                let (meta, roster) = (self.cluster.meta(node), ids(nodes[..count].to_vec()));
+                let hand_over = sim.chance(0.5).then_some(NodeId(nodes[0]));
+                let command = async move {
+                    let _ = match hand_over {
+                        Some(to) => meta.hand_over_leadership(to).await,
+                        None => meta.set_members(roster).await,
+                    };
+                };
+                self.cluster.peers(node).host().spawn(command).detach();
+            }
+            22 | 23 => return self.make_whole().await,
+            _ => sim.cut(&name(nodes[0]), &name(nodes[1])),
+        }
+        true
+    }
+
+    async fn roll_back(&mut self, node: u32) {
+        let (sim, machine) = (&self.cluster.sim, self.cluster.machine(node));
+        let mut copies =
+            Vec::from_iter((0..self.old_disks.len()).filter(|&it| self.old_disks[it].0 == node));
+        // Two are a majority of three members, and no setting outlasts that.
+        let is_five = (1..=self.cluster.size).all(|it| self.cluster.status(it).members.len() == 5);
+        let tolerated = if is_five { self.cluster.settings.rollbacks_tolerated } else { 1 };
+        if self.gone_back.iter().filter(|it| **it != node).count() >= tolerated {
+            return;
+        }
+        if sim.chance(0.5) {
+            copies.drain(..copies.len() - 1);
+        }
+        let (_, copy, memory) = &mut self.old_disks[*sim.pick(&copies)];
+        match memory.take() {
+            Some(memory) => machine.return_to_machine(memory),
+            None if sim.chance(0.7) => machine.lose_power(),
+            None => {}
+        }
+        machine.restore_disk(copy);
+        self.gone_back.insert(node);
+        self.is_wiped |= machine.files().iter().all(|(path, _)| path != "meta/log");
+        if sim.chance(0.7) {
+            self.part(node);
+        }
+        self.restart(node).await;
+    }
+
+    /// Returns whether it could. Lost disks beside a restart may rightly wait for an operator.
+    async fn make_whole(&mut self) -> bool {
+        let cluster = &self.cluster;
+        cluster.sim.heal_all();
+        self.start_all().await;
+        let is_whole = || (1..=cluster.size).all(|node| cluster.status(node).caught_up);
+        if self.is_wiped || !self.gone_back.is_empty() {
+            cluster.sim.sleep(millis(8_000)).await;
+        }
+        if self.is_wiped && !is_whole() {
+            return false;
+        }
+        cluster.until_caught_up(1..=cluster.size).await;
+        // A copy from before a wipe is of another member, so it would be one more lost disk.
+        if std::mem::take(&mut self.is_wiped) {
+            let copy = |node| (node, cluster.machine(node).copy_disk(), None);
+            self.old_disks = (1..=cluster.size).map(copy).collect();
+        }
+        self.gone_back.clear();
+        true
+    }
+}

@@ -25,3 +25,6 @@ back: tables were refused, status named the three, and `recover --accept-loss` m
 ## Cost
 - With three or four known rollbacks the MetaStore waits for an operator, even if the others happen to hold everything.
 - A member's answer to `recover` has a new field, which is zero unless it went back. e51ed8b cannot read it then, as with its reports.
+
+## Attacked
+Only read, for one to five members, and for a cluster that is put back whole and starts in any order. Nothing was found.

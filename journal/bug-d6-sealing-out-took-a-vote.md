@@ -58,3 +58,18 @@ back and then carried the cluster. And in a mixed cluster, an old leader took ov
   [its own flaw](bug-new-voter-added-in-one-step.md), and seals out in its own way.
 - A learner that e51ed8b left stays one until it answers or is replaced. To give it its vote sooner would reopen the wait, just while
   an upgrade restarts the others.
+
+## Attacked
+By a helper who had no part in it. Three bugs came of it, and are mended: [a lost write](bug-new-core-given-up-in-error.md),
+[a wait after an outage](bug-new-sealed-out-after-an-outage.md), and [an upgrade that stalled](bug-new-upgraded-node-stayed-unhealthy.md).
+
+- **A new story**, `no_write_is_forgotten_while_the_quorums_shift`, seals out at once and moves partitions in mid-change, beside rollbacks, moves between
+  machines, lost disks and changes of members. It founds two to five members, and tolerates one rollback or two. 2,400 seeds passed.
+  Of 200 seeds, 29 catch a poll that is one answer short, and one a proof whose tokens are not compared. None catches a narrowing that counts before
+  it is settled, so that rests on the model. Nor did the story find the lost write above.
+- **Two waits that break promise 5** are now known issues, each with a test that is expected to fail. For two that come back to one of the core,
+  the ten seconds have become three. That is kept: a cut and a loss of power look alike, so one wait or the other must be had, and a reboot takes fewer faults.
+  With `rollbacks_tolerated = 2` the argument above holds if two of the three restart. For one reboot beside two that never stopped it is no proof, and no fix was tried.
+- **The pinned tests.** `the_first_majority_to_meet_…` had shown a real loss, and is unpinned. `a_change_of_leader_does_not_put_off_sealing_out` asserts that
+  eight seconds seal nobody out, which is just what D6 had to end. It now has a twin with the default settings. The log's pin only keeps a seal from coming to the rescue.
+  Both are as strict as before.

@@ -54,3 +54,8 @@ A member that was only killed still waits for a fourth, beside two dead, if whil
 - **it was named in a core** with just those two, and then missed the widening. It may have rejoined through them alone.
 - **the memberships that it missed were compacted away**, and both of the others have restarted since. Only memory keeps those.
 - **one of the two others could not keep its token**: it was killed again between a reboot and its poll, or one that it polled had another.
+
+## Attacked
+Read by a helper who had no part in it: late `AlignToken`s, `keep_tokens` beside a core, fences that void nothing, a core that was settled on unseen, lineages
+that fork when a folder is put back, and a full disk. Nothing was found. [D6's new story](bug-d6-sealing-out-took-a-vote.md#attacked) has moves and rollbacks too,
+and reaches kept tokens, missed memberships and proofs. It has no full disks and no log servers.

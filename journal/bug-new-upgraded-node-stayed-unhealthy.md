@@ -13,7 +13,7 @@ heard of each membership, even against its own member's.
 Of two views of one membership, the one in which nothing is changing wins (`Directory::learn`).
 
 ## Tests
-`an_older_builds_view_of_narrowed_quorums_does_not_keep_a_node_unhealthy` was seen to fail.
+`an_older_builds_view_of_narrowed_quorums_does_not_keep_a_node_unhealthy` was seen to fail. With the fix, the case above passed six times of six.
 
 ## What is left
 Nodes of e51ed8b fail `/healthz` in that state, though they serve, until they are upgraded or one of the two is back. This build cannot change what they

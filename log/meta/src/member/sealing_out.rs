@@ -11,7 +11,7 @@ use openraft::EntryPayload;
 use stratum_host::Instant;
 
 use super::large_quorum::{ROUND_TIME_MAX, is_core_enough, large_quorum};
-use super::{Enquire, Member, Occupancy, Standing};
+use super::{Enquire, Member, Occupancy, Standing, majority};
 use crate::raft::{MemberId, Members, Membership, Narrowing, Voters};
 use crate::reach::Reach;
 use crate::registers::Registers;
@@ -26,6 +26,8 @@ const CORE_CHECK: Duration = Duration::from_millis(500);
 pub struct Shortage {
     /// Since when so many voters have seemed lost from here that they should be sealed out.
     pub since: Option<Instant>,
+    /// They have been lost ever since a majority was, so they may only be the last to come back.
+    follows_outage: bool,
     last_narrow: Option<Instant>,
     last_seen: Arc<Membership>,
 }
@@ -36,7 +38,9 @@ impl Member {
     pub(super) fn time_shortage(&self) {
         let (membership, now) = (self.server().membership_config, self.host().now());
         let is_short = self.core_for(&membership, |id| !self.is_lost(id.node)).is_some();
+        let is_outage = !majority(&membership, |id| !self.peers().health(id.node).is_down());
         let mut shortage = self.shortage.lock();
+        shortage.follows_outage = is_outage || (is_short && shortage.follows_outage);
         shortage.since = is_short.then(|| shortage.since.unwrap_or(now));
         // One that was away itself finds only the same members again, in a later entry.
         let before = std::mem::replace(&mut shortage.last_seen, membership.clone());
@@ -65,15 +69,17 @@ impl Member {
     pub(super) fn wait_to_seal_out(&self, membership: &Membership) -> Duration {
         let (settings, now) = (&self.node.settings, self.host().now());
         let down = membership.voter_ids().filter(|id| self.peers().health(id.node).is_down());
-        let is_calm = self.shortage.lock().last_narrow.is_none_or(|last| now - last >= CALM);
+        let Shortage { follows_outage, last_narrow, .. } = *self.shortage.lock();
+        let is_calm = !follows_outage && last_narrow.is_none_or(|last| now - last >= CALM);
         match down.count() >= 2 && is_calm {
             true => settings.seal_out_two_after.min(settings.seal_out_after),
             false => settings.seal_out_after,
         }
     }
 
-    /// Returns the core once so many of its nodes answer from other disks that it can never have a
-    /// majority again. No leader can then be elected to widen the quorums.
+    /// Returns the core once so many of its nodes answer from other disks that it has no majority,
+    /// while the voters have one. No leader can then be elected to widen the quorums. Any sooner
+    /// would gain nothing, and the disks may yet come back.
     pub(super) async fn until_core_is_lost(&self) -> Voters {
         let mut standing = self.node.standing.subscribe();
         loop {
@@ -81,9 +87,11 @@ impl Member {
                 |it: &Standing| matches!(it, Standing::Leaderless | Standing::Polling { .. });
             let _ = standing.wait_for(is_stuck).await;
             let membership = self.server().membership_config;
-            if let Some(Narrowing { core, .. }) = Narrowing::of(membership.membership()) {
-                let replaced = join_all(core.iter().map(|&id| self.is_replaced(id))).await;
-                if replaced.into_iter().filter(|is_replaced| !is_replaced).count() <= core.len() / 2
+            if let Some(Narrowing { voters, core, .. }) = Narrowing::of(membership.membership()) {
+                let asking = voters.iter().map(async |&id| (id, self.has_its_disk(id).await));
+                let found = BTreeMap::from_iter(join_all(asking).await);
+                if core.iter().filter(|id| found[id] != Some(false)).count() <= core.len() / 2
+                    && voters.iter().filter(|id| found[id] == Some(true)).count() > voters.len() / 2
                 {
                     return core.clone();
                 }
@@ -92,25 +100,26 @@ impl Member {
         }
     }
 
-    async fn is_replaced(&self, member: MemberId) -> bool {
+    /// `None` if its node does not answer, or is in another cluster.
+    async fn has_its_disk(&self, member: MemberId) -> Option<bool> {
         let ours = self.storage.read(|contents| contents.founding);
-        match self.peers().call_unless_down(member.node, Enquire, ROUND_TIME_MAX).await {
-            Ok(Occupancy::Empty(_)) => true,
-            Ok(Occupancy::Taken(founding, id)) => founding == ours && id != member,
-            Err(_) => false,
+        match self.peers().call_unless_down(member.node, Enquire, ROUND_TIME_MAX).await.ok()? {
+            Occupancy::Empty(_) => Some(false),
+            Occupancy::Taken(founding, id) => (founding == ours).then_some(id == member),
         }
     }
 
     /// Stops Raft, and takes `core` out of the memberships on this disk, for a new Raft to start on.
     ///
-    /// Members need not agree on this. Every quorum is a majority of the same voters either way, and
-    /// the narrow ones served only a poll of the whole core, which can never be answered again.
+    /// Members need not agree on this at once. Every quorum is a majority of the same voters either
+    /// way, and the narrow ones served only a poll of the whole core. But a disk that comes back would
+    /// still trust such a poll. So this leaves a joint membership, which a leader must end in its log.
     pub(super) async fn give_up(&self, core: &Voters) {
         tracing::warn!("MetaStore: the members that were sealed out make up for lost disks");
         self.host().mark("meta.core_given_up");
         let _ = self.raft.shutdown().await;
         let widen = |members: &Members| match Narrowing::of(members) {
-            Some(it) if it.core == core => with_configs(members, vec![it.voters.clone()]),
+            Some(it) if it.core == core => with_configs(members, vec![it.voters.clone(); 2]),
             _ => members.clone(),
         };
         self.storage.rewrite(|contents| {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use stratum_log::{MetaStore, Swap, Version};
 use stratum_meta::Settings;
 
-use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis};
+use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis, name};
 
 /// Pauses `away` until they are sealed out, and writes without them.
 async fn seal_out(cluster: &Cluster, away: &[u32], writer: u32) {
@@ -70,6 +70,27 @@ fn any_two_disks_may_be_lost_while_two_members_are_sealed_out() {
     assert!(cores_lost.get() > 0);
 }
 
+/// The two missed the narrowing, and their proofs are all that is left beside the one.
+#[test]
+fn two_disks_of_the_core_may_be_lost_while_the_other_two_members_are_killed() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.sim.sleep(millis(1_000)).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        [d, e].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(5_000)).await;
+        cluster.put(kept, "k", "acknowledged").await.unwrap();
+        [b, c].iter().for_each(|&node| cluster.machine(node).wipe());
+        if cluster.sim.chance(0.5) {
+            cluster.boot(kept).await;
+        }
+        for node in [b, c, d, e] {
+            cluster.boot(node).await;
+        }
+        check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
+    });
+}
+
 #[test]
 fn one_disk_of_three_may_be_lost_while_another_member_is_sealed_out() {
     for_seeds(0..20, 3, async |cluster| {
@@ -80,6 +101,60 @@ fn one_disk_of_three_may_be_lost_while_another_member_is_sealed_out() {
         cluster.machine(away).resume();
         cluster.boot(lost).await;
         check_that_it_serves(&cluster, &[1, 2, 3]).await;
+    });
+}
+
+/// As when it starts before its disk is mounted.
+#[test]
+fn one_of_the_core_may_start_on_an_empty_folder_and_then_on_its_own() {
+    for_seeds(0..10, 3, async |cluster| {
+        cluster.found(3).await;
+        let [kept, mistaken, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        let (machine, own) = (cluster.machine(mistaken), cluster.machine(mistaken).copy_disk());
+        machine.wipe();
+        cluster.boot(mistaken).await;
+        cluster.sim.sleep(millis(5_000)).await;
+        machine.restore_disk(&own);
+        cluster.boot(mistaken).await;
+        check_that_it_serves(&cluster, &[kept, mistaken]).await;
+    });
+}
+
+/// The disk that was believed lost still names the core, and must hear that there is none.
+#[test]
+fn a_core_that_was_given_up_in_error_does_not_forget_a_write() {
+    for_seeds(0..20, 3, async |cluster| {
+        let sim = &cluster.sim;
+        cluster.found(3).await;
+        let [kept, mistaken, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        let (machine, own) = (cluster.machine(mistaken), cluster.machine(mistaken).copy_disk());
+        machine.wipe();
+        cluster.machine(away).resume();
+        cluster.boot(mistaken).await;
+        cluster.until("it is given up", || sim.marked("meta.core_given_up") > 0).await;
+        machine.restore_disk(&own);
+        sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "k", "acknowledged").await.unwrap();
+        let old_disk = cluster.machine(kept).copy_disk();
+        cluster.boot(mistaken).await;
+        cluster.until_caught_up([kept, mistaken]).await;
+        cluster.put(kept, "i", "v").await.unwrap();
+        sim.sleep(millis(5_000)).await;
+        let is_healthy = cluster.status(away).caught_up;
+
+        sim.isolate(&name(mistaken));
+        sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "j", "v").await.unwrap();
+        [kept, away].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(kept).restore_disk(&old_disk);
+        sim.heal_all();
+        cluster.boot(kept).await;
+        sim.sleep(millis(5_000)).await;
+        let is_missing = cluster.read(kept, "j").await.is_ok_and(|it| it.version == Version::ZERO);
+        assert!(!is_missing, "an acknowledged write is lost");
+        assert!(is_healthy);
     });
 }
 
@@ -109,6 +184,54 @@ fn members_that_come_and_go_are_sealed_out_early_only_once() {
             cluster.sim.sleep(millis(1_000)).await;
         }
         assert_eq!(cluster.sim.marked("meta.sealing_out"), 1);
+    });
+}
+
+/// A network that comes back in fits and starts.
+#[test]
+fn any_three_serve_after_another_three_were_the_first_to_meet() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        let [a, b, c, d, e] = cluster.others(&[]);
+        for (away, time) in [(&[a, b, c, d, e][..], 15_000), (&[d, e], 6_000), (&[b, c], 0)] {
+            cluster.sim.heal_all();
+            away.iter().for_each(|&node| cluster.sim.isolate(&name(node)));
+            cluster.sim.sleep(millis(time)).await;
+        }
+        check_that_it_serves(&cluster, &[a, d, e]).await;
+    });
+}
+
+/// An open bug: see `journal/bug-d6-sealing-out-took-a-vote.md`.
+#[test]
+#[should_panic = "the three serve"]
+fn two_that_were_cut_off_for_seconds_can_stand_in_for_two_others() {
+    for_seeds(0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, c, d, e] = cluster.others(&[]);
+        for (away, time) in [([d, e], 5_000), ([b, c], 20_000)] {
+            cluster.sim.heal_all();
+            away.iter().for_each(|&node| cluster.sim.isolate(&name(node)));
+            cluster.sim.sleep(millis(time)).await;
+        }
+        cluster.put(a, "k", "v").await.expect("the three serve");
+    });
+}
+
+/// An open bug: see `journal/bug-d6-sealing-out-took-a-vote.md`.
+#[test]
+#[should_panic = "waited in vain until all are caught up"]
+fn with_two_rollbacks_tolerated_a_reboot_does_not_wait_for_two_long_dead() {
+    let settings = Settings { rollbacks_tolerated: 2, ..Settings::default() };
+    for_seeds_with(settings, 0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, rebooted, d, e] = cluster.others(&[]);
+        [d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.machine(rebooted).lose_power();
+        cluster.boot(rebooted).await;
+        cluster.until_caught_up([a, b, rebooted]).await;
     });
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_host::sim::Sim;
+use stratum_host::sim::{Sim, SimMachine};
 use stratum_layers::batching::Batching;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::time::{Time, Timer};
@@ -16,7 +16,7 @@ use stratum_stack::FailureKind::{self, OverBudget, Overloaded};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
     Abort, Addressed, Applied, ClientId, Database, Direction, Entry, Fault, Format, Layer,
-    LayerTxn, Position, Proposal, Read, Stack, Txn, View,
+    LayerTxn, Parts, Position, Proposal, Read, Stack, Txn, View,
 };
 use stratum_types::NodeId;
 
@@ -259,6 +259,52 @@ fn of_costly_entries_that_are_in_the_log_together_only_the_first_does_anything()
         nodes().for_each(|node| shard.log.land_appends(node));
         sim.sleep(Duration::from_secs(1)).await;
     });
+}
+
+/// Makes each entry that writes all of [`COSTLY`] rows seem to take so long.
+struct Slow(SimMachine, Duration);
+
+impl Layer for Slow {
+    const NAME: &'static str = "slow";
+    type Header = ();
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&()));
+    }
+
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
+        let mark = txn.mark();
+        let outcome = rest.apply(txn)?;
+        if txn.writes_since(mark).count() >= COSTLY as usize {
+            self.0.advance_clocks(self.1);
+        }
+        Ok(outcome)
+    }
+}
+
+#[test]
+fn every_node_rests_after_a_long_costly_entry_and_small_writes_go_on_meanwhile() {
+    for (took, rest) in [(100, 0), (600, 1000), (2000, 1500)] {
+        let ([took, rest], sim) = ([took, rest].map(Duration::from_millis), Sim::new(0));
+        let (world, a_moment) = (sim.clone(), Duration::from_millis(50));
+        let stack = move |parts: Parts| {
+            let slow = Slow(world.machine(&parts.peers.me().to_string()), took);
+            Stack::over(parts).layer(|_| slow).layer(Batching::new).serve(Toil)
+        };
+        sim.run(async {
+            let shard = TestShard::start(&sim, NODES, stack).await;
+            send(&shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
+            let began = sim.elapsed();
+            let next = send(&shard, (2, 1), Command::Put(COSTLY));
+            for node in 1..=NODES {
+                send(&shard, (node, 2), Command::Put(1)).await.unwrap();
+            }
+            assert!(sim.elapsed() - began < a_moment, "small writes had to rest too");
+            next.await.unwrap();
+            let waited = sim.elapsed() - began;
+            assert!(waited.abs_diff(rest) < a_moment, "{waited:?} after an entry of {took:?}");
+        });
+    }
 }
 
 #[test]

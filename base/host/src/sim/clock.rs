@@ -61,6 +61,10 @@ impl Clock {
         self.pace = pace.expect("a steady clock runs forward");
     }
 
+    pub fn advance(&mut self, now: Duration, by: Duration) {
+        self.anchor = (now, self.read(now) + by);
+    }
+
     pub fn step_wall(&mut self, milliseconds: i64) {
         self.wall_offset_ms += milliseconds;
     }

@@ -102,6 +102,13 @@ impl SimMachine {
         world.timers.wake_early(self.id);
     }
 
+    /// Moves its clocks on. Work takes no time here, so this is how some can seem to.
+    pub fn advance_clocks(&self, by: Duration) {
+        let world = &mut *self.world.lock();
+        world.machines[self.id].clock.advance(world.now, by);
+        world.timers.wake_early(self.id);
+    }
+
     /// Moves its wall clock, and not its steady one.
     pub fn step_wall_clock(&self, milliseconds: i64) {
         self.world.lock().machines[self.id].clock.step_wall(milliseconds);

@@ -168,7 +168,9 @@ impl ReadStretch {
         let (plain, versions) = (view.era()?, D::versions(view, &scope)?);
         // A running watch may have either. `Watch::next` refuses a client's that is not `era`.
         let marked = marking.cluster.map_or(plain, |cluster| plain.in_cluster(cluster));
-        let era = if marking.has_begun { marked } else { plain };
+        // Another node may have heard before this one that the upgrade has ended.
+        let is_marked = self.progress.after.is_some_and(|(era, _)| era == marked);
+        let era = if marking.has_begun || is_marked { marked } else { plain };
         let (known_era, after) = self.progress.after.unwrap_or((era, *versions.end()));
         // One that has no keys yet has missed no change, however long it has waited for its turn.
         let after = if self.progress.is_before_listing() { *versions.end() } else { after };

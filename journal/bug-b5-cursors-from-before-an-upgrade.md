@@ -25,3 +25,14 @@ The simulation's nodes did not say on the map which build they have, as real one
 ## Cost
 A watcher that is away while the upgrade ends is told that its cursor is too old, and a scan that is between two pages must begin again.
 While the upgrade is under way, another cluster's old cursor is still taken: nothing tells it from those that the old nodes are giving out.
+
+## Attacked
+- **Broken, and mended: a good cursor was called too old.** On a shard that is still in the first format, one node gave a marked cursor, and another
+  refused it because its map was behind, or again had a node of e51ed8b. A replica now keeps a cursor's mark.
+  `a_cursor_that_names_its_cluster_is_good_at_a_node_for_which_the_upgrade_has_not_ended` was seen to fail before.
+- Run: the retired script passes. Only read, and sound: a span that a split divides is checked in both parts. A node with no map has no replica to answer
+  from. A dead or draining node of e51ed8b only puts the marking off, until it is lost or removed.
+- **The gap during an upgrade cannot be closed.** A node of e51ed8b takes any cluster's cursor itself, and its own are the same bytes as a foreign one.
+  If new nodes refused them all, every watcher would start over at each move, and the old nodes would still give the wrong answer.
+- The simulated nodes that now name their build are as strict as before: no check changed, and they take the path that real nodes do.
+  No seed has an old node on its map any more. The test above has that case.

@@ -19,3 +19,7 @@ program from before. In a rolling upgrade of three processes, both later shards 
 
 ## Cost
 One new register. Whoever had switched leases off on `s1` alone loses them everywhere at the upgrade, and at a restore, and must switch them on again.
+
+## Attacked
+Read, and no way was found to leave leases on. Two ways switch them off once too often, which costs only speed: while one shard is down the controller
+goes on trying, and so undoes an operator's `enable --shard`; and a MetaStore that is rebuilt without `leases-checked` looks again.

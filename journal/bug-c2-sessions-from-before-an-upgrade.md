@@ -27,3 +27,16 @@ and each of 131 adds counted once.
 ## Cost
 With TLS every table session expires once, when the upgrade ends. A write that is in doubt just then ends as "outcome unknown".
 Until the upgrade has ended the gap is there, as it is at every node of e51ed8b. So it is again while a lost node is back with that build.
+
+## Attacked
+Read, and nothing was found.
+- No retry applies twice, or is told that nothing changed. Both clients, and those of e51ed8b, end a write as "outcome unknown" if a try was in doubt.
+  They renumber only a write of which no try can be in the log, so it does no harm that an old ID is good again while an old node is back.
+- A node whose map is behind issues IDs that the others refuse. A client opens each session at a random contact, so it soon gets a good one.
+
+**The gap during an upgrade cannot be closed.** A node of e51ed8b serves a session to any name at all, and a stranger can choose that node.
+Firewall the old nodes' client ports if that matters.
+
+**The replaced test** is stricter on the leak, and goes through a real node. It is *not* as strict on one point: the owner need no longer be served
+under its old ID. The retired script was run again, and fails on that alone. Only a window for each sender
+could pass it, at the risk above. So that point is this fix's cost, and promise 4 allows a session to expire.

@@ -22,3 +22,8 @@ It does not show the second step. The script passes on eight idle cores: all wer
 ## Cost
 The watch that makes an outline walks twice. A node that changed in the absence, and is deleted before the outline is made, is told of only as deleted.
 A watch that has missed changes to over an eighth of its tree still walks it alone, and then has thousands of events to be sent.
+
+## Attacked
+Read, and nothing was found. An outline only chooses which nodes to look at. Each is loaded from the watch's own view with all its ancestors, so ACLs hide
+what they hid before. A node that is missing from an outline was deleted after the watch was set, and the hub has taken in that deletion before the client's
+next read. The work that is spent to get a long turn is a 32nd of such a read's limit.

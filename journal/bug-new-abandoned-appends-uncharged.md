@@ -15,4 +15,8 @@ The charge is in the list of unanswered entries, which the log's callbacks keep.
 `an_entry_is_charged_until_it_is_committed_though_its_stream_has_gone`, seen to fail before.
 
 ## Cost
-A client that abandons streams to a log which is down pays for their entries until it is back: 24 MB a log at most. Nobody else has attacked this.
+A client that abandons streams to a log which is down pays for their entries until it is back: 24 MB a log at most.
+
+## Attacked
+Read. The charge covers only what the log was given, and goes with the last callback. Entries that a stream has answered as unknown, in a lasting
+outage, are no longer charged though the log keeps them. That log's window bounds those.

@@ -21,3 +21,10 @@ old socket open, which is the proper way there.
 ## Cost
 One more field in `Connect`, and a second trip through the log at a node that is behind. A node that has not heard that its client left
 also tries again, within the third of a timeout that it gives a hello.
+
+## Attacked
+Read, and nothing was found. Old entries have no such field, and replay as before. Whichever of two Connects lands second is rejected, and only one whose
+client still waits is sent again. A rejection is never shown to the client as an expiry.
+
+The simulation is as strict as before: no check changed, three quarters of the moves still close their socket, and the rest add a fault.
+Its extra random draw does give each seed another history.

@@ -16,3 +16,6 @@ It is read until it holds 64 KB more than when it found its client overdrawn. Th
 ## Cost
 Each connection of a flood may bring in 64 KB more. The floods on real processes were not run again. At one and a half times the budget none
 is read, as before, since only that bounds the memory.
+
+## Attacked
+Read, and nothing was found. A flooding connection may refill to what it held before, so a client stays overdrawn for longer. The bound at one and a half times still holds.

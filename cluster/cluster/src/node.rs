@@ -13,7 +13,7 @@ use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Affiliation, Identity, Peers};
-use stratum_stack::{DiskBudget, Parts, Stack};
+use stratum_stack::{CostlyPace, DiskBudget, Parts, Stack};
 use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
@@ -56,6 +56,7 @@ struct Inner {
     peers: Peers,
     storage: Storage,
     disk_budget: DiskBudget,
+    costly_pace: CostlyPace,
     stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
@@ -110,6 +111,7 @@ impl Node {
         let node = Self(Arc::new(Inner {
             unread: [RECORDS, CHAINS, GRANTS].map(|prefix| meta.watch_prefix(prefix)),
             disk_budget: DiskBudget::new(host.clone(), settings.disk_reserve_bytes),
+            costly_pace: CostlyPace::default(),
             own_record: watch::Sender::new(settings.record.clone()),
             served: Mutex::default(),
             loglets,
@@ -229,6 +231,10 @@ impl Node {
 
     pub(crate) fn disk_budget(&self) -> &DiskBudget {
         &self.0.disk_budget
+    }
+
+    pub(crate) fn costly_pace(&self) -> &CostlyPace {
+        &self.0.costly_pace
     }
 
     pub(crate) fn stalls(&self) -> &Arc<Mutex<Stalls>> {

@@ -136,6 +136,7 @@ impl Subject {
             log: log.at(node),
             store,
             quota: DiskQuota::unlimited(peers.host()),
+            costly_pace: Default::default(),
             peers,
         };
         let (replica, task) = stack(parts, layers).start();

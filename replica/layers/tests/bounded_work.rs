@@ -13,12 +13,13 @@ use stratum_layers::batching::Batching;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::time::{Time, Timer};
 use stratum_stack::FailureKind::{self, OverBudget, Overloaded};
-use stratum_stack::testing::TestShard;
+use stratum_stack::testing::{FakeLog, TestShard};
 use stratum_stack::{
-    Abort, Addressed, Applied, ClientId, Database, Direction, Entry, Fault, Format, Layer,
-    LayerTxn, Parts, Position, Proposal, Read, Stack, Txn, View,
+    Abort, Addressed, Applied, ClientId, CostlyPace, Database, Direction, DiskQuota, Entry, Fault,
+    Format, Layer, LayerTxn, Parts, Position, Proposal, Read, Stack, Txn, View,
 };
-use stratum_types::NodeId;
+use stratum_store::MemoryStore;
+use stratum_types::{LogId, NodeId};
 
 const NODES: u32 = 3;
 /// Rows written: too many for an ordinary entry, and too many for any.
@@ -30,6 +31,8 @@ struct Toil;
 #[derive(Clone, Serialize, Deserialize)]
 enum Command {
     Put(u32),
+    /// The same, in a command of thousands of bytes.
+    PutLarge(u32, Bytes),
     Delete(u32),
     /// Counts the rows so many times, after deleting so many.
     Count {
@@ -69,7 +72,9 @@ impl Database for Toil {
         txn.put_value(b"n", &number);
         let mut padding = Bytes::new();
         match command {
-            Command::Put(rows) => (0..rows).for_each(|n| txn.put(&row(n), Bytes::new())),
+            Command::Put(rows) | Command::PutLarge(rows, _) => {
+                (0..rows).for_each(|n| txn.put(&row(n), Bytes::new()));
+            }
             Command::Delete(rows) => (0..rows).for_each(|n| txn.delete(&row(n))),
             Command::Count { times, deleting } => {
                 (0..deleting).for_each(|n| txn.delete(&row(n)));
@@ -305,6 +310,42 @@ fn every_node_rests_after_a_long_costly_entry_and_small_writes_go_on_meanwhile()
             assert!(waited.abs_diff(rest) < a_moment, "{waited:?} after an entry of {took:?}");
         });
     }
+}
+
+#[test]
+fn a_nodes_shards_take_turns_at_large_costly_entries_and_rest_between_them() {
+    let (sim, took) = (Sim::new(0), Duration::from_millis(300));
+    sim.run(async {
+        let home = TestShard::start(&sim, 1, |parts| Stack::over(parts).serve(Toil)).await;
+        let (peers, pace) = (home.peers(1), CostlyPace::default());
+        let start = |shard| {
+            let parts = Parts {
+                shard,
+                log: FakeLog::new(1).alone_at(peers.me()),
+                store: Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap()),
+                peers: peers.about(shard),
+                quota: DiskQuota::unlimited(peers.host()),
+                costly_pace: pace.clone(),
+            };
+            Stack::over(parts).layer(|_| Slow(home.machine(1), took)).serve(Toil).start()
+        };
+        let shards = [2, 3, 4, 5].map(LogId).map(start);
+        let done_at = async |index: usize, command| {
+            let toil = shards[index].0.database::<Toil>().unwrap();
+            toil.propose(&command).await.unwrap().unwrap();
+            sim.elapsed()
+        };
+        let large = |index| done_at(index, Command::PutLarge(COSTLY, vec![0; 20_000].into()));
+        let small = async {
+            sim.sleep(Duration::from_millis(50)).await;
+            done_at(3, Command::Put(COSTLY / 2)).await
+        };
+        let (mut large, small) = futures::join!(join_all((0..3).map(large)), small);
+        large.sort();
+        let rested = |pair: &[Duration]| pair[1] - pair[0] >= Duration::from_millis(190);
+        assert!(large.windows(2).all(rested), "{large:?}");
+        assert!(small < large[1], "a small costly command had to wait too");
+    });
 }
 
 #[test]

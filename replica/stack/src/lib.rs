@@ -53,7 +53,9 @@ pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
-pub use replica::{Condition, Format, Load, Rebuild, Replica, StoredState, StuckEntry, Sweep};
+pub use replica::{
+    Condition, CostlyPace, Format, Load, Rebuild, Replica, StoredState, StuckEntry, Sweep,
+};
 pub use review::Effect;
 pub use roles::Roles;
 pub use rules::{Rule, WrongStack};

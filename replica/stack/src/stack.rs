@@ -11,7 +11,10 @@ use crate::configuration::Configurations;
 use crate::replica::{AsService, Levels, Machine, Served, Shared, Switches};
 use crate::rules::{self, Declared, Kind};
 use crate::testing::Observer;
-use crate::{Context, Database, DiskQuota, Format, Layer, Log, Replica, Rule, Service, WrongStack};
+use crate::{
+    Context, CostlyPace, Database, DiskQuota, Format, Layer, Log, Replica, Rule, Service,
+    WrongStack,
+};
 
 /// What one replica stands on.
 pub struct Parts {
@@ -20,6 +23,7 @@ pub struct Parts {
     pub store: Arc<dyn Store>,
     pub peers: Peers,
     pub quota: DiskQuota,
+    pub costly_pace: CostlyPace,
 }
 
 /// A replica in the making, written bottom up:

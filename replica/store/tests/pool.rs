@@ -1,5 +1,7 @@
 //! The write buffers of a node's stores, taken together.
 
+use std::time::Duration;
+
 use stratum_host::sim::Sim;
 use stratum_store::{BufferPool, Buffered, MemoryStore, Store};
 
@@ -35,5 +37,22 @@ fn many_busy_stores_hold_no_more_than_twice_what_one_does() {
         let of_all = fill(&stores);
         assert!(of_all <= 2 * of_one, "{of_all} bytes, and {of_one} for one");
         assert!(stores.iter().all(|(it, _)| it.snapshot().get(&[0; 4]).unwrap().is_some()));
+    });
+}
+
+#[test]
+fn a_write_of_many_buffers_worth_is_passed_on_though_no_other_follows() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let host = sim.machine("n1").boot();
+        let below = MemoryStore::open(host.disk(), "store").unwrap();
+        let store = Buffered::new(host, below.clone(), BUFFER_BYTES);
+        // The second comes while the first is still to be drained.
+        for key in [b"a", b"b"] {
+            let large = vec![0; 4 * BUFFER_BYTES];
+            store.write(&mut [(&key[..], Some(&large[..]))].into_iter()).unwrap();
+        }
+        sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(store.footprint().unflushed_bytes, below.footprint().unflushed_bytes);
     });
 }

@@ -181,8 +181,8 @@ impl Node {
                 replicas: replicas.clone(),
                 peers: self.peers().clone(),
             });
-            let parts =
-                Parts { shard, log, store, peers: self.peers().clone(), quota: quota.clone() };
+            let (peers, costly_pace) = (self.peers().clone(), self.costly_pace().clone());
+            let parts = Parts { shard, log, store, peers, quota: quota.clone(), costly_pace };
             // Starting loads every layer from the store.
             let stack = self.settings().stack.clone();
             let (replica, _running) = self.host().isolate(move || stack(parts).start()).await;

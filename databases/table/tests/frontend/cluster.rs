@@ -287,6 +287,7 @@ fn start_replica(
         store,
         peers: peers.about(shard),
         quota: DiskQuota::unlimited(peers.host()),
+        costly_pace: Default::default(),
     };
     let stack = Stack::over(parts)
         .layer(Time::new)

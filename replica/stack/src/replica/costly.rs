@@ -4,11 +4,13 @@
 //! nothing if another has taken that. So no two are in the log together, and whatever else was
 //! waiting gets in between them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stratum_host::Instant;
 
-use super::inbox::Ticket;
+use super::inbox::{POSTPONED_FOR_MAX, Ticket};
 use super::lane::Lane;
 use super::{Replica, batch_size};
 use crate::state::{Budget, COSTLY_TURN};
@@ -21,11 +23,52 @@ const REST_MAX: Duration = Duration::from_millis(500);
 /// or else such entries would follow one another from all nodes, with hardly a gap for small writes.
 const USUAL_TIME_MAX: Duration = Duration::from_millis(100);
 const COMMON_REST_MAX: Duration = Duration::from_millis(1500);
+/// Smaller commands have too few parts to take long.
+const LARGE_BYTES_MIN: usize = 16 << 10;
+/// An entry that was sent is usually being applied by then.
+const COMMIT_TIME: Duration = Duration::from_millis(200);
+const NODE_CHECK_PAUSE: Duration = Duration::from_millis(10);
 
 /// Counts a shard's costly entries.
 pub(super) type Turn = u64;
 
+/// When a node may next send a large costly entry. All its replicas share one.
+///
+/// Such an entry may take a second and hundreds of megabytes, on each replica, and a table's owner
+/// chooses how many shards it has. So a node sends none while it sends or applies another, or rests
+/// after one. Two nodes may still send at the same moment.
+#[derive(Clone, Default)]
+pub struct CostlyPace(Arc<Mutex<Instant>>);
+
+impl CostlyPace {
+    fn try_claim(&self, now: Instant) -> bool {
+        let mut due = self.0.lock();
+        let is_free = now >= *due;
+        if is_free {
+            *due = now + COMMIT_TIME;
+        }
+        is_free
+    }
+
+    fn set_due(&self, due: Instant) {
+        *self.0.lock() = due;
+    }
+}
+
 impl Replica {
+    /// The next costly commands, unless they have to wait for another shard's.
+    pub(super) fn take_costly_batch(&self, now: Instant) -> Vec<Proposal> {
+        let inbox = &self.shared.inbox;
+        let may_go = inbox.with_costly(|costly| {
+            let may_go = !costly.is_next_large(now) || self.shared.costly_pace.try_claim(now);
+            if !may_go {
+                costly.rest_until(now + NODE_CHECK_PAUSE);
+            }
+            may_go
+        });
+        if may_go { inbox.take_costly_batch(now) } else { Vec::new() }
+    }
+
     pub(super) fn apply_costly(
         &self,
         txn: &mut LayerTxn,
@@ -42,17 +85,27 @@ impl Replica {
         txn.put_value(COSTLY_TURN, &(next + 1));
         txn.end_batch();
         txn.meter.begin_entry(Budget::Costly);
-        let began = host.now();
+        let (began, pace) = (host.now(), &self.shared.costly_pace);
+        let is_large = entry.bytes().len() >= LARGE_BYTES_MIN;
+        if is_large {
+            // No longer, since it may hang.
+            pace.set_due(began + 2 * COMMON_REST_MAX);
+        }
         let outcome = entry.apply(txn)?;
         let (was_full, now) = (txn.meter.is_step_done(), host.now());
+        let rest =
+            ((now - began).saturating_sub(USUAL_TIME_MAX) * REST_FACTOR).min(COMMON_REST_MAX);
+        if is_large {
+            // Nodes wake at different times, so that the later ones find the first one's entry.
+            pace.set_due(if rest.is_zero() { now } else { now + host.jitter(rest) });
+        }
         inbox.with_costly(|costly| {
             costly.next_turn = next + 1;
             if inbox.issued(ticket) {
                 costly.note_applied(was_full, now - began, now);
             }
-            let rest = (now - began).saturating_sub(USUAL_TIME_MAX) * REST_FACTOR;
             if !rest.is_zero() {
-                costly.rests_until = costly.rests_until.max(now + rest.min(COMMON_REST_MAX));
+                costly.rest_until(now + rest);
             }
         });
         Ok(outcome)
@@ -78,6 +131,16 @@ impl Costly {
         let batch = self.lane.take_batch(self.batch_weight, now);
         self.sent_weight = weight_before - self.lane.weight();
         batch
+    }
+
+    /// Whether the next batch has a large command that will be sent, and not refused as stale.
+    fn is_next_large(&self, now: Instant) -> bool {
+        let mut next = self.lane.next_batch(self.batch_weight);
+        next.any(|it| it.bytes().len() >= LARGE_BYTES_MIN && now - it.made <= POSTPONED_FOR_MAX)
+    }
+
+    fn rest_until(&mut self, then: Instant) {
+        self.rests_until = self.rests_until.max(then);
     }
 
     /// This replica's own entry has had its turn.

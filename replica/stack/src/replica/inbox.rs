@@ -23,7 +23,7 @@ const ENTRIES_IN_FLIGHT_MAX: usize = 8;
 const BULKY_IN_FLIGHT_AMONG_OTHERS_MAX: usize = 2;
 const OTHERS_ARE_ABOUT_FOR: Duration = Duration::from_secs(1);
 /// Less than clients wait, so that they learn that the command changed nothing.
-const POSTPONED_FOR_MAX: Duration = Duration::from_secs(3);
+pub(super) const POSTPONED_FOR_MAX: Duration = Duration::from_secs(3);
 
 /// What an entry carries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -266,8 +266,8 @@ impl Inbox {
         self.queues.lock().is_wrapping = false;
     }
 
-    pub(super) fn with_costly(&self, change: impl FnOnce(&mut Costly)) {
-        change(&mut self.queues.lock().costly);
+    pub(super) fn with_costly<T>(&self, change: impl FnOnce(&mut Costly) -> T) -> T {
+        change(&mut self.queues.lock().costly)
     }
 
     pub(super) fn with_slack(&self, change: impl FnOnce(&mut Slack)) {

@@ -130,6 +130,16 @@ impl Lane {
         Some(waiting)
     }
 
+    /// What [`take_batch`](Self::take_batch) would give.
+    pub fn next_batch(&self, weight_max: usize) -> impl Iterator<Item = &Proposal> {
+        let mut weight = 0;
+        self.commands.values().map(|waiting| &waiting.proposal).take_while(move |next| {
+            let is_first = weight == 0;
+            weight += weight_of(next);
+            is_first || weight <= weight_max
+        })
+    }
+
     /// At least one command, if any waits.
     pub fn take_batch(&mut self, weight_max: usize, now: Instant) -> Vec<Proposal> {
         let (mut batch, mut weight, mut oldest) = (Vec::new(), 0, now);

@@ -31,6 +31,7 @@ use stratum_host::Task;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::{oneshot, watch};
 
+pub use self::costly::CostlyPace;
 pub use self::format::Format;
 pub(crate) use self::levels::{AsService, Levels, Machine, Served};
 pub use self::load::Load;

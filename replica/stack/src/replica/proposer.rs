@@ -50,7 +50,7 @@ impl Replica {
             }
             if inbox.costly_batch_due().is_some_and(|due| due <= host.now()) {
                 self.send_down(
-                    inbox.take_costly_batch(host.now()),
+                    self.take_costly_batch(host.now()),
                     self.levels.len(),
                     Class::Costly,
                 );

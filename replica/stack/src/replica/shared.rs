@@ -21,7 +21,7 @@ use super::stuck::Stuck;
 use crate::held_view::HeldViews;
 use crate::query::ReadTurns;
 use crate::state::RangeCache;
-use crate::{DiskQuota, Failure, FailureKind, Fault, Log, Parts, View};
+use crate::{CostlyPace, DiskQuota, Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -63,6 +63,7 @@ pub(crate) struct Shared {
     pub store: Arc<dyn Store>,
     pub peers: Peers,
     pub quota: DiskQuota,
+    pub costly_pace: CostlyPace,
     pub metrics: Metrics,
     pub inbox: Inbox,
     pub formats: Mutex<Formats>,
@@ -100,7 +101,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(Parts { shard, log, store, peers, quota }: Parts) -> Self {
+    pub fn new(Parts { shard, log, store, peers, quota, costly_pace }: Parts) -> Self {
         let metrics = peers.host().metrics().labelled("shard", shard);
         Self {
             postponed: metrics
@@ -109,6 +110,7 @@ impl Shared {
                 .counter("work", "What the meter counted in applying, in rough nanoseconds"),
             shard,
             quota,
+            costly_pace,
             log,
             store,
             metrics,

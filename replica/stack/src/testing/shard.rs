@@ -58,6 +58,7 @@ impl TestShard {
             log: self.log.at(NodeId(node)),
             store,
             quota: DiskQuota::unlimited(peers.host()),
+            costly_pace: Default::default(),
             peers,
         };
         self.replicas.insert(node, (self.build)(parts).start());

@@ -90,6 +90,15 @@ impl Buffered {
         state.now.draining.is_some() && self.is_full(&state)
     }
 
+    fn begin_to_drain_if_full(&self, state: &mut State) {
+        if self.is_full(state) && state.turn_over(&self.0.host) {
+            // If this fails the buffer stays, and the next drain meets the error again.
+            let store = self.clone();
+            let go_on = |store: &Self| store.begin_to_drain_if_full(&mut store.0.state.lock());
+            drop(self.0.host.unblock(move || store.drain().map(|()| go_on(&store))));
+        }
+    }
+
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
     fn drain(&self) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
@@ -180,11 +189,7 @@ impl Store for Buffered {
             self.drain()?;
         }
         let mut state = self.0.state.lock();
-        if self.is_full(&state) && state.turn_over(&self.0.host) {
-            // If this fails the buffer stays, and the next drain meets the error again.
-            let store = self.clone();
-            drop(self.0.host.unblock(move || store.drain()));
-        }
+        self.begin_to_drain_if_full(&mut state);
         let oldest = state.oldest_read();
         state.now.serial.0 += 1;
         let (buffer, mut deletions) = (&state.now.filling.buffer, 0);
@@ -193,6 +198,8 @@ impl Store for Buffered {
             .write(state.now.serial, changes.inspect(|it| deletions += u64::from(it.1.is_none())));
         self.0.deletions.fetch_add(deletions, Relaxed);
         self.count(&state.now);
+        // One write may be many buffers' worth, and there may be no next one.
+        self.begin_to_drain_if_full(&mut state);
         Ok(())
     }
 

@@ -47,6 +47,7 @@ impl Stratum {
             log,
             store,
             quota: DiskQuota::unlimited(peers.host()),
+            costly_pace: Default::default(),
             peers: peers.clone(),
         })
         .start();

@@ -20,7 +20,7 @@ average was over 200. Writes of 1,200 rows held it up for 0.2 s before any of th
 ## Tests
 `a_write_of_ten_thousand_rows_is_taken_with_any_number_of_indexes_from_the_second_format_on` and
 `a_multi_of_as_many_plain_steps_as_fit_in_a_request_is_served`. Both failed without the allowances. The script passes.
-The rest has no test, since applying takes no time in the simulation.
+`every_node_rests_after_a_long_costly_entry_and_small_writes_go_on_meanwhile` moves the simulated clock during apply, and failed without the rest.
 
 ## Cost
 One command can hold its shard up for about ten times as long as before. Other costly commands wait for it, and for up to 1.5 s more. In that
@@ -31,3 +31,8 @@ A write that must read or rewrite tens of megabytes of *existing* rows is reject
 have very long keys. 10,000 mutations can name 10 GB of rows, and an index must read them all in the write's one step. No bound that keeps
 bystanders served allows that. It would take storing each row's indexed values apart from it, which is a new layout, and was not tried.
 `a_write_may_replace_many_large_rows_that_an_index_has_to_read` shows it, and is expected to fail.
+
+## Attacked
+- **Broken: on several shards at once these writes [ended a node](bug-new-long-writes-on-many-shards.md).**
+- Run: six sessions sent multis of 45,000 steps on a node with a long ACL. All were rejected, and a bystander waited 0.2 s.
+- Read: the allowances count only from the second format on, so entries of e51ed8b replay as they did. No ordinary entry is large enough to earn them.

@@ -16,4 +16,9 @@ size. So they hold twice as much at most, however many there are. The same run t
 
 ## Cost
 With several shards that take large writes at once, each makes smaller files, and so more compaction. That was not measured. A node with one busy
-shard is as before, unless the others' buffers hold much. No format or message changes. Nobody else has attacked this.
+shard is as before, unless the others' buffers hold much. No format or message changes.
+
+## Attacked
+**Broken, and mended.** A buffer was found full only by the *next* write. One write can be over 100 MB, so each shard that got no other kept that
+until its flush, whatever the pool held. A full buffer now begins to drain at once, or as soon as the one before it has.
+`a_write_of_many_buffers_worth_is_passed_on_though_no_other_follows` was seen to fail before. The pool can still be exceeded by the writes that are being drained.

@@ -315,6 +315,23 @@ fn a_write_of_ten_thousand_rows_is_taken_with_any_number_of_indexes_from_the_sec
     }
 }
 
+/// Each of 160,000 index entries would repeat the key, which makes over 40 MB of a write of 3.
+#[test]
+fn a_write_of_many_rows_may_change_no_more_bytes_than_one_of_few() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start_in(&sim, Format::Second).await;
+        let (rig, mut write) = (Rig::on(&sim, &shard), longest_write(16, 1));
+        for n in 0..16 {
+            rig.tables.create_index(&rig.table, &format!("c{n}")).await.unwrap();
+        }
+        let Command::Write { partition, .. } = &mut write else { unreachable!() };
+        *partition = vec![b'p'; 250].into();
+        let told = rig.replica.propose(&write).await.map(drop).map_err(|it| it.kind);
+        assert_eq!(told, Err(FailureKind::OverBudget));
+    });
+}
+
 /// An open bug: see `journal/bug-e2-long-writes-and-multis.md`.
 #[test]
 #[should_panic = "OverBudget"]

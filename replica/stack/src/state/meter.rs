@@ -58,11 +58,15 @@ struct CommandAccount {
     part_allowance: Work,
     /// What the command had done when that part began.
     part_began: Work,
+    /// For the bytes that it has written. Those stay in memory, so no allowance is for them.
+    written: Work,
 }
 
 impl CommandAccount {
     fn limit_with_parts(&self) -> Option<Work> {
-        self.limit.map(|limit| limit + (self.parts_used + self.part_allowance).min(PARTS_MAX))
+        let limit = self.limit?;
+        let for_parts = (self.parts_used + self.part_allowance).min(PARTS_MAX);
+        Some(if self.written > limit { limit } else { limit + for_parts })
     }
 }
 
@@ -132,6 +136,12 @@ impl Meter {
     pub fn spend(&self, work: Work) -> Result<(), Fault> {
         self.spent.set(self.spent.get().saturating_add(work));
         if self.is_over() { Err(Fault::OverBudget) } else { Ok(()) }
+    }
+
+    pub fn note_written(&mut self, bytes: usize) {
+        if let Some(command) = &mut self.command {
+            command.written += work::of_bytes(bytes);
+        }
     }
 
     pub fn has_limit(&self) -> bool {

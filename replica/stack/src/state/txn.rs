@@ -116,7 +116,7 @@ impl Txn {
 
     /// For a command that may have thousands of small parts, such as the rows of a write. What it
     /// does from here to its next part counts towards rejection only beyond `allowance`. All
-    /// parts together get at most ten times a command's own limit.
+    /// parts together get at most ten times a command's own limit, and may write no more bytes.
     pub fn begin_part(&mut self, allowance: Work) {
         if self.format() >= Format::Second {
             self.meter.begin_part(allowance);
@@ -131,8 +131,10 @@ impl Txn {
     }
 
     fn write(&mut self, key: &[u8], value: Option<Bytes>) {
+        let bytes = key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.meter.note_written(bytes);
         // A command that is over its budget will be taken back, and cannot read any more.
-        if self.spend(work::of_write(key.len() + value.as_ref().map_or(0, Bytes::len))).is_err() {
+        if self.spend(work::of_write(bytes)).is_err() {
             return;
         }
         let key = store_key(self.owner, key);

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
 use crate::disk_health::DiskHealth;
+use crate::node_window::NodeWindow;
 use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
@@ -61,6 +62,7 @@ pub struct Host {
     pub(crate) disk_health: Arc<DiskHealth>,
     /// The logical time, as it would have been when the steady clock began.
     pub(crate) logical_base: Arc<AtomicU64>,
+    pub(crate) node_window: Arc<NodeWindow>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +74,8 @@ pub struct ExecutorId(usize);
 
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        let (metrics, disk_health, logical_base) = Default::default();
-        Self { machine, clients: None, metrics, disk_health, logical_base }
+        let (metrics, disk_health, logical_base, node_window) = Default::default();
+        Self { machine, clients: None, metrics, disk_health, logical_base, node_window }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.

@@ -10,7 +10,7 @@ use stratum_stack::{
     Abort, Attachment, Condition, Database, Direction, FailureKind, Fault, Layer, Parts, Position,
     Read, Stack, Txn,
 };
-use stratum_types::NodeId;
+use stratum_types::{ClientId, NodeId};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
 
@@ -186,6 +186,21 @@ fn a_small_command_overtakes_those_that_give_way() {
         shard.log.land_appends(NodeId(1));
         assert_eq!(small.await, Ok(Ok(4)), "only two were let ahead of it");
         assert_eq!(bulky.pop().unwrap().await, Ok(Ok(12)));
+    });
+}
+
+#[test]
+fn commands_that_give_way_wait_while_other_shards_fill_the_nodes_window() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        counters.propose(&ONE).await.unwrap().unwrap();
+        let others =
+            shard.peers(1).host().ask_for_share(ClientId(9), 1 << 30, 0, &Default::default());
+        let bulky = counters.propose(&ONE).giving_way_above(0).into_future();
+        sim.sleep(Duration::from_millis(100)).await;
+        assert_eq!(counters.propose(&ONE).await, Ok(Ok(2)));
+        drop(others);
+        assert_eq!(bulky.await, Ok(Ok(3)));
     });
 }
 

@@ -10,9 +10,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
-use stratum_host::Host;
+use stratum_host::{Host, Share};
 use stratum_log::{AppendError, VirtualLog};
-use stratum_types::Position;
+use stratum_types::{ClientId, Position};
 use tokio::sync::Notify;
 use tonic::Status;
 
@@ -43,15 +43,32 @@ pub(super) fn outcomes(
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
     let ((slots, oldest_decided, waiting, ending), charge) = (Default::default(), account.hold(0));
     let window = Arc::new(Window { slots, oldest_decided, charge: Mutex::new(charge) });
-    let outage = outage::until_lasting(host, log.clone()).boxed().fuse();
-    let appending =
-        Appending { log, outage, admit_to_disk, congestion, requests, waiting, ending, window };
+    let outage = outage::until_lasting(host.clone(), log.clone()).boxed().fuse();
+    let appending = Appending {
+        host,
+        client: account.payer(),
+        share: None,
+        granted: Arc::default(),
+        log,
+        outage,
+        admit_to_disk,
+        congestion,
+        requests,
+        waiting,
+        ending,
+        window,
+    };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
 }
 
 struct Appending {
+    host: Host,
+    client: ClientId,
+    /// Of the node's window, while the next entries wait for it.
+    share: Option<Share>,
+    granted: Arc<Notify>,
     log: VirtualLog,
     outage: Fuse<BoxFuture<'static, Status>>,
     admit_to_disk: AdmitToDisk,
@@ -88,6 +105,8 @@ impl Appending {
                 why = &mut self.outage => self.give_up(why),
                 () = self.window.oldest_decided.notified() => {}
                 () = opened, if !self.waiting.is_empty() => {}
+                _ = async { self.host.timeout(Share::CHECK, self.granted.notified()).await },
+                    if self.share.is_some() => {}
                 request = self.requests.next(), if may_read => self.receive(request),
             }
         }
@@ -96,6 +115,7 @@ impl Appending {
     /// What is under way cannot be taken back, and may commit once the outage is over.
     fn give_up(&mut self, why: Status) {
         self.waiting.clear();
+        self.share = None;
         self.window.decide_all_as_unknown();
         self.ending.get_or_insert(Err(why));
     }
@@ -117,13 +137,25 @@ impl Appending {
             return;
         }
         let free_bytes = if self.window.slots.lock().bytes == 0 { LONE_BYTES_MAX } else { 0 };
+        if self.share.is_none()
+            && let Some(own_bytes) = self.congestion.in_flight_if_open()
+        {
+            let bytes = self.waiting.iter().map(weight).sum();
+            let ask = || self.host.ask_for_share(self.client, bytes, own_bytes, &self.granted);
+            self.share = (bytes > free_bytes).then(ask);
+        }
+        let share = self.share.take_if(|share| share.is_granted());
         let (segment, weights) = (self.log.chain().live().number, self.waiting.iter().map(weight));
-        let Some((count, flight)) = self.congestion.take(segment, weights, free_bytes) else {
+        let Some((count, flight)) = self.congestion.take(segment, weights, free_bytes, share)
+        else {
             return;
         };
         let later = self.waiting.split_off(count);
         for entry in std::mem::replace(&mut self.waiting, later) {
             self.append(entry, flight.clone());
+        }
+        if self.waiting.is_empty() {
+            self.share = None;
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use stratum_host::{CongestionWindow, Flight, Host};
+use stratum_host::{CongestionWindow, Flight, Host, Share};
 use stratum_log::{SegmentNumber, VirtualLog};
 use stratum_types::LogId;
 use tokio::sync::Notify;
@@ -33,6 +33,8 @@ struct State {
 pub(super) struct InFlight {
     shared: Arc<SharedWindow>,
     flight: Flight,
+    /// Of the node's window. A few small entries need none.
+    share: Option<Share>,
     pub has_committed: AtomicBool,
 }
 
@@ -52,19 +54,27 @@ impl SharedWindows {
 }
 
 impl SharedWindow {
+    /// What is in flight, unless the window is full.
+    pub fn in_flight_if_open(&self) -> Option<usize> {
+        let state = self.state.lock();
+        (state.in_flight_bytes < state.window.bytes()).then_some(state.in_flight_bytes)
+    }
+
     /// Takes the first of some entries, by their weights, until the window is full. Says how many.
-    /// The first `free_bytes` are taken even if it is full already.
+    /// The first `free_bytes` are taken even if it is full already, and without a `share` no more.
     pub fn take(
         self: &Arc<Self>,
         segment: SegmentNumber,
         weights: impl Iterator<Item = usize>,
         free_bytes: usize,
+        share: Option<Share>,
     ) -> Option<(usize, Arc<InFlight>)> {
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.segment, segment) != segment {
             state.window.note_new_route();
         }
         let room = state.window.bytes().saturating_sub(state.in_flight_bytes);
+        let room = if share.is_some() { room } else { 0 };
         let (mut count, mut bytes) = (0, 0);
         for weight in weights {
             if bytes >= room && bytes + weight > free_bytes {
@@ -74,7 +84,9 @@ impl SharedWindow {
         }
         state.in_flight_bytes += bytes;
         let flight = state.window.begin(bytes, state.in_flight_bytes, self.host.now());
-        let in_flight = || InFlight { shared: self.clone(), flight, has_committed: false.into() };
+        share.iter().for_each(|share| share.note_sent(bytes));
+        let in_flight =
+            || InFlight { shared: self.clone(), flight, share, has_committed: false.into() };
         (count > 0).then(|| (count, Arc::new(in_flight())))
     }
 }
@@ -84,6 +96,7 @@ impl Drop for InFlight {
         let mut state = self.shared.state.lock();
         if self.has_committed.load(Relaxed) {
             state.window.note_committed(self.flight, self.shared.host.now());
+            self.share.iter().for_each(Share::note_committed);
         }
         state.in_flight_bytes -= self.flight.bytes;
         if state.in_flight_bytes < state.window.bytes() {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use stratum_access::{Budget, Permit};
-use stratum_host::Host;
 use stratum_host::sim::Sim;
+use stratum_host::{Host, Share};
 use stratum_log::{
     Chain, Change, Condition, Loglet, LogletConfig, LogletId, LogletProvider, MemoryMetaStore,
     MetaStore, Offset, Record, Settings, Unavailable, Version, VirtualLog, chain_key,
@@ -241,5 +242,22 @@ fn an_entry_is_charged_until_it_is_committed_though_its_stream_has_gone() {
         assert!(budget.bytes() >= 1 << 20, "{} bytes are charged", budget.bytes());
         sim.sleep(Duration::from_secs(1)).await;
         assert_eq!((node.log.committed().0, budget.bytes()), (1, 0));
+    });
+}
+
+#[test]
+fn a_node_sends_little_at_once_to_however_many_logs_and_all_get_their_turn() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (host, budget, entry) = (sim.host(), Budget::default(), Bytes::from(vec![0; 1 << 20]));
+        let logs = join_all((0..100).map(|_| OneLog::open(host.clone()))).await;
+        let mut streams = Vec::from_iter(logs.iter().map(|log| log.stream(entry.clone(), &budget)));
+        // No log gets a turn meanwhile, and only what was sent is charged here.
+        streams.iter_mut().for_each(|stream| assert!(stream.next().now_or_never().is_none()));
+        assert!(budget.bytes() < 4 << 20, "{} bytes are in flight", budget.bytes());
+        let began = host.now();
+        join_all(streams.iter_mut().map(StreamExt::next)).await;
+        assert!(logs.iter().all(|it| it.log.committed().0 == 1));
+        assert!(host.now() - began < Share::CHECK, "a stream was not woken");
     });
 }

@@ -1,11 +1,12 @@
 //! Proposals that wait to go down the stack, and those that wait to come back up.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::{CongestionWindow, Flight, Host, Instant};
+use stratum_host::{CongestionWindow, Flight, Host, Instant, Share};
 use stratum_types::{NodeId, wire};
 use tokio::sync::{Notify, oneshot};
 
@@ -73,7 +74,7 @@ pub(crate) struct Inbox {
     proposer: [u8; 8],
     queues: Mutex<Queues>,
     /// There may be commands to take.
-    pub(super) stirred: Notify,
+    pub(super) stirred: Arc<Notify>,
     pub(super) urgent_waits: Notify,
 }
 
@@ -87,6 +88,8 @@ struct Queues {
     slack: Slack,
     /// For each class by itself, so that a large command leaves room for small ones.
     window: CongestionWindow,
+    /// Of the node's window, while the next bulky batch waits for it.
+    share: Option<Share>,
     /// Where the window was measured to.
     leader: Option<NodeId>,
     /// Layers' and services' own entries.
@@ -227,20 +230,37 @@ impl Inbox {
         batch
     }
 
-    /// The next bulky commands to send, if there are some and there is room in flight.
+    /// The next bulky commands to send, if there are some and there is room in flight, for this
+    /// shard and for the node.
     pub(super) fn take_bulky_batch(&self, now: Instant) -> Option<Vec<Proposal>> {
         let mut queues = self.queues.lock();
         let is_shared = now < queues.others_about_until;
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
-        let may_go = !queues.bulky.is_empty()
-            && queues.has_room_in_flight(Class::Bulky, most)
-            && queues.is_due(Class::Bulky, now);
+        let may_go =
+            queues.has_room_in_flight(Class::Bulky, most) && queues.is_due(Class::Bulky, now);
         let weight_max = batch_size::WEIGHT_MAX.min(queues.window.bytes() / 2);
-        queues.is_wrapping = may_go;
-        let (stale, batch) = may_go
-            .then(|| (queues.bulky.take_stale(now), queues.bulky.take_batch(weight_max, now)))?;
+        let asked = queues.share.take();
+        let (client, weight) = queues.bulky.next_batch(weight_max).filter(|_| may_go)?;
+        let own_bytes = queues.in_flight_bytes[Class::Bulky as usize];
+        let ask = || self.host.ask_for_share(client, weight, own_bytes, &self.stirred);
+        queues.share = Some(asked.unwrap_or_else(ask));
+        let share = queues.share.take_if(|share| share.is_granted())?;
+        queues.is_wrapping = true;
+        let (stale, mut batch) =
+            (queues.bulky.take_stale(now), queues.bulky.take_batch(weight_max, now));
         drop(queues);
         refuse_as_stale(stale);
+        share.note_sent(batch.iter().map(|proposal| proposal.bytes().len()).sum());
+        if let Some(last) = batch.last_mut() {
+            last.redirect(|proposer| {
+                ReplyTo::new(move |outcome| {
+                    if outcome.is_ok() {
+                        share.note_committed();
+                    }
+                    proposer.send(outcome);
+                })
+            });
+        }
         Some(batch)
     }
 
@@ -289,7 +309,8 @@ impl Inbox {
 
     pub(super) fn refuse_commands(&self, why: &Failure) {
         let lanes = {
-            let Queues { common, bulky, costly, .. } = &mut *self.queues.lock();
+            let Queues { common, bulky, costly, share, .. } = &mut *self.queues.lock();
+            *share = None;
             [common, bulky, &mut costly.lane].map(std::mem::take)
         };
         let refused = lanes.into_iter().flat_map(Lane::into_commands);

@@ -65,6 +65,12 @@ impl Lane {
         batch_size::weight(self.commands.len(), self.bytes)
     }
 
+    /// Whose command is next, and about what the next batch weighs.
+    pub fn next_batch(&self, weight_max: usize) -> Option<(ClientId, usize)> {
+        let next = &self.commands.first_key_value()?.1.proposal;
+        Some((next.client, self.weight().min(weight_max).max(weight_of(next))))
+    }
+
     /// It is the newcomer that is refused, since nothing has been spent on it yet. A client is
     /// spared if the queue is the doing of a few others.
     pub fn must_refuse(&mut self, client: ClientId, batch_weight: usize, now: Instant) -> bool {

@@ -37,3 +37,22 @@ fn many_busy_stores_hold_no_more_than_twice_what_one_does() {
         assert!(stores.iter().all(|(it, _)| it.snapshot().get(&[0; 4]).unwrap().is_some()));
     });
 }
+
+#[test]
+fn a_buffer_drains_early_for_deletions_that_clients_may_range_over_and_for_no_others() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let (host, pool) = (sim.machine("n1").boot(), BufferPool::new(256 << 20));
+        let below = MemoryStore::open(host.disk(), "store").unwrap();
+        let store = Buffered::draining_deletions_in(vec![vec![1]], host, below.clone(), &pool);
+        store.write(&mut [(&b"first"[..], Some(&b""[..]))].into_iter()).unwrap();
+        for prefix in [0, 1] {
+            let key = |number: u32| [&[prefix][..], &number.to_be_bytes()].concat();
+            for keys in Vec::from_iter((0..70_000).map(key)).chunks(1000) {
+                store.write(&mut keys.iter().map(|key| (&key[..], None))).unwrap();
+            }
+            sim.sleep(std::time::Duration::from_secs(1)).await;
+            assert_eq!(below.snapshot().get(b"first").unwrap().is_some(), prefix == 1);
+        }
+    });
+}

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use stratum_cluster::Stores;
 use stratum_host::Host;
+use stratum_kv::Kv;
 use stratum_store::{
     BufferPool, Buffered, Cached, RocksEngine, RocksStore, RowCache, Store, StoreError,
 };
@@ -52,7 +53,8 @@ impl Stores for RocksStores {
     fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
         let _opening = self.removal.read();
         let cached = Cached::new(&self.rows, RocksStore::open(&self.engine, &self.path(shard))?);
-        Ok(Arc::new(Buffered::sharing(self.host.clone(), cached, &self.buffers)))
+        let (ranged, host) = (Kv::ranged_prefixes(), self.host.clone());
+        Ok(Arc::new(Buffered::draining_deletions_in(ranged, host, cached, &self.buffers)))
     }
 
     fn stamp_path(&self, shard: LogId) -> PathBuf {

@@ -6,7 +6,7 @@ use stratum_stack::{Direction, Fault, Read, Txn};
 
 const LEASE: u8 = b'l';
 const ENDING: u8 = b'e';
-const ATTACHED: u8 = b'a';
+pub(super) const ATTACHED: u8 = b'a';
 const COUNT: u8 = b'n';
 const COUNT_BY_CLIENT: u8 = b'o';
 

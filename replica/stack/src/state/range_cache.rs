@@ -16,9 +16,6 @@ use super::read::StoreKey;
 /// Beyond either, it is emptied at the end of an apply batch.
 const BYTES_MAX: usize = 16 << 20;
 const IDLE_BATCHES_MAX: u32 = 256;
-/// To cache a row costs as much as to read it, so one range adds only so many. A command can afford
-/// to repeat such a range a few times at most, and each time more of it is cached.
-const ROWS_A_READING_MAX: usize = if cfg!(test) { 3 } else { 16 << 10 };
 const ENTRY_OVERHEAD: usize = 128;
 
 /// `rows` has exactly the store's rows that lie within `spans`.
@@ -101,8 +98,6 @@ struct Reading<'a> {
     rows: Rows<'a>,
     from: StoreKey,
     until: StoreKey,
-    /// How many more of its rows are cached. At zero, those that were have been given a span.
-    rows_left: usize,
 }
 
 impl Scan<'_> {
@@ -113,16 +108,10 @@ impl Scan<'_> {
     }
 
     fn end_reading(&mut self) {
-        self.end_caching();
-        self.reading = None;
-    }
-
-    fn end_caching(&mut self) {
-        if let Some(reading) = &mut self.reading
-            && std::mem::take(&mut reading.rows_left) > 0
+        if let Some(reading) = self.reading.take()
             && reading.from < self.at
         {
-            self.cache.borrow_mut().add_span(reading.from.clone(), self.at.clone());
+            self.cache.borrow_mut().add_span(reading.from, self.at.clone());
         }
     }
 
@@ -133,8 +122,7 @@ impl Scan<'_> {
             let next_span = cache.spans.range::<[u8], _>((Excluded(at), Unbounded)).next();
             let until = next_span.map_or(&self.until, |(from, _)| from.min(&self.until)).clone();
             let rows = self.store.range(at, &until, Direction::Forward);
-            self.reading =
-                Some(Reading { rows, from: self.at.clone(), until, rows_left: ROWS_A_READING_MAX });
+            self.reading = Some(Reading { rows, from: self.at.clone(), until });
             return None;
         };
         let row = cache.rows.range::<[u8], _>((Included(at), Excluded(end))).next();
@@ -160,15 +148,8 @@ impl Iterator for Scan<'_> {
             };
             match reading.rows.next() {
                 Some(Ok((key, value))) => {
-                    let rows_left = reading.rows_left;
-                    reading.rows_left -= usize::from(rows_left > 1);
                     self.pass(&key);
-                    if rows_left > 0 {
-                        self.cache.borrow_mut().add_row(key.clone(), value.clone());
-                    }
-                    if rows_left == 1 {
-                        self.end_caching();
-                    }
+                    self.cache.borrow_mut().add_row(key.clone(), value.clone());
                     return Some(Ok((key, value)));
                 }
                 Some(Err(error)) => {
@@ -244,6 +225,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn tombstones_behind_very_many_rows_are_passed_once_by_a_command() {
+        let key = |n: u16| StoreKey::from_slice(&n.to_be_bytes());
+        let row = |n| (key(n).to_vec().into(), (n < 48_000).then(Bytes::new));
+        let (store, cache) =
+            (Graveyard((0..49_000).map(row).collect(), 0.into()), RefCell::default());
+        for _ in 0..3 {
+            assert_eq!(RangeCache::range(&cache, &store, (key(0), key(49_000))).count(), 48_000);
+        }
+        assert_eq!(store.1.load(Relaxed), 1000);
     }
 
     #[test]

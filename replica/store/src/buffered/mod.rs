@@ -28,6 +28,9 @@ use self::snapshot::{SharedBuffer, Strata};
 use self::stripe::Serial;
 use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
 
+/// See [`Buffered::draining_deletions_in`].
+const RANGED_DELETIONS_MAX: usize = 1 << 16;
+
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
 pub struct Buffered(Arc<Inner>);
@@ -38,6 +41,7 @@ struct Inner {
     below_size: Arc<KnownSize>,
     share: Share,
     deletions: AtomicU64,
+    ranged: Vec<Vec<u8>>,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
     writing_below: Mutex<()>,
@@ -45,6 +49,8 @@ struct Inner {
 
 struct State {
     now: Strata,
+    /// How many the filling buffer has taken within the `ranged` prefixes.
+    ranged_deletions: usize,
     /// The snapshots of the filling buffer that may still be in use, oldest first.
     readers: VecDeque<(Serial, Weak<Strata>)>,
     /// The last fork from this store or into it. It must be finished before `below` changes.
@@ -57,6 +63,18 @@ impl Buffered {
     }
 
     pub fn sharing(host: Host, below: impl Store + 'static, pool: &BufferPool) -> Self {
+        Self::draining_deletions_in(Vec::new(), host, below, pool)
+    }
+
+    /// A range passes each deleted key until the store below has compacted it away, which that does
+    /// after so many batches. So for keys that clients may range over in apply, those with a
+    /// `ranged` prefix, a buffer also drains once it has some tens of thousands of deletions.
+    pub fn draining_deletions_in(
+        ranged: Vec<Vec<u8>>,
+        host: Host,
+        below: impl Store + 'static,
+        pool: &BufferPool,
+    ) -> Self {
         let below: Arc<dyn Store> = Arc::new(below);
         let state = Mutex::new(State::over(&host, below.snapshot()));
         let below_size = Arc::<KnownSize>::default();
@@ -67,6 +85,7 @@ impl Buffered {
             host,
             share: pool.join(),
             deletions: AtomicU64::new(0),
+            ranged,
             state,
             writing_below: Mutex::new(()),
         }))
@@ -149,7 +168,7 @@ impl State {
         let filling = SharedBuffer::new(host, Buffer::default());
         let below = Arc::new(DroppedAside::new(host, below));
         let now = Strata { serial: Serial::default(), filling, draining: None, below };
-        Self { now, readers: VecDeque::new(), handover: None }
+        Self { now, ranged_deletions: 0, readers: VecDeque::new(), handover: None }
     }
 
     fn oldest_read(&mut self) -> Serial {
@@ -165,6 +184,7 @@ impl State {
         let empty = SharedBuffer::new(host, self.now.filling.buffer.successor());
         self.now.draining = Some(std::mem::replace(&mut self.now.filling, empty));
         self.readers.clear();
+        self.ranged_deletions = 0;
         true
     }
 }
@@ -180,17 +200,24 @@ impl Store for Buffered {
             self.drain()?;
         }
         let mut state = self.0.state.lock();
-        if self.is_full(&state) && state.turn_over(&self.0.host) {
+        let is_due = self.is_full(&state) || state.ranged_deletions >= RANGED_DELETIONS_MAX;
+        if is_due && state.turn_over(&self.0.host) {
             // If this fails the buffer stays, and the next drain meets the error again.
             let store = self.clone();
             drop(self.0.host.unblock(move || store.drain()));
         }
         let oldest = state.oldest_read();
         state.now.serial.0 += 1;
-        let (buffer, mut deletions) = (&state.now.filling.buffer, 0);
+        let (buffer, mut deletions, mut ranged) = (&state.now.filling.buffer, 0, 0);
         buffer.forget_before(oldest);
-        buffer
-            .write(state.now.serial, changes.inspect(|it| deletions += u64::from(it.1.is_none())));
+        let count = |(key, value): &Change| {
+            if value.is_none() {
+                deletions += 1;
+                ranged += usize::from(self.0.ranged.iter().any(|prefix| key.starts_with(prefix)));
+            }
+        };
+        buffer.write(state.now.serial, changes.inspect(count));
+        state.ranged_deletions += ranged;
         self.0.deletions.fetch_add(deletions, Relaxed);
         self.count(&state.now);
         Ok(())

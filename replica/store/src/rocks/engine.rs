@@ -17,6 +17,8 @@ pub(super) const UNMERGED_FILES: u64 = 6;
 const INDEX_PART_BYTES: usize = 128 << 10;
 /// The cache has few shards, since it cannot keep a block that is larger than one.
 const CACHE_SHARD_BITS: i32 = 3;
+/// So many tombstones among twice as many entries make a run.
+const RUN_TOMBSTONES: usize = 16 << 10;
 const UNREACHED_FILES: i32 = 1 << 20;
 
 /// One cache of blocks and one set of background threads for every store on a node.
@@ -63,6 +65,9 @@ impl RocksEngine {
         options.set_level_zero_slowdown_writes_trigger(UNREACHED_FILES);
         options.set_level_zero_stop_writes_trigger(UNREACHED_FILES);
         options.set_max_bytes_for_level_base(1 << 30);
+        // A range passes each tombstone. So a merged file with a long run of them is merged on down
+        // when there is nothing else to merge. Else they would stay until its level is full.
+        options.add_compact_on_deletion_collector_factory(2 * RUN_TOMBSTONES, RUN_TOMBSTONES, 0.0);
         options.set_max_background_jobs(4);
         // Small steady writes, so that the log's fsync never queues behind a whole file.
         options.set_bytes_per_sync(1 << 20);
@@ -92,7 +97,7 @@ mod tests {
     use rocksdb::properties::ESTIMATE_TABLE_READERS_MEM;
 
     use super::*;
-    use crate::{RocksStore, Store};
+    use crate::{ColdRows, Direction, RocksStore, Store};
 
     #[test]
     fn a_reclaim_does_not_wait_for_compactions_that_fail_for_want_of_space() {
@@ -115,6 +120,35 @@ mod tests {
         let reclaiming = std::thread::spawn(move || ending.send(store.reclaim()));
         assert!(ended.recv_timeout(Duration::from_secs(60)).is_ok(), "the reclaim still waits");
         reclaiming.join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn a_run_of_tombstones_does_not_stay_in_a_level_that_has_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::new(1 << 20);
+        let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        let current = store.current();
+        // With these the store has a level above its last, as one of some gigabytes does.
+        let small =
+            [("max_bytes_for_level_base", "4M"), ("level0_file_num_compaction_trigger", "1")];
+        current.db().set_options(&small).unwrap();
+        let keys = Vec::from_iter((0..3 * RUN_TOMBSTONES as u32).map(u32::to_be_bytes));
+        store.write(&mut keys.iter().map(|key| (&key[..], Some(&[0; 700][..])))).unwrap();
+        // Only what is in the way of an ingested file keeps it out of that level.
+        for _ in 0..2 {
+            store
+                .write(
+                    &mut [&keys[0], &keys[keys.len() - 1]]
+                        .into_iter()
+                        .map(|key| (&key[..], Some(&[][..]))),
+                )
+                .unwrap();
+        }
+        store.write(&mut keys[..2 * RUN_TOMBSTONES].iter().map(|key| (&key[..], None))).unwrap();
+        current.db().wait_for_compact(&Default::default()).unwrap();
+        let snapshot = store.snapshot();
+        let mut rows = snapshot.range_briefly(&[], &[0xff], Direction::Forward, ColdRows::Fetch);
+        assert_eq!(rows.next().unwrap().unwrap().0, keys[2 * RUN_TOMBSTONES][..]);
     }
 
     #[test]

@@ -132,19 +132,18 @@ mod tests {
         let small =
             [("max_bytes_for_level_base", "4M"), ("level0_file_num_compaction_trigger", "1")];
         current.db().set_options(&small).unwrap();
-        let keys = Vec::from_iter((0..3 * RUN_TOMBSTONES as u32).map(u32::to_be_bytes));
-        store.write(&mut keys.iter().map(|key| (&key[..], Some(&[0; 700][..])))).unwrap();
-        // Only what is in the way of an ingested file keeps it out of that level.
-        for _ in 0..2 {
-            store
-                .write(
-                    &mut [&keys[0], &keys[keys.len() - 1]]
-                        .into_iter()
-                        .map(|key| (&key[..], Some(&[][..]))),
-                )
-                .unwrap();
-        }
-        store.write(&mut keys[..2 * RUN_TOMBSTONES].iter().map(|key| (&key[..], None))).unwrap();
+        // The bulk is in keys, since RocksDB itself hurries tombstones if values are large.
+        let keys = Vec::from_iter((0..3 * RUN_TOMBSTONES as u32).map(|number| {
+            let is_kept = number as usize >= 2 * RUN_TOMBSTONES;
+            [&number.to_be_bytes()[..], &vec![0; if is_kept { 2000 } else { 0 }]].concat()
+        }));
+        let write = |keys: &[Vec<u8>], value| {
+            store.write(&mut keys.iter().map(|key| (&key[..], value))).unwrap();
+        };
+        write(&keys, Some(&[]));
+        // So that the deletions are ingested above that level, and merged into it.
+        write(&keys[..1], Some(&[]));
+        write(&keys[..2 * RUN_TOMBSTONES], None);
         current.db().wait_for_compact(&Default::default()).unwrap();
         let snapshot = store.snapshot();
         let mut rows = snapshot.range_briefly(&[], &[0xff], Direction::Forward, ColdRows::Fetch);

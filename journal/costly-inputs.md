@@ -64,7 +64,7 @@ used. **The disk was shared with eight builds**, so the machine was not wholly q
 The same helper read the three databases' frontends and state machines, the bare logs' service and the grants, and found no way past a grant, and none to halt a replica.
 
 - Two inputs could end a node, and are mended: [writes to many shards](bug-new-write-buffers-grew-with-shards.md), and [abandoned appends](bug-new-abandoned-appends-uncharged.md).
-- Two can hold others up for 2 s, and are open: [a write over tombstones](bug-new-write-passes-tombstones.md), and [a flood to many logs](bug-new-floods-to-many-logs.md).
+- Two could hold others up for 2 s, and were mended later: [a write over tombstones](bug-new-write-passes-tombstones.md), and [a flood to many logs](bug-new-floods-to-many-logs.md).
 - These did neither, with TLS and without: floods of renewals, of questions about a lease, of calls that are reset, of HTTP/2's control frames, of ZooKeeper sessions
   that are left behind and of waiting locks; noise on every port; request numbers that fall in the middle of a full session; long reads and costly writes on 600 connections.
   The last held a bystander for 1.8 and 2.0 s on the busy cores, just after the locks, and for 0.4 s on the quiet ones.

@@ -56,3 +56,22 @@ fn a_write_of_many_buffers_worth_is_passed_on_though_no_other_follows() {
         assert_eq!(store.footprint().unflushed_bytes, below.footprint().unflushed_bytes);
     });
 }
+
+#[test]
+fn a_buffer_drains_early_for_deletions_that_clients_may_range_over_and_for_no_others() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let (host, pool) = (sim.machine("n1").boot(), BufferPool::new(256 << 20));
+        let below = MemoryStore::open(host.disk(), "store").unwrap();
+        let store = Buffered::draining_deletions_in(vec![vec![1]], host, below.clone(), &pool);
+        store.write(&mut [(&b"first"[..], Some(&b""[..]))].into_iter()).unwrap();
+        for prefix in [0, 1] {
+            let key = |number: u32| [&[prefix][..], &number.to_be_bytes()].concat();
+            for keys in Vec::from_iter((0..70_000).map(key)).chunks(1000) {
+                store.write(&mut keys.iter().map(|key| (&key[..], None))).unwrap();
+            }
+            sim.sleep(std::time::Duration::from_secs(1)).await;
+            assert_eq!(below.snapshot().get(b"first").unwrap().is_some(), prefix == 1);
+        }
+    });
+}

@@ -93,6 +93,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
+- [The suspicions of the last round](suspicions.md)
 
 **Bugs of the last round**, worst first, and then those that were found on the way
 - [A1: writes after a failed sync reached no disk](bug-a1-failed-sync.md)

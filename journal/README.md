@@ -93,6 +93,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
+- [The suspicions of the last round](suspicions.md)
 
 **Bugs of the last round**, worst first, and then those that were found on the way
 - [A1: writes after a failed sync reached no disk](bug-a1-failed-sync.md)
@@ -143,6 +144,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The stores' indexes took memory with no bound](bug-c11-long-keys.md)
 - [C12: each expiry passed millions of deleted entries](bug-c12-expiry-tombstones.md)
 - [C12: folding the sessions stalled a shard](bug-c12-session-folds-stall.md)
+- [D1: a short cut of the clients outlasted its cause](bug-d1-collapse-after-a-cut.md)
+- [D1: hundreds of nodes that started at once formed no cluster](bug-d1-start-storm.md)
+- [D2: a returning replica stayed behind for as long as a flood lasted](bug-d2-catch-up-at-saturation.md)
 - [D3: a forgotten connection, and silent name servers](bug-d3-idle-connections-and-silent-dns.md)
 - [D3: a sequencer that got no large packets kept its place](bug-d3-sequencer-gets-no-large-packets.md)
 - [D3: a sequencer that lost its large packets kept its place](bug-d3-sequencer-loses-large-packets.md)
@@ -183,46 +187,61 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
 - [With every disk filled from outside, reads are refused too (open)](bug-new-all-disks-full-no-reads.md)
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
+- [A backup had a hole after a restart of all](bug-new-backup-hole-after-a-restart.md)
+- [A backup had a hole after a long outage of its log](bug-new-backup-hole-after-an-outage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
+- [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
+- [The Rust client kept calls on nodes that it had lost](bug-new-calls-stay-on-lost-nodes.md)
+- [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
+- [A few slow peers pass for an overload (open)](bug-new-few-slow-peers-pass-for-an-overload.md)
 - [A row that changed in a replica's memory was served](bug-new-flipped-bit-in-memory.md)
-- [A flood to hundreds of bare logs holds everyone up (open)](bug-new-floods-to-many-logs.md)
+- [A flood to hundreds of bare logs held everyone up](bug-new-floods-to-many-logs.md)
+- [`init` and `restore` gave up on slow members](bug-new-founding-gives-up-on-a-slow-disk.md)
+- [A store that was tried again still had four ways past its audit](bug-new-four-ways-past-the-audit.md)
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [A shard with a full chain could not be trimmed](bug-new-full-chain-of-a-shard.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)
 - [A ZooKeeper Connect that landed late took the session back](bug-new-late-connect.md)
+- [One client's longest writes, on many shards, ended a node](bug-new-long-writes-on-many-shards.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
 - [A restore gave writes that the shard had lost](bug-new-moments-after-a-rollback.md)
 - [An older build called a newer one's backup sound, and its restore never ended](bug-new-newer-backup-called-sound.md)
 - [A dead client's lock was not freed while the log was uneven](bug-new-no-expiry-on-an-uneven-log.md)
 - [One service's flood stopped all that share its name or address](bug-new-overdrawn-client-starved.md)
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
+- [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` found no MetaStore when the map was large](bug-new-recover-large-map.md)
 - [`recover` left out the entries of a log whose move no node had saved](bug-new-recover-loses-a-moved-log.md)
 - [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
+- [`recover` left out a child whose elder was lost](bug-new-recover-loses-a-younger-child.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
+- [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
 - [A restore that was given again revived a revoked right](bug-new-restore-revives-a-right.md)
 - [A store that was tried again answered before its audit](bug-new-retried-store-answered-unaudited.md)
 - [A store that was tried again was not audited, and could replace sound ones](bug-new-retried-store-spread-its-damage.md)
+- [New: the last two to come back from an outage were sealed out](bug-new-sealed-out-after-an-outage.md)
 - [The old build could neither join a new node nor start on its config](bug-new-settings-refused-by-old-build.md)
 - [The control thread read rows after a skip](bug-new-skip-read-on-control-thread.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [A move that was stuck for an hour shunned sound spares](bug-new-stuck-move-shuns-spares.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
+- [Stores that were tried again during a split never served again](bug-new-unaudited-stores-stuck-at-a-fork.md)
 - [An untrimmed log gained an open file every four seconds](bug-new-untrimmed-log-open-files.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](bug-new-upgrade-cannot-be-taken-back.md)
+- [New: an upgraded node stayed unhealthy while two members were down](bug-new-upgraded-node-stayed-unhealthy.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [New: a voter was added in one step, and one old disk lost a write](bug-new-voter-added-in-one-step.md)
 - [A watch passed millions of deleted keys on a thread that others need](bug-new-watch-passed-tombstones.md)
 - [One writer of a table with many shards filled a node's memory](bug-new-write-buffers-grew-with-shards.md)
-- [One small etcd write can hold the home shard for seconds (open)](bug-new-write-passes-tombstones.md)
+- [One small etcd write could hold the home shard for seconds](bug-new-write-passes-tombstones.md)
 - [A ZooKeeper read on a disk that hangs waited for ever](bug-new-zookeeper-read-hung.md)
 - [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
 - [The storm's test ran out of time on a busy machine](bug-test-storm-quadratic.md)

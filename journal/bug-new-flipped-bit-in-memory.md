@@ -17,12 +17,13 @@ from below again. In the other two it is [damage](bug-a3-store-given-up.md), so 
 without the fix. RocksDB's part has no test of its own. The run above passed twice on real processes, with no wrong answer. A third run, at a load average over
 2,000, had none either, but was not healthy again within 30 s, for no reason that was found.
 
-`promises/divergence.py` now ends with "could not set the scene", since it needs the replica to serve the wrong value first.
+`promises/divergence.py` now ends with "could not set the scene", since it needs the replica to serve the wrong value first. [It is replaced](replaced-divergence-check.md).
 
 ## Cost
 Four bytes and a hash for each row that is written or read, and one more pass over a buffer before it is flushed. On a busy machine a scan of a whole store took
 2.3 s of CPU, against 1.5 s, in one run each. No format or message changes. A lone replica may go on meeting a bad cached block until it is restarted.
 
 ## What cannot be mended
-A bit can flip after any check: in a request, in a reply, in a row that is being applied or compacted, or in a pointer or an index. Only ECC memory covers those.
+A bit can flip after any check: in a request, in a reply, in a row that is being applied, flushed or compacted, or in a pointer or an index. Only ECC memory covers those.
+A flush checks all its rows before it writes the first, so for them that lasts as long as the flush. A check of each as it is written would shorten it.
 A flipped *key* in the buffer hides that row's latest value until the next flush finds it.

@@ -31,6 +31,12 @@ def fill(node, leaving_mb=80):
         os.posix_fallocate(file.fileno(), 0, free_mb(node) - leaving_mb << 20)
 
 
+def is_at_rest(node):
+    """A new snapshot may be compacted at once. That began with room, and would be the one to run out of it."""
+    before = free_mb(node)
+    return not wait_for(lambda: free_mb(node) != before, 3, pause=0.05)
+
+
 def must_refuse(*words):
     code, said = cluster.cli(*words)
     problems.append((code == 0 or "no room on its disk" not in said) and f"{words} gave {code}: {said}")
@@ -60,6 +66,7 @@ problems.append(least < 20 and f"{victim} filled its disk, down to {least} MB")
 os.remove(f"{victim.data}/ballast")
 await_health(cluster)
 
+need(wait_for(lambda: is_at_rest(victim), 60), f"{victim} keeps compacting")
 fill(victim)
 time.sleep(3)
 must_refuse("shard", "split", "s1")

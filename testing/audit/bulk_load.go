@@ -67,13 +67,31 @@ func costlyEtcdIncrement(counts int) Call {
 }
 
 // costlyEnqueue is a multi that also makes and deletes another node, many times over.
+// Any number of plain steps is served, so one that is to be too much sets a node with a long ACL.
 func costlyEnqueue(plain Request, times int) Request {
 	body, scratch := andThen(nil, plain), plain.op.Key+"-scratch"
-	for range times {
-		body = andThen(andThen(body, create("", "", scratch, 0)), remove(scratch))
+	if times == tooManySteps {
+		body = andThen(body, createWithLongACL(scratch))
+		for range times {
+			body = andThen(body, setData(scratch))
+		}
+		body = andThen(body, remove(scratch))
+	} else {
+		for range times {
+			body = andThen(andThen(body, create("", "", scratch, 0)), remove(scratch))
+		}
 	}
 	plain.op.Costly, plain.op.Size = true, times
 	return multi(plain.op, body)
+}
+
+func createWithLongACL(path string) Request {
+	const grants = 900
+	body := Packet{}.text(path).text("").int(grants).int(31).text("world").text("anyone")
+	for permissions := 1; permissions < grants; permissions++ {
+		body = body.int(permissions).text("sasl").text("x")
+	}
+	return Request{opcode: opCreate, body: body.int(0)}
 }
 
 // fill gives one new value to a run of keys, in one transaction.

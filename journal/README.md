@@ -95,6 +95,13 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Bytes in flight](bytes-in-flight.md)
 - [The suspicions of the last round](suspicions.md)
 
+**Checks that were replaced in the last round**
+- [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
+- [The audit's multi that is too much work was no longer too much](replaced-multi-in-the-audit.md)
+- [`testing/promises/room.py` filled a disk under a compaction](replaced-scene-of-room.md)
+- [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
+- [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
+
 **Bugs of the last round**, worst first, and then those that were found on the way
 - [A1: writes after a failed sync reached no disk](bug-a1-failed-sync.md)
 - [A2: the first node of a cluster that grew from one](bug-a2-grown-first-node.md)

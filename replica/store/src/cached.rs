@@ -154,6 +154,14 @@ impl Store for Cached {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        self.write_if(changes, &|| Ok(()))
+    }
+
+    fn write_if(
+        &self,
+        changes: &mut dyn Iterator<Item = Change>,
+        check: &dyn Fn() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         let contents = self.latest.lock().contents.clone();
         let writes = {
             let mut writes = contents.writes.write();
@@ -161,7 +169,7 @@ impl Store for Cached {
             *writes
         };
         let mut keeping = changes.inspect(|&change| contents.keep(change, writes));
-        self.below.write(&mut keeping).inspect_err(|_| self.start_over())?;
+        self.below.write_if(&mut keeping, check).inspect_err(|_| self.start_over())?;
         *self.latest.lock() =
             Arc::new(CachedSnapshot { contents, writes, below: self.below.snapshot() });
         Ok(())

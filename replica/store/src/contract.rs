@@ -44,6 +44,18 @@ pub(crate) fn retry_if_damaged<T>(
 /// A key and its new value, or `None` to delete it.
 pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
+pub(crate) type Changes = Vec<(Bytes, Option<Bytes>)>;
+
+pub(crate) fn owned<'a>(changes: impl Iterator<Item = Change<'a>>) -> Changes {
+    changes
+        .map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)))
+        .collect()
+}
+
+pub(crate) fn borrowed(changes: &Changes) -> impl Iterator<Item = Change<'_>> {
+    changes.iter().map(|(key, value)| (&key[..], value.as_deref()))
+}
+
 /// Keys and their values, in order. It ends after an error.
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), StoreError>> + 'a>;
 
@@ -60,6 +72,17 @@ pub trait Store: Any + Send + Sync {
 
     /// Makes all of the changes or none. Keys come in order, each once. It may wait for the disk.
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError>;
+
+    /// A `write` that makes no change unless `check` passes. That is asked only once the changes have
+    /// been copied, so it can tell whether they were still intact then.
+    fn write_if(
+        &self,
+        changes: &mut dyn Iterator<Item = Change>,
+        check: &dyn Fn() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let copy = owned(changes);
+        check().and_then(|()| self.write(&mut borrowed(&copy)))
+    }
 
     /// Makes every earlier write durable. *Slow.*
     fn flush(&self) -> Result<(), StoreError>;

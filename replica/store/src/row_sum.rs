@@ -3,9 +3,13 @@
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Change;
+use crate::{Change, StoreError};
 
 pub(crate) fn row_sum((key, value): Change) -> u32 {
     // A seed makes hashing a long value dear, so only the key gets one.
     xxh3_64_with_seed(key, value.map_or(0, xxh3_64)) as u32
+}
+
+pub(crate) fn changed_in_memory() -> StoreError {
+    StoreError::Damaged("a row has changed in memory; test the RAM".into())
 }

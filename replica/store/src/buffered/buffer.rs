@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::chunks::SpareChunks;
 use super::stripe::{Serial, Stripe, Version};
+use crate::row_sum::changed_in_memory;
 use crate::{Change, Direction, Key, StoreError};
 
 /// What a key costs besides its bytes and its versions: its places in both indexes.
@@ -130,7 +131,7 @@ impl Buffer {
     /// Fails once a row has been found to have changed in memory. Ask after reading.
     pub fn check(&self) -> Result<(), StoreError> {
         match self.is_damaged.load(Relaxed) {
-            true => Err(StoreError::Damaged("a row has changed in memory; test the RAM".into())),
+            true => Err(changed_in_memory()),
             false => Ok(()),
         }
     }
@@ -161,17 +162,18 @@ impl Buffer {
         keys.filter_map(change).take(count).collect()
     }
 
-    /// Lends every change made by `serial`, in order. It is for a buffer that is written no more.
-    pub fn with_changes<T>(
-        &self,
-        serial: Serial,
-        take: impl FnOnce(&mut dyn Iterator<Item = Change>) -> T,
-    ) -> T {
+    /// Lends each key's newest change, in order, as the very bytes that `check_all` looks at. It is
+    /// for a buffer that is written no more.
+    pub fn with_changes<T>(&self, take: impl FnOnce(&mut dyn Iterator<Item = Change>) -> T) -> T {
         let (by_order, stripes) = (self.by_order.read(), self.read_all());
         let mut changes = by_order.iter().filter_map(|key| {
             let (stripe, hash) = locate(key);
-            let version = stripes[stripe].visible(hash, key, serial)?;
-            Some((&key[..], stripes[stripe].value(&version)))
+            let Some(version) = stripes[stripe].newest(hash, key) else {
+                // One of the key's two copies has changed.
+                self.is_damaged.store(true, Relaxed);
+                return None;
+            };
+            Some(stripes[stripe].change(&version))
         });
         let some = || Some(Vec::from_iter(changes.by_ref().take(LOOKED_UP_TOGETHER)));
         take(&mut std::iter::from_fn(some).take_while(|some| !some.is_empty()).flatten())
@@ -220,6 +222,15 @@ mod tests {
             let all = (Bound::Unbounded, Bound::Unbounded);
             assert!(buffer.range(*at, all, Direction::Forward, usize::MAX) == *expected);
         }
+    }
+
+    #[test]
+    fn a_key_that_has_changed_in_the_index_is_not_left_out_unnoticed() {
+        let buffer = Buffer::default();
+        buffer.write(Serial(1), [(&b"key"[..], Some(&b"value"[..]))].into_iter());
+        *buffer.by_order.write() = [Key::from_slice(b"jey")].into();
+        assert_eq!(buffer.with_changes(|changes| changes.count()), 0);
+        assert_eq!(buffer.check_all(), Err(changed_in_memory()));
     }
 
     #[test]

@@ -7,14 +7,13 @@
 use std::ops::Bound::Unbounded;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::snapshot::Strata;
 use super::{Buffered, State};
+use crate::contract::{Changes, borrowed, owned};
+use crate::row_sum::{changed_in_memory, row_sum};
 use crate::{Change, Direction, Store, StoreError};
-
-type Changes = Vec<(Bytes, Option<Bytes>)>;
 
 pub(super) struct Handover {
     work: Mutex<Option<Work>>,
@@ -81,19 +80,17 @@ impl Work {
             let all = (Unbounded, Unbounded);
             let recent = shared.buffer.range(self.cut.serial, all, Direction::Forward, usize::MAX);
             shared.buffer.check()?;
-            self.child.write(&mut borrowed(&recent))?;
+            self.write(&recent)?;
         }
-        self.child.write(&mut borrowed(&self.changes))?;
+        self.write(&self.changes)?;
         self.child.flush()
     }
-}
 
-fn owned<'a>(changes: impl Iterator<Item = Change<'a>>) -> Changes {
-    changes
-        .map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)))
-        .collect()
-}
-
-fn borrowed(changes: &Changes) -> impl Iterator<Item = Change<'_>> {
-    changes.iter().map(|(key, value)| (&key[..], value.as_deref()))
+    /// A copy has no checksums of its own, and may wait seconds for the disk.
+    fn write(&self, copy: &Changes) -> Result<(), StoreError> {
+        let sum = || borrowed(copy).map(row_sum).fold(0, u32::wrapping_add);
+        let before = sum();
+        let check = || if sum() == before { Ok(()) } else { Err(changed_in_memory()) };
+        self.child.write_if(&mut borrowed(copy), &check)
+    }
 }

@@ -122,14 +122,13 @@ impl Buffered {
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
     fn drain(&self) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
-        let Strata { serial, draining: Some(draining), .. } = self.0.state.lock().now.clone()
-        else {
+        let Strata { draining: Some(draining), .. } = self.0.state.lock().now.clone() else {
             return Ok(());
         };
         self.finish_handover()?;
-        // Beforehand, since the store below must get all of the changes or none.
-        draining.buffer.check_all()?;
-        draining.buffer.with_changes(serial, |changes| self.0.below.write(changes))?;
+        // Checked last, since the write may take seconds, and gives whatever it finds a checksum.
+        let check = || draining.buffer.check_all();
+        draining.buffer.with_changes(|changes| self.0.below.write_if(changes, &check))?;
         let below = Arc::new(DroppedAside::new(&self.0.host, self.0.below.snapshot()));
         self.measure_below();
         let now = &mut self.0.state.lock().now;

@@ -8,6 +8,7 @@ use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
 
 use super::chunks::{CHUNK_BYTES, SpareChunks};
+use crate::Change;
 use crate::row_sum::row_sum;
 
 /// A longer value is kept apart and shared, since to copy it for each reader would cost more.
@@ -130,7 +131,7 @@ impl Stripe {
     }
 
     /// `None` for a deletion.
-    pub fn value(&self, version: &Version) -> Option<&[u8]> {
+    fn value(&self, version: &Version) -> Option<&[u8]> {
         match version.value {
             Value::Deleted => None,
             Value::Packed { bytes } => Some(&self.contents(version).1[..bytes as usize]),
@@ -138,8 +139,12 @@ impl Stripe {
         }
     }
 
+    pub fn change(&self, version: &Version) -> Change<'_> {
+        (self.contents(version).0, self.value(version))
+    }
+
     pub fn is_intact(&self, version: &Version) -> bool {
-        version.sum == row_sum((self.contents(version).0, self.value(version)))
+        version.sum == row_sum(self.change(version))
     }
 
     pub fn are_newest_intact(&self) -> bool {

@@ -22,13 +22,15 @@ pub(super) fn write(
     options: &Options,
     draft: &Path,
     changes: &mut dyn Iterator<Item = Change>,
+    check: &dyn Fn() -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     let mut changes = changes.peekable();
     if changes.peek().is_none() {
-        return Ok(());
+        return check();
     }
     wait_for_compaction(engine, db)?;
     let written = write_file(options, draft, changes).and_then(|()| {
+        check()?;
         let mut moving = IngestExternalFileOptions::default();
         moving.set_move_files(true);
         Ok(db.ingest_external_file_opts(&moving, vec![draft])?)

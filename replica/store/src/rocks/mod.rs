@@ -100,8 +100,16 @@ impl Store for RocksStore {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        self.write_if(changes, &|| Ok(()))
+    }
+
+    fn write_if(
+        &self,
+        changes: &mut dyn Iterator<Item = Change>,
+        check: &dyn Fn() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         let draft = self.root().join(format!("draft-{}.sst", self.next_number()));
-        ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes)
+        ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes, check)
     }
 
     fn flush(&self) -> Result<(), StoreError> {

@@ -9,7 +9,7 @@ Replicas compare only what they write. Files have checksums, but the write buffe
 buffer was flushed under a good checksum. One in the row cache escaped even `/v1/verify`, which reads below it.
 
 ## Fix
-Each row in those three places has a checksum, which is checked whenever it is read, and before a buffer is flushed. A bad row in the row cache is read
+Each row in those three places has a checksum, which is checked whenever it is read, and when a buffer is flushed. A bad row in the row cache is read
 from below again. In the other two it is [damage](bug-a3-store-given-up.md), so the replica stops and takes another's store.
 
 ## Tests
@@ -20,12 +20,13 @@ without the fix. RocksDB's part has no test of its own. The run above passed twi
 `promises/divergence.py` now ends with "could not set the scene", since it needs the replica to serve the wrong value first. [It is replaced](replaced-divergence-check.md).
 
 ## Cost
-Four bytes and a hash for each row that is written or read, and one more pass over a buffer before it is flushed. On a busy machine a scan of a whole store took
+Four bytes and a hash for each row that is written or read, and one more pass over a buffer when it is flushed. On a busy machine a scan of a whole store took
 2.3 s of CPU, against 1.5 s, in one run each. No format or message changes. A lone replica may go on meeting a bad cached block until it is restarted.
 
 ## What cannot be mended
-A bit can flip after any check: in a request, in a reply, in a row that is being applied, flushed or compacted, or in a pointer or an index. Only ECC memory covers those.
-A flush checks all its rows before it writes the first, so for them that lasts as long as the flush. A check of each as it is written would shorten it.
+A bit can flip after any check: in a request, in a reply, in a row that is being applied, or in a pointer or an index. Only ECC memory covers those.
+So it can in the block that RocksDB is building, in a flush or a compaction, until that gets its checksum. [The rest of a flush is covered](bug-new-flipped-bit-in-a-flush.md).
+`a_row_that_changes_in_the_block_that_is_being_built_is_not_flushed` shows it, and is expected to fail.
 A flipped *key* in the buffer hides that row's latest value until the next flush finds it.
 
 ## Attacked

@@ -38,7 +38,7 @@ def forge(memory, block, at, found, right, wrong):
 
 
 def stop_between_flushes(node):
-    """A row that a flush has checked and not yet written has no checksum, so a plain change of it would be a forged one."""
+    """A flush may have written the row as it was already, and a forged change would then never show."""
     node.send(signal.SIGSTOP)
     time.sleep(0.05)
     if is_flushing := any(Path(node.data).rglob("draft-*.sst")):
@@ -47,7 +47,10 @@ def stop_between_flushes(node):
 
 
 def corrupt(node, right, wrong, is_forged):
-    need(wait_for(lambda: stop_between_flushes(node), 10), "a flush does not end")
+    if is_forged:
+        need(wait_for(lambda: stop_between_flushes(node), 10), "a flush does not end")
+    else:
+        node.send(signal.SIGSTOP)
     count = 0
     with open(f"/proc/{node.pid}/maps") as maps, open(f"/proc/{node.pid}/mem", "r+b", 0) as memory:
         for words in map(str.split, maps.readlines()):

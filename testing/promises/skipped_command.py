@@ -82,8 +82,13 @@ def roll_back(nodes):
     nodes[0].replace_data(copy)
 
 
-def strike(fault, count):
-    say(fault.__name__, victims := random.sample(cluster.nodes, count))
+def leader_first():
+    leader = random.choices(cluster.roles()[:2], [2, 1])[0]
+    return sorted(cluster.nodes, key=lambda node: (node != leader, random.random()))
+
+
+def strike(fault, victims):
+    say(fault.__name__, victims)
     fault(victims)
     cluster.start(*victims)
     return {node.id for node in victims}
@@ -96,14 +101,14 @@ for fault, count in random.sample([(kill, 2), (cut_power, 2), (cut_power, 5), (w
     skipping = in_background(skip)
     time.sleep(random.uniform(0, 0.3))
     proven = set() if fault in (wipe, roll_back) else {*stuck()}
-    excused = strike(fault, count) - proven
+    excused = strike(fault, random.sample(cluster.nodes, count)) - proven
     skipping.join()
     if not wait_for(lambda: skip(excused), 60, pause=1):
         fail(f"after {fault.__name__} the entry cannot be skipped: {cluster.ailments()}")
     time.sleep(1)
 for fault, count in random.sample([(cut_power, 5), (wipe, 2)], 2):
     time.sleep(random.uniform(0.8, 2))
-    strike(fault, count)
+    strike(fault, leader_first()[:count])
     if not wait_for(lambda: not cluster.unhealthy(), 60):
         fail(f"a minute after {fault.__name__}, {cluster.ailments()}")
 is_running = False

@@ -25,4 +25,9 @@ recovery that the fix's author saw did not come again. At e51ed8b both fail: a p
 
 A first draft failed once at e6bd3b3: a plain change was served. Striking while a flush was under way did the same in 5 rounds of 12, and never in 22 with none. A flush
 checks its rows first and writes them afterwards, so a bit that flips in between gets a good checksum. That is a forged change, and each was noticed 2 s
-after its row's update. So the script now strikes between flushes, and the gap is [listed](bug-new-flipped-bit-in-memory.md#what-cannot-be-mended).
+after its row's update. That gap has [since been mended](bug-new-flipped-bit-in-a-flush.md), but for the block that RocksDB is building.
+
+## Checked
+By reading, by a helper who did not write it. The rounds and limits are the old ones, and it asks more about the damage. It was weaker in two ways:
+- It struck only between flushes, which stepped round a real bug. Plain rounds now strike at any moment. That change has not been run.
+- Its load only writes and reads back at the end, while the referee checks each answer. That is still so, and only the run of the old script with forging covers it.

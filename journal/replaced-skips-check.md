@@ -14,3 +14,8 @@ A skip must be refused if a replica may have applied the entry. A node that has 
 [`testing/promises/skipped_command.py`](../testing/promises/skipped_command.py) has the same load, faults, limits and checks. It gives `--without` only for a node
 that was struck, that the refusal names, and that lost its disk or was not stuck yet. A node that was stuck and only restarted must need none.
 It passed twice at e6bd3b3, and each run needed `--without`. So did the old script, with a late replica staged and `--without` added.
+
+## Checked
+By reading, by a helper who did not write it. The load, limits and checks are the old ones, and the old script was wrong. `--without` is no wider than the runbook's, except that a status
+call which fails excuses every struck node in that round. It was weaker in one way: its last loss of two disks took any two nodes, where the old one always took a sequencer or
+the MetaStore's leader. It now does so too. That change has not been run.

@@ -98,18 +98,6 @@ impl MetaStore {
         Some(())
     }
 
-    /// A whole round in which only the core answers, if that is enough.
-    pub(super) fn core_answers(&self, state: &mut State, poller: usize) -> Option<()> {
-        let Role::Polling(poll) = state.members[poller].role else { return None };
-        require(self.bounds.voters.is_some_and(Voters::narrows) && self.is_whole(poll.round))?;
-        for member in (0..SERVERS).filter(|&member| member != poller) {
-            if !state.members[member].is_dispensable {
-                self.answer(state, member, poller)?;
-            }
-        }
-        require(state.count(|member| member.answered.contains(poll.id)) <= 1)
-    }
-
     fn write_voters(&self, state: &mut State, leader: usize, next: Voters) -> Option<()> {
         let Member { ballot, role, .. } = state.members[leader];
         require(self.bounds.voters.is_some() && role == Role::Leader)?;

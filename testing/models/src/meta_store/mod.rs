@@ -23,6 +23,7 @@ mod state;
 use stateright::{Model, Property};
 
 use crate::quorum::SERVERS;
+use crate::set::Set;
 pub use membership::Voters;
 use state::{Ballot, Entry, Role, Round, State};
 
@@ -142,8 +143,7 @@ pub enum Step {
     RollBack { member: usize, entry: Entry },
     Wipe { member: usize },
     Answer { member: usize, poller: usize },
-    AllAnswer { last: usize, poller: usize },
-    CoreAnswers { poller: usize },
+    WholeRound { first: Set, last: usize, poller: usize },
 }
 
 pub struct MetaStore {
@@ -165,15 +165,21 @@ impl MetaStore {
     }
 
     /// What `other` may do at the request of `member`.
-    fn response(&self, state: &State, member: usize, other: usize) -> Option<Step> {
+    fn responses(&self, state: &State, member: usize, other: usize, steps: &mut Vec<Step>) {
         match state.members[member].role {
-            Role::Candidate => Some(Step::Vote { member: other, candidate: member }),
-            Role::Leader => Some(Step::Append { member: other, leader: member }),
+            Role::Candidate => steps.push(Step::Vote { member: other, candidate: member }),
+            Role::Leader => steps.push(Step::Append { member: other, leader: member }),
             Role::Polling(poll) if self.is_whole(poll.round) => {
-                Some(Step::AllAnswer { last: other, poller: member })
+                let firsts = Set::subsets(SERVERS)
+                    .filter(|it| !it.contains(member as u8) && !it.contains(other as u8));
+                steps.extend(firsts.map(|first| Step::WholeRound {
+                    first,
+                    last: other,
+                    poller: member,
+                }));
             }
-            Role::Polling(_) => Some(Step::Answer { member: other, poller: member }),
-            Role::Follower | Role::Gone => None,
+            Role::Polling(_) => steps.push(Step::Answer { member: other, poller: member }),
+            Role::Follower | Role::Gone => {}
         }
     }
 }
@@ -193,14 +199,13 @@ impl Model for MetaStore {
             steps
                 .extend([Step::RestartWithProof { member }, Step::ChangeVoters { leader: member }]);
             steps.extend([Step::Settle { leader: member }, Step::GiveUpCore { member }]);
-            steps.push(Step::CoreAnswers { poller: member });
             steps.push(Step::RollBack { member, entry: 0 });
             for ballot in state::owned_ballots(self.bounds.ballots) {
                 steps.push(Step::Campaign { member, ballot });
                 steps.extend([ballot, ballot + 1].map(|entry| Step::RollBack { member, entry }));
             }
             let others = (0..SERVERS).filter(|&other| other != member);
-            steps.extend(others.filter_map(|other| self.response(state, member, other)));
+            others.for_each(|other| self.responses(state, member, other, steps));
         }
     }
 
@@ -220,8 +225,9 @@ impl Model for MetaStore {
             Step::RollBack { member, entry } => self.roll_back(&mut next, member, entry),
             Step::Wipe { member } => self.wipe(&mut next, member),
             Step::Answer { member, poller } => self.answer(&mut next, member, poller),
-            Step::AllAnswer { last, poller } => self.all_answer(&mut next, last, poller),
-            Step::CoreAnswers { poller } => self.core_answers(&mut next, poller),
+            Step::WholeRound { first, last, poller } => {
+                self.whole_round(&mut next, first, last, poller)
+            }
         }?;
         next.members.iter_mut().for_each(|member| member.has_forgotten &= !member.is_caught_up());
         Some(next)

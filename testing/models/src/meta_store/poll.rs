@@ -4,6 +4,7 @@ use super::state::{Ballot, Log, Member, Poll, Role, Round, State, fence_above};
 use super::{MetaStore, Weakening::*};
 use crate::quorum::{MAJORITY, SERVERS, larger_quorum};
 use crate::require;
+use crate::set::Set;
 
 impl MetaStore {
     pub(super) fn begin_poll(&self, state: &mut State, poller: usize, round: Round) {
@@ -12,8 +13,16 @@ impl MetaStore {
         self.begin_round(state, poller, id, round);
     }
 
-    /// Members answer whether or not they have finished polls of their own.
     pub(super) fn answer(&self, state: &mut State, member: usize, poller: usize) -> Option<()> {
+        self.note_answer(state, member, poller)?;
+        if let Some(poll) = self.finished_poll(state, poller) {
+            self.finish_round(state, poller, poll);
+        }
+        Some(())
+    }
+
+    /// Members answer whether or not they have finished polls of their own.
+    fn note_answer(&self, state: &mut State, member: usize, poller: usize) -> Option<()> {
         let Role::Polling(mut poll) = state.members[poller].role else { return None };
         let answer = state.members[member];
         require(answer.role != Role::Gone && state.members[member].answered.insert(poll.id))?;
@@ -44,23 +53,36 @@ impl MetaStore {
         state.members[member].has_new_token |=
             !is_survey && state.members[poller].left_behind.is_some();
         state.members[poller].role = Role::Polling(poll);
-        let needs_operator =
-            usize::from(poll.rolled_back) >= MAJORITY && !self.has(ForgetfulMajorityGoesOn);
-        if self.is_large_quorum(state, poller, poll) && !needs_operator {
-            self.finish_round(state, poller, poll);
-        }
         Some(())
     }
 
-    /// Everyone answers, `last` last of all, until the round has its quorum.
-    pub(super) fn all_answer(&self, state: &mut State, last: usize, poller: usize) -> Option<()> {
-        let others = (0..SERVERS).filter(|&member| member != poller && member != last);
-        for member in others.chain([last]) {
-            self.answer(state, member, poller)?;
-            let Role::Polling(poll) = state.members[poller].role else { break };
-            if !state.members[member].answered.contains(poll.id) {
-                break;
-            }
+    fn finished_poll(&self, state: &State, poller: usize) -> Option<Poll> {
+        let Role::Polling(poll) = state.members[poller].role else { return None };
+        let needs_operator =
+            usize::from(poll.rolled_back) >= MAJORITY && !self.has(ForgetfulMajorityGoesOn);
+        require(poll.round != Round::Confirm && !needs_operator)?;
+        self.is_large_quorum(state, poller, poll).then_some(poll)
+    }
+
+    /// The answers of `first` are too few, and that of `last` ends the round, or is the last to be had.
+    ///
+    /// Nothing here may hang on the members' numbers. The search takes states that differ only in
+    /// those for one, and would miss runs by chance.
+    pub(super) fn whole_round(
+        &self,
+        state: &mut State,
+        first: Set,
+        last: usize,
+        poller: usize,
+    ) -> Option<()> {
+        for member in (0..SERVERS).filter(|&member| first.contains(member as u8)) {
+            self.note_answer(state, member, poller)?;
+        }
+        require(self.finished_poll(state, poller).is_none())?;
+        self.note_answer(state, last, poller)?;
+        match self.finished_poll(state, poller) {
+            Some(poll) => self.finish_round(state, poller, poll),
+            None => require(first.count() + 2 == SERVERS)?,
         }
         Some(())
     }

@@ -26,3 +26,8 @@ survivor was the leader, it says so for six seconds after the loss, and a rebuil
 
 `rebuild_a_store_of` was changed with the poller's fix: the survivor has its second copy from a saved map, and no longer from a watch. It is as strict, since
 its answer has each value twice either way and the same values are checked.
+
+## Checked
+By another, by reading: the wait of 10 s in `an_operator_rebuilds_a_store_whose_quorums_are_narrowed` loosens no older test. The test is new, and was first committed with it.
+Five was too short by design: an idle leader checks itself every 5 s, and gives a majority 2 s to answer. To refuse a rebuilding until then is safe, and the command can be
+given again. The older rebuilding tests keep their waits.

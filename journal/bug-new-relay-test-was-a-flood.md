@@ -10,3 +10,7 @@ than its payload, which makes 127,048. It passed only when the large one fell in
 ## Fix
 The system is unchanged. The test sends the same two loads a quarter second apart, which is all that a pass used to show. It then sends them together, with small
 records that weigh 300. It passed with 300 seeds of 300.
+
+## Checked
+By another, by reading: it is as strict. A record does weigh 16 + 32 bytes more, so the old load was over the test's own limit whenever it fell into one period.
+Both old loads, the settings and the assertion are kept. The new part puts about 115,000 bytes into one period, a large entry among them, which is 92% of a flood.

@@ -16,6 +16,8 @@ The leader writes each membership itself, and always the joint one first. While 
 
 ## Tests
 `a_core_that_never_heard_of_its_end_does_not_forget_a_write` lost the write without the fix. The model's `GrowsAtOnce` is the old code.
+Its test `grows_at_once` failed now and then, since [the search missed runs by chance](bug-new-model-search-missed-runs.md).
+The model was mended, and with the same bounds it finds a counterexample each time.
 
 ## Cost
 One more entry for such a change.

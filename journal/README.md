@@ -202,6 +202,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers pass for an overload (open)](bug-new-few-slow-peers-pass-for-an-overload.md)
+- [A bit that flipped during a flush got a good checksum, and was served](bug-new-flipped-bit-in-a-flush.md)
 - [A row that changed in a replica's memory was served](bug-new-flipped-bit-in-memory.md)
 - [A flood to hundreds of bare logs held everyone up](bug-new-floods-to-many-logs.md)
 - [`init` and `restore` gave up on slow members](bug-new-founding-gives-up-on-a-slow-disk.md)
@@ -214,6 +215,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A ZooKeeper Connect that landed late took the session back](bug-new-late-connect.md)
 - [One client's longest writes, on many shards, ended a node](bug-new-long-writes-on-many-shards.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
+- [New: the search of the MetaStore's model missed runs by chance](bug-new-model-search-missed-runs.md)
 - [A restore gave writes that the shard had lost](bug-new-moments-after-a-rollback.md)
 - [An older build called a newer one's backup sound, and its restore never ended](bug-new-newer-backup-called-sound.md)
 - [A dead client's lock was not freed while the log was uneven](bug-new-no-expiry-on-an-uneven-log.md)

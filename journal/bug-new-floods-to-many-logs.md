@@ -40,3 +40,9 @@ None was seen, in short and noisy runs on eight cores: one before, and two after
 
 Reasoned, and not measured: several busy logs that are over 400 ms away share a small window. Beside a log that has just gone down, a large write may wait 250 ms,
 and longer if its own client has many waiting for logs that are down. No format or protocol changed.
+
+## Attacked
+- **Broken, and mended: [a stream that nobody read held the window](bug-new-unread-stream-held-the-window.md).**
+- Beside 96 writers of 900 KB rows to 16 shards, another client's small writes took 0.4 s at most, and its writes of 200 KB 0.8 s. None failed.
+- With three of seven nodes paused, six of 16 shards were down. Writes of 200 KB to the others, through a node that had both kinds, took 0.6 s at most. None failed.
+- Reading found no lost wake-up and no leaked share. A proposer that waits looks again every 50 ms.

@@ -22,4 +22,7 @@ With the first alone, the three floods above held a bystander up for 1.0, 2.0 an
 ## Cost
 A node takes such writes one at a time, so more of a flood ends as overloaded or in doubt. Writes of 1,100 rows to 16 shards went as fast as before.
 A write whose index entries come to 32 MB is rejected again, which is in the known issues. No message or stored format changes.
-Two nodes can still send at the same moment, and **the worst wait is close to the 2 s allowed**. Nobody else has attacked this.
+Two nodes can still send at the same moment, and **the worst wait is close to the 2 s allowed**.
+
+## Attacked
+**Broken, and mended: [the flood won nearly every turn](bug-new-costly-turns-starved-others.md).** Single writes to the flood's own shards still took up to 3 s, as that entry says.

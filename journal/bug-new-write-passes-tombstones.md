@@ -35,3 +35,7 @@ A harder run made 8 million keys, and deleted them at about 100,000 a second. On
 ## Cost
 Not measured. A home shard whose etcd keys are deleted or compacted by the hundred thousand writes smaller files, and merges them more often. Any store with a long run of
 tombstones merges it sooner. A command that ranges over more than 16,384 rows copies them all into the cache.
+
+## Attacked
+By reading only, and nothing was found. The meter counts the rows that a range yields, cached or not, and only commands with a limit use the cache, so that limit
+bounds what one adds. An early drain takes whole writes, by the same path as a full buffer's.

@@ -349,6 +349,47 @@ fn a_nodes_shards_take_turns_at_large_costly_entries_and_rest_between_them() {
 }
 
 #[test]
+fn one_clients_long_entries_on_many_shards_do_not_starve_anothers_large_command() {
+    let (sim, took) = (Sim::new(0), Duration::from_millis(900));
+    sim.run(async {
+        let home = TestShard::start(&sim, 1, |parts| Stack::over(parts).serve(Toil)).await;
+        let (peers, pace) = (home.peers(1), CostlyPace::default());
+        let start = |shard: LogId| {
+            let parts = Parts {
+                shard,
+                log: FakeLog::new(1).alone_at(peers.me()),
+                store: Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap()),
+                peers: peers.about(shard),
+                quota: DiskQuota::unlimited(peers.host()),
+                costly_pace: pace.clone(),
+            };
+            let took = if shard == LogId(2) { Duration::ZERO } else { took };
+            Stack::over(parts).layer(|_| Slow(home.machine(1), took)).serve(Toil).start()
+        };
+        let shards = Vec::from_iter((2..10).map(LogId).map(start));
+        let write = async |index: usize, client| {
+            let toil = shards[index].0.database::<Toil>().unwrap();
+            let command = Command::PutLarge(COSTLY, vec![0; 20_000].into());
+            toil.propose(&command).by(ClientId(client)).await.is_ok()
+        };
+        let flood = join_all((1..8).map(async |index| {
+            while sim.elapsed() < Duration::from_secs(10) {
+                write(index, 1).await;
+            }
+        }));
+        let bystander = async {
+            for _ in 0..10 {
+                sim.sleep(Duration::from_millis(300)).await;
+                let began = sim.elapsed();
+                assert!(write(0, 2).await);
+                assert!(sim.elapsed() - began < 2 * took, "{:?}", sim.elapsed() - began);
+            }
+        };
+        futures::join!(flood, bystander);
+    });
+}
+
+#[test]
 fn a_postponed_command_that_has_waited_too_long_is_refused_and_changes_nothing() {
     with_shard(async |sim, shard| {
         send(shard, (1, 1), Command::Put(0)).await.unwrap();

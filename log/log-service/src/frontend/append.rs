@@ -49,6 +49,7 @@ pub(super) fn outcomes(
         client: account.payer(),
         share: None,
         granted: Arc::default(),
+        has_answered: false,
         log,
         outage,
         admit_to_disk,
@@ -69,6 +70,9 @@ struct Appending {
     /// Of the node's window, while the next entries wait for it.
     share: Option<Share>,
     granted: Arc<Notify>,
+    /// The server polls once more after an answer, and then not until the client reads. A share that
+    /// was granted meanwhile would lie unused and hold others up, so none is kept over that poll.
+    has_answered: bool,
     log: VirtualLog,
     outage: Fuse<BoxFuture<'static, Status>>,
     admit_to_disk: AdmitToDisk,
@@ -91,7 +95,13 @@ impl Appending {
             let (outcomes, unanswered_bytes) = self.window.take_decided();
             self.window.charge.lock().set(unanswered_bytes);
             if !outcomes.is_empty() {
+                (self.share, self.has_answered) = (None, true);
                 return Ok(Some(pb::Outcomes { outcomes }));
+            }
+            if self.share.is_some() && std::mem::take(&mut self.has_answered) {
+                self.share = None;
+                stratum_host::yield_now().await;
+                continue;
             }
             if let Some(ending) = self.ending.take_if(|_| unanswered_bytes == 0) {
                 return ending.map(|()| None);

@@ -139,7 +139,15 @@ impl OneLog {
         entry: Bytes,
         budget: &Budget,
     ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + Unpin {
-        let request = AppendRequest { log: String::new(), entries: vec![entry] };
+        self.stream_of(vec![entry], budget)
+    }
+
+    fn stream_of(
+        &self,
+        entries: Vec<Bytes>,
+        budget: &Budget,
+    ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + Unpin {
+        let request = AppendRequest { log: String::new(), entries };
         let requests = stream::iter([Ok(request)]).boxed();
         let window = Frontend::new(self.clone()).windows.of(&self.host, &self.log);
         let (admit, account) = (self.disk_admission(LOG).unwrap(), budget.open_account("client"));
@@ -259,5 +267,23 @@ fn a_node_sends_little_at_once_to_however_many_logs_and_all_get_their_turn() {
         join_all(streams.iter_mut().map(StreamExt::next)).await;
         assert!(logs.iter().all(|it| it.log.committed().0 == 1));
         assert!(host.now() - began < Share::CHECK, "a stream was not woken");
+    });
+}
+
+#[test]
+fn a_stream_whose_answers_are_not_read_takes_no_part_of_the_nodes_window() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (host, large) = (sim.host(), Bytes::from(vec![0; 1 << 20]));
+        let (node, budget) = (OneLog::open(host.clone()).await, Budget::default());
+        let ask = || host.ask_for_share(stratum_types::ClientId(9), 1 << 30, 0, &Arc::default());
+        let others = ask();
+        let mut stream = node.stream_of(vec!["small".into(), large.clone(), large], &budget);
+        assert_eq!(stream.next().await.unwrap().unwrap().outcomes.len(), 1);
+        // The server looks for more to put in the same frame, and then waits for the client.
+        assert!(stream.next().now_or_never().is_none());
+        drop(others);
+        assert!(ask().is_granted());
+        assert_eq!(stream.map(|it| it.unwrap().outcomes).concat().await.len(), 2);
     });
 }

@@ -4,6 +4,7 @@
 //! nothing if another has taken that. So no two are in the log together, and whatever else was
 //! waiting gets in between them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::inbox::{POSTPONED_FOR_MAX, Ticket};
 use super::lane::Lane;
 use super::{Replica, batch_size};
 use crate::state::{Budget, COSTLY_TURN};
-use crate::{Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
+use crate::{ClientId, Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
 
 /// After its own entry a node waits this many times what that took, so that others get turns too.
 const REST_FACTOR: u32 = 2;
@@ -27,6 +28,8 @@ const COMMON_REST_MAX: Duration = Duration::from_millis(1500);
 const LARGE_BYTES_MIN: usize = 16 << 10;
 /// An entry that was sent is usually being applied by then.
 const COMMIT_TIME: Duration = Duration::from_millis(200);
+/// For this long after a long entry of its own, a client must wait while the node rests.
+const LONG_ENTRY_REMEMBERED: Duration = Duration::from_secs(30);
 const NODE_CHECK_PAUSE: Duration = Duration::from_millis(10);
 
 /// Counts a shard's costly entries.
@@ -36,22 +39,40 @@ pub(super) type Turn = u64;
 ///
 /// Such an entry may take a second and hundreds of megabytes, on each replica, and a table's owner
 /// chooses how many shards it has. So a node sends none while it sends or applies another, or rests
-/// after one. Two nodes may still send at the same moment.
+/// after one. Two nodes may still send at the same moment. Only clients that have sent long entries
+/// wait for the rest, or else one of them with many shards would win every turn.
 #[derive(Clone, Default)]
-pub struct CostlyPace(Arc<Mutex<Instant>>);
+pub struct CostlyPace(Arc<Mutex<Pace>>);
+
+#[derive(Default)]
+struct Pace {
+    busy_until: Instant,
+    rests_until: Instant,
+    /// When each client's last long entry from this node was applied.
+    long_entries: BTreeMap<ClientId, Instant>,
+}
 
 impl CostlyPace {
-    fn try_claim(&self, now: Instant) -> bool {
-        let mut due = self.0.lock();
-        let is_free = now >= *due;
+    fn try_claim(&self, client: ClientId, now: Instant) -> bool {
+        let mut pace = self.0.lock();
+        pace.long_entries.retain(|_, applied| now < *applied + LONG_ENTRY_REMEMBERED);
+        let must_rest = now < pace.rests_until && pace.long_entries.contains_key(&client);
+        let is_free = now >= pace.busy_until && !must_rest;
         if is_free {
-            *due = now + COMMIT_TIME;
+            pace.busy_until = now + COMMIT_TIME;
         }
         is_free
     }
 
-    fn set_due(&self, due: Instant) {
-        *self.0.lock() = due;
+    fn set_busy_until(&self, then: Instant) {
+        self.0.lock().busy_until = then;
+    }
+
+    /// The `sender` is known only to the node that sent the entry.
+    fn note_long_entry(&self, sender: Option<ClientId>, now: Instant, rest: Duration) {
+        let mut pace = self.0.lock();
+        pace.rests_until = pace.rests_until.max(now + rest);
+        pace.long_entries.extend(sender.map(|client| (client, now)));
     }
 }
 
@@ -60,7 +81,9 @@ impl Replica {
     pub(super) fn take_costly_batch(&self, now: Instant) -> Vec<Proposal> {
         let inbox = &self.shared.inbox;
         let may_go = inbox.with_costly(|costly| {
-            let may_go = !costly.is_next_large(now) || self.shared.costly_pace.try_claim(now);
+            costly.large_sender = costly.next_large_sender(now);
+            let pace = &self.shared.costly_pace;
+            let may_go = costly.large_sender.is_none_or(|client| pace.try_claim(client, now));
             if !may_go {
                 costly.rest_until(now + NODE_CHECK_PAUSE);
             }
@@ -89,15 +112,20 @@ impl Replica {
         let is_large = entry.bytes().len() >= LARGE_BYTES_MIN;
         if is_large {
             // No longer, since it may hang.
-            pace.set_due(began + 2 * COMMON_REST_MAX);
+            pace.set_busy_until(began + 2 * COMMON_REST_MAX);
         }
         let outcome = entry.apply(txn)?;
         let (was_full, now) = (txn.meter.is_step_done(), host.now());
         let rest =
             ((now - began).saturating_sub(USUAL_TIME_MAX) * REST_FACTOR).min(COMMON_REST_MAX);
         if is_large {
-            // Nodes wake at different times, so that the later ones find the first one's entry.
-            pace.set_due(if rest.is_zero() { now } else { now + host.jitter(rest) });
+            if !rest.is_zero() {
+                let sender =
+                    inbox.with_costly(|it| it.large_sender.filter(|_| inbox.issued(ticket)));
+                // Nodes wake at different times, so that the later ones find the first one's entry.
+                pace.note_long_entry(sender, now, host.jitter(rest));
+            }
+            pace.set_busy_until(now);
         }
         inbox.with_costly(|costly| {
             costly.next_turn = next + 1;
@@ -123,6 +151,8 @@ pub(super) struct Costly {
     /// kept near what one does.
     sent_weight: usize,
     batch_weight: usize,
+    /// Whose large command is in the batch that is in flight.
+    large_sender: Option<ClientId>,
 }
 
 impl Costly {
@@ -133,10 +163,11 @@ impl Costly {
         batch
     }
 
-    /// Whether the next batch has a large command that will be sent, and not refused as stale.
-    fn is_next_large(&self, now: Instant) -> bool {
+    /// Who has a large command in the next batch that will be sent, and not refused as stale.
+    fn next_large_sender(&self, now: Instant) -> Option<ClientId> {
         let mut next = self.lane.next_batch(self.batch_weight);
-        next.any(|it| it.bytes().len() >= LARGE_BYTES_MIN && now - it.made <= POSTPONED_FOR_MAX)
+        next.find(|it| it.bytes().len() >= LARGE_BYTES_MIN && now - it.made <= POSTPONED_FOR_MAX)
+            .map(|it| it.client)
     }
 
     fn rest_until(&mut self, then: Instant) {

@@ -29,3 +29,6 @@ Nobody else has attacked this.
 ## Still open
 On four shards a bystander waited 2.3 s, probably when two nodes sent at the same moment. `long_writes_to_many_shards` shows it.
 Only agreement between the nodes would prevent that, or lower allowances, which would reject 10,000 small rows again. Neither was tried.
+Two nodes can still send at the same moment, and **the worst wait is close to the 2 s allowed**.
+## Attacked
+**Broken, and mended: [the flood won nearly every turn](bug-new-costly-turns-starved-others.md).** Single writes to the flood's own shards still took up to 3 s, as that entry says.

@@ -20,12 +20,15 @@
 `replica/stack/tests/slack.rs`, and `the_digests_that_a_snapshot_waits_for_are_made_without_rests`. All were seen to fail with their part taken out, but for the
 hopeless replica's, which guards the fix.
 
-**The script has not been seen to pass at its full size.** It failed three times on a machine with a load average of 100 to 400, on which the rows alone took 80 to 170 s to
+**At its full size the script has passed once**, at 1a8544a on a nearly idle machine: the replica caught up in 77 s. Before that it failed three times on a machine with a load average of 100 to 400, on which the rows alone took 80 to 170 s to
 load. The snapshot then took over 100, 74 and 56 s, which left too little of the 100 s. With a quarter of the rows, on eight cores, it passed three times of three:
 in 62 s with only the slack, and then in 34 s, and in 74 s while the machine was overloaded. In each the replica gained from the moment that the shard was paced.
 
 `slow_follower_fills_disks` passes. `catch_up_under_flood` failed once at a load average of 1,400, with 3 of 4 MB/s taken. It was not found whether slack had a part
 in that. The limit of 140% was added since, and it then passed with 40 of 40 MB/s.
+
+**What is left.** On a starved machine a replica also stayed behind for over 40 s where ZooKeeper multis saturated apply, in the customer's `mayhem`.
+Slack counts bytes, and those are few bytes for much work.
 
 ## Cost
 An overloaded shard takes half as much, for about as long as the replica was behind. A replica that is somewhat slow for good costs that for a fifth of the time.

@@ -24,11 +24,10 @@ Each failed without its fix.
 ## Cost
 A node takes such writes one at a time, so more of a flood ends as overloaded or in doubt. Writes of 1,100 rows to 16 shards went as fast as before.
 A write whose index entries come to 32 MB is rejected again, which is in the known issues. No message or stored format changes.
-Nobody else has attacked this.
 
 ## Still open
 On four shards a bystander waited 2.3 s, probably when two nodes sent at the same moment. `long_writes_to_many_shards` shows it.
 Only agreement between the nodes would prevent that, or lower allowances, which would reject 10,000 small rows again. Neither was tried.
-Two nodes can still send at the same moment, and **the worst wait is close to the 2 s allowed**.
+
 ## Attacked
 **Broken, and mended: [the flood won nearly every turn](bug-new-costly-turns-starved-others.md).** Single writes to the flood's own shards still took up to 3 s, as that entry says.

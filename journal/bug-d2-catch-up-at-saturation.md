@@ -20,7 +20,7 @@
 `replica/stack/tests/slack.rs`, and `the_digests_that_a_snapshot_waits_for_are_made_without_rests`. All were seen to fail with their part taken out, but for the
 hopeless replica's, which guards the fix.
 
-**At its full size the script has passed once**, at 1a8544a on a nearly idle machine: the replica caught up in 77 s. Before that it failed three times on a machine with a load average of 100 to 400, on which the rows alone took 80 to 170 s to
+**At its full size the script has passed twice of two runs on an idle machine**: the replica caught up in 77 s at 1a8544a, and in 43 s at 5cf8ab0. Before that it failed three times on a machine with a load average of 100 to 400, on which the rows alone took 80 to 170 s to
 load. The snapshot then took over 100, 74 and 56 s, which left too little of the 100 s. With a quarter of the rows, on eight cores, it passed three times of three:
 in 62 s with only the slack, and then in 34 s, and in 74 s while the machine was overloaded. In each the replica gained from the moment that the shard was paced.
 

@@ -101,6 +101,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`testing/promises/room.py` filled a disk under a compaction](replaced-scene-of-room.md)
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
+- [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)
 
 **Bugs of the last round**, worst first, and then those that were found on the way
 - [A1: writes after a failed sync reached no disk](bug-a1-failed-sync.md)

@@ -1,10 +1,10 @@
 //! Disks that are emptied, damaged or full.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
@@ -106,6 +106,16 @@ impl SmallDisk {
         mount.args(["-t", "tmpfs", "-o", "size=24m", "tmpfs"]).arg(&folder);
         mount.output().is_ok_and(|it| it.status.success()).then(|| Self(folder))
     }
+
+    /// Takes whatever room is left, and says whether there was any.
+    fn fill(&self) -> bool {
+        let path = self.0.join("ballast");
+        let mut ballast = fs::File::options().create(true).append(true).open(path).unwrap();
+        let before = ballast.metadata().unwrap().len();
+        let full = io::copy(&mut io::repeat(1), &mut ballast).unwrap_err();
+        assert_eq!(full.kind(), io::ErrorKind::StorageFull);
+        ballast.metadata().unwrap().len() > before
+    }
 }
 
 impl Drop for SmallDisk {
@@ -119,25 +129,32 @@ fn limit_file_sizes(cluster: &ScratchCluster, node: NodeId, bytes: Option<u64>) 
     prlimit(Pid::from_raw(cluster.node(node).pid as i32), Resource::Fsize, limit).unwrap();
 }
 
-/// Writes more than n1 has room for. The others carry on, and n1 must count for nothing.
+/// More entries than n1 has room for.
+const TOO_MANY: u64 = 40_000;
+
+/// The others carry on.
 fn overfill_n1(cluster: &ScratchCluster) {
-    let count = 40_000;
-    append_numbered(log_at(cluster, &[N2]), 0..count);
+    append_numbered(log_at(cluster, &[N2]), 0..TOO_MANY);
     let complaint = || cluster.admin_at(N1).get_text("/healthz").err().map(|why| why.to_string());
     assert!(
         comes_true(|| complaint().is_some_and(|why| why.contains("os error"))),
         "{:?}",
         complaint()
     );
+}
 
+fn is_acknowledged_without_n3(cluster: &ScratchCluster, number: u64) -> bool {
     cluster.pause(N3);
-    let appending = append_all(log_at(cluster, &[N2]), vec![entry(count)]);
+    let appending = append_all(log_at(cluster, &[N2]), vec![entry(number)]);
     let outcome = wait(async { tokio::time::timeout(A_WHILE, appending).await });
-    assert!(!outcome.is_ok_and(|it| it[0].is_ok()), "a full disk made up a majority");
     cluster.resume(N3);
+    outcome.is_ok_and(|it| it[0].is_ok())
+}
 
+fn assert_n1_counts_for_nothing(cluster: &ScratchCluster) {
+    assert!(!is_acknowledged_without_n3(cluster, TOO_MANY), "a full disk made up a majority");
     let read = wait(read_all(log_at(cluster, &[N3])));
-    assert!(read.into_iter().take(count as usize).eq((0..count).map(entry)));
+    assert!(read.into_iter().take(TOO_MANY as usize).eq((0..TOO_MANY).map(entry)));
 }
 
 /// Only root may mount. For anybody else, a limit on the size of files stands in for a small disk.
@@ -151,6 +168,22 @@ fn a_full_disk_takes_its_server_out_and_acknowledges_nothing() {
         limit_file_sizes(&cluster, N1, Some(1 << 20));
     }
     overfill_n1(&cluster);
+    if let Some(disk) = &disk {
+        // The log stops short of the disk's end, and resumes now and then to hear of a trim.
+        // What it acknowledges in those moments, it must hold.
+        if is_acknowledged_without_n3(&cluster, TOO_MANY + 1) {
+            assert!(comes_true(|| find(&cluster, N1, TOO_MANY + 1).is_some()));
+        }
+        let status = || cluster.admin_at(N1).get_text("/v1/status").unwrap_or_default();
+        // A probe of the disk gives its room back, so the disk must be seen to stay full.
+        let stays_full = || {
+            disk.fill();
+            thread::sleep(A_WHILE);
+            status().contains("log storage has stopped") && !disk.fill()
+        };
+        assert!(comes_true(stays_full), "{}", status());
+    }
+    assert_n1_counts_for_nothing(&cluster);
 }
 
 #[test]
@@ -158,6 +191,7 @@ fn a_server_whose_files_could_not_grow_comes_back_when_they_can() {
     let (mut cluster, _) = start_with_log(3);
     limit_file_sizes(&cluster, N1, Some(1 << 20));
     overfill_n1(&cluster);
+    assert_n1_counts_for_nothing(&cluster);
     cluster.restart(N1).and_then(|()| cluster.await_healthy()).unwrap();
     assert!(find(&cluster, N1, 39_999).is_some());
 }

@@ -16,7 +16,7 @@ type Scenario struct {
 	round  func(c *Cluster, number int)
 
 	spares     int  // nodes that may join
-	rounds     int  // it has so many at least
+	rounds     int  // it has so many at least, however slow the machine: one for each of its stories, or two
 	isBulky    bool // with clients whose commands are much work
 	hasTLS     bool // and intruders
 	isBackedUp bool // and restored at the end
@@ -32,31 +32,31 @@ const (
 )
 
 var scenarios = []Scenario{
-	{name: "backup", nodes: 7, shards: 1, tune: trimming, round: disturbBackup, isBackedUp: true, hasTLS: true},
-	{name: "everything", nodes: 8, shards: 1, tune: eager + `,split_above_mib=4,spread_reads_above=100`, round: mixEverything, isBackedUp: true, spares: 3},
-	{name: "blackouts", nodes: 5, shards: 1, tune: plain, round: blackOut, isBackedUp: true},
-	{name: "repair", nodes: 9, shards: 2, tune: eager, round: loseForGood, spares: 4},
-	{name: "drains", nodes: 7, shards: 2, tune: eager, round: drainAndJoin, spares: 8},
-	{name: "splits", nodes: 5, shards: 1, tune: trimming, round: splitUnderFaults},
-	{name: "split-move", nodes: 8, shards: 1, tune: trimming, round: splitAndMove},
-	{name: "replicas", nodes: 8, shards: 1, tune: trimming, round: resizeAndWipe},
-	{name: "loglets", nodes: 5, shards: 1, tune: trimming, round: switchLoglets},
-	{name: "growth", nodes: 1, shards: 1, tune: trimming, round: grow, spares: 4},
-	{name: "graceful", nodes: 5, shards: 2, tune: plain, round: restartInTurn},
-	{name: "late-locks", nodes: 5, shards: 1, tune: plain, round: deliverLockLate},
-	{name: "tls", nodes: 5, shards: 2, tune: trimming, round: renewUnderFaults, hasTLS: true},
-	{name: "majority", nodes: 5, shards: 1, tune: plain, round: loseMajority},
-	{name: "forgetful", nodes: 5, shards: 1, tune: plain, round: forgetfulMajority},
-	{name: "pauses", nodes: 5, shards: 1, tune: plain, round: pauseHolder},
-	{name: "cuts", nodes: 5, shards: 1, tune: plain, round: cutLinks},
-	{name: "seals", nodes: 5, shards: 1, tune: plain, round: sealAndSwitch},
-	{name: "disks", nodes: 5, shards: 1, tune: trimming, round: loseDisks},
-	{name: "rolling", nodes: 5, shards: 1, tune: `store_memory_mib=256,flush_every="4s"`, round: replaceDisks},
-	{name: "bits", nodes: 5, shards: 1, tune: trimming, round: flipBits},
-	{name: "moves", nodes: 8, shards: 1, tune: trimming, round: moveShard},
-	{name: "meta-down", nodes: 8, shards: 1, tune: trimming, round: loseMetaStore},
-	{name: "threads", nodes: 5, shards: 3, tune: trimming + ",threads=4", round: mixFaults},
-	{name: "switches", nodes: 5, shards: 1, tune: trimming + `,threads=2,lease_term="1s"`, round: switchLeases},
+	{name: "backup", nodes: 7, shards: 1, tune: trimming, round: disturbBackup, rounds: 4, isBackedUp: true, hasTLS: true},
+	{name: "everything", nodes: 8, shards: 1, tune: eager + `,split_above_mib=4,spread_reads_above=100`, round: mixEverything, rounds: 3, isBackedUp: true, spares: 3},
+	{name: "blackouts", nodes: 5, shards: 1, tune: plain, round: blackOut, rounds: 2, isBackedUp: true},
+	{name: "repair", nodes: 9, shards: 2, tune: eager, round: loseForGood, rounds: 2, spares: 4},
+	{name: "drains", nodes: 7, shards: 2, tune: eager, round: drainAndJoin, rounds: 6, spares: 8},
+	{name: "splits", nodes: 5, shards: 1, tune: trimming, round: splitUnderFaults, rounds: 6},
+	{name: "split-move", nodes: 8, shards: 1, tune: trimming, round: splitAndMove, rounds: 6},
+	{name: "replicas", nodes: 8, shards: 1, tune: trimming, round: resizeAndWipe, rounds: 3},
+	{name: "loglets", nodes: 5, shards: 1, tune: trimming, round: switchLoglets, rounds: 3},
+	{name: "growth", nodes: 1, shards: 1, tune: trimming, round: grow, rounds: 7, spares: 4},
+	{name: "graceful", nodes: 5, shards: 2, tune: plain, round: restartInTurn, rounds: 3},
+	{name: "late-locks", nodes: 5, shards: 1, tune: plain, round: deliverLockLate, rounds: 2},
+	{name: "tls", nodes: 5, shards: 2, tune: trimming, round: renewUnderFaults, rounds: 4, hasTLS: true},
+	{name: "majority", nodes: 5, shards: 1, tune: plain, round: loseMajority, rounds: 4},
+	{name: "forgetful", nodes: 5, shards: 1, tune: plain, round: forgetfulMajority, rounds: 4},
+	{name: "pauses", nodes: 5, shards: 1, tune: plain, round: pauseHolder, rounds: 4},
+	{name: "cuts", nodes: 5, shards: 1, tune: plain, round: cutLinks, rounds: 8},
+	{name: "seals", nodes: 5, shards: 1, tune: plain, round: sealAndSwitch, rounds: 2},
+	{name: "disks", nodes: 5, shards: 1, tune: trimming, round: loseDisks, rounds: 5},
+	{name: "rolling", nodes: 5, shards: 1, tune: `store_memory_mib=256,flush_every="4s"`, round: replaceDisks, rounds: 2},
+	{name: "bits", nodes: 5, shards: 1, tune: trimming, round: flipBits, rounds: 2},
+	{name: "moves", nodes: 8, shards: 1, tune: trimming, round: moveShard, rounds: 4},
+	{name: "meta-down", nodes: 8, shards: 1, tune: trimming, round: loseMetaStore, rounds: 2},
+	{name: "threads", nodes: 5, shards: 3, tune: trimming + ",threads=4", round: mixFaults, rounds: 2},
+	{name: "switches", nodes: 5, shards: 1, tune: trimming + `,threads=2,lease_term="1s"`, round: switchLeases, rounds: 2},
 	{name: "restarts", nodes: 5, shards: 1, tune: plain, round: restartBesideTheDead, rounds: 7},
 	{name: "hang-fill", nodes: 5, shards: 1, tune: trimming, round: hangAndFill, rounds: 7, isBulky: true},
 	{name: "foreign", nodes: 5, shards: 1, tune: plain, round: startOnForeignFolder, rounds: 6},

@@ -1,12 +1,12 @@
 //! `stratum recover`: a cluster that has lost too much stays down, says why, and goes on when told.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use stratum::node::config::Port;
 use stratum::node::http::Status;
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
@@ -288,6 +288,48 @@ fn a_watch_cannot_go_on_across_a_loss() {
     let cursor = curl.token("GET tables/t/watch?once", "cursor");
     cluster.restart_all().unwrap();
     curl.ok(&format!("GET tables/t/watch?once&cursor={cursor}"));
+}
+
+/// The same for etcd, whose clients list their keys again when they hear of a compaction.
+#[test]
+fn an_etcd_client_cannot_watch_or_read_on_from_a_revision_that_was_lost() {
+    let mut cluster = start_with_a_row(&[]);
+    let etcdctl = |cluster: &ScratchCluster, line: &str| {
+        let mut command = crate::etcdctl(cluster.node(N[1]).etcd.as_ref().unwrap());
+        command.args(["-w", "json"]).args(line.split(' '));
+        command
+    };
+    let answer = |cluster: &ScratchCluster, line: &str| {
+        let first_answer = || {
+            let mut call = etcdctl(cluster, line).stdout(Stdio::piped()).spawn()?;
+            let first = BufReader::new(call.stdout.take().unwrap()).lines().next();
+            call.kill().and_then(|()| call.wait())?;
+            Ok(serde_json::from_str::<serde_json::Value>(&first.context("no answer")??)?)
+        };
+        eventually(first_answer).unwrap()
+    };
+    let revision = |answer: serde_json::Value| answer["header"]["revision"].as_u64().unwrap();
+    answer(&cluster, "put old value");
+    await_trim(&cluster);
+    N[4..].iter().for_each(|&node| cluster.kill(node));
+    let lost = revision(answer(&cluster, "put lost value"));
+    N[1..=3].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &N[1..]);
+    stays_down(&cluster, &[N[1], N[5]], "the disks that n1, n2, n3 had");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+
+    let leapt = revision(answer(&cluster, "get lost"));
+    answer(&cluster, "put later value");
+    let watched = answer(&cluster, &format!("watch l --prefix --rev {}", lost + 1));
+    assert_eq!(watched["CompactRevision"], leapt, "{watched}");
+    assert!(comes_true(|| {
+        let read = etcdctl(&cluster, &format!("get lost --rev {lost}")).output().unwrap();
+        assert!(!read.status.success(), "it is answered as if that write had never been");
+        String::from_utf8_lossy(&read.stderr).contains("has been compacted")
+    }));
+    let watched = answer(&cluster, &format!("watch l --prefix --rev {leapt}"));
+    assert_eq!(watched["Events"][0]["kv"]["mod_revision"], leapt + 1, "{watched}");
 }
 
 /// With three replicas, one of them dead, a split gets no further than its empty child. That

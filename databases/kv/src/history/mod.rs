@@ -57,7 +57,7 @@ pub struct Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub revision: Revision,
-    /// The earliest that may be read or watched from.
+    /// The history before this is swept away, or will be.
     pub compacted: Revision,
     /// The first change whose rows may still be there.
     pub swept: Stamp,
@@ -65,6 +65,8 @@ pub struct Totals {
     pub stripped: Stamp,
     /// Of the keys and values of all versions that are kept.
     pub bytes: u64,
+    /// Where a recovery last took the revision, past some that were lost.
+    pub leapt_to: Option<Revision>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -100,12 +102,18 @@ impl Stamp {
 impl Totals {
     pub fn load(state: &impl Read) -> Result<Self, Fault> {
         let (swept, stripped) = Default::default();
-        let empty = Self { revision: 1, compacted: -1, swept, stripped, bytes: 0 };
+        let empty = Self { revision: 1, compacted: -1, swept, stripped, bytes: 0, leapt_to: None };
         Ok(state.get_value(TOTALS)?.unwrap_or(empty))
     }
 
     pub fn save(&self, txn: &mut Txn) {
         txn.put_value(TOTALS, self);
+    }
+
+    /// The first revision that may be read or watched from. A client that comes from before a
+    /// recovery may have seen writes that are undone, and no change would tell it so.
+    pub fn earliest(&self) -> Revision {
+        self.leapt_to.map_or(self.compacted, |it| it.max(self.compacted))
     }
 }
 

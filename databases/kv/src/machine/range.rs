@@ -17,7 +17,7 @@ pub(super) fn past(request: &pb::RangeRequest, totals: &Totals) -> Checked<Optio
     match request.revision {
         ..=0 => Ok(None),
         asked if asked > totals.revision => Err(FutureRevision.into()),
-        asked if asked < totals.compacted => Err(Compacted.into()),
+        asked if asked < totals.earliest() => Err(Compacted.into()),
         asked => Ok((asked < totals.revision).then_some(asked)),
     }
 }

@@ -245,13 +245,13 @@ impl Stream {
             .is_some_and(|it| it.holds_up(&watcher.span, watcher.next))
         {
             (Ok(None), self.heard)
-        } else if watcher.next >= totals.compacted {
+        } else if watcher.next >= totals.earliest() {
             let page = Page::of_history(&self.frontend.host, watcher, &view, &totals, page_bytes);
             (page.map(Some), totals.revision)
         } else {
             self.cancel(
                 id,
-                pb::WatchResponse { compact_revision: totals.compacted, ..Default::default() },
+                pb::WatchResponse { compact_revision: totals.earliest(), ..Default::default() },
             );
             return Ok(());
         };

@@ -304,7 +304,10 @@ fn an_etcd_client_cannot_watch_or_read_on_from_a_revision_that_was_lost() {
             let mut call = etcdctl(cluster, line).stdout(Stdio::piped()).spawn()?;
             let first = BufReader::new(call.stdout.take().unwrap()).lines().next();
             call.kill().and_then(|()| call.wait())?;
-            Ok(serde_json::from_str::<serde_json::Value>(&first.context("no answer")??)?)
+            let answer: serde_json::Value = serde_json::from_str(&first.context("no answer")??)?;
+            // A watch also ends if its node is short of a leader for a moment.
+            ensure!(answer["Canceled"] != true || answer["CompactRevision"] != 0, "{answer}");
+            Ok(answer)
         };
         eventually(first_answer).unwrap()
     };

@@ -24,3 +24,6 @@ Nothing broke.
   revision, amid random transactions, sweeps, large deletions, and leases that end in steps. Each must get just what a running watcher of all keys got.
 - Read: no client can reach `Change::at`'s fault. A sweep forgets only changes before the compacted revision, which is read from the same view. Every
   version is written together with its change. A negative revision and an empty range are refused when the watch is made.
+
+Run later, for 300 s on five nodes with kills, pauses and splits: 16 watchers of single keys and of prefixes, half of which kept leaving and resuming, among
+large deletions, large revocations and compactions. Each got just what a watcher of all keys did, out of 170,000 events. Reads at past revisions agreed with those.

@@ -21,3 +21,5 @@ Only read. `floor` is at least 10<sup>12</sup> past the last leap, so it is abov
 since, however many share an entry. A child's log begins 5 × 10<sup>12</sup> or more past its parent's, and a restored log past the backup's end,
 so both are above what they inherit. A restore itself gives versions out again, as its documents say. If the map has lost an earlier `recover` too,
 which takes members that missed it and no saved map, the second leap is to about the same place.
+
+A later review broke it: [an etcd watch went on across the leap](bug-new-etcd-watch-crossed-a-loss.md). That is mended.

@@ -4,7 +4,7 @@ One row for each line of the customer's list "Suspected, or seen with no script"
 
 | suspicion | state | where |
 | --- | --- | --- |
-| The inputs in "What is left", and the known limits with no row | The inputs were measured again, on quiet cores too, and those that scaled up were mended. Most still take more than a client's budget. **Not every known limit has been gone through.** | [costly inputs](costly-inputs.md#what-is-left), [evicted calls](bug-new-evicted-calls-piled-up.md) |
+| The inputs in "What is left", and the known limits with no row | The inputs were measured again, on quiet cores too, and those that scaled up were mended. Most still take more than a client's budget. The known limits are [sorted below](#the-known-limits). | [costly inputs](costly-inputs.md#what-is-left), [evicted calls](bug-new-evicted-calls-piled-up.md) |
 | A large ZooKeeper multi gets `BadArguments` | Shown, and mended. | [long writes and multis](bug-e2-long-writes-and-multis.md) |
 | A flipped bit in a replica's memory is served | Shown, and mended, but for a bit that flips while its row is written to a file. | [the flipped bit](bug-new-flipped-bit-in-memory.md) |
 | With all five disks filled from outside, reads are refused | Shown. **It is open**, and no fix was tried. | [full disks](bug-new-all-disks-full-no-reads.md) |
@@ -13,10 +13,55 @@ One row for each line of the customer's list "Suspected, or seen with no script"
 | A cold ZooKeeper read on a disk that hangs waits for ever | Shown, and mended. | [hung reads](bug-d12-hung-reads.md), [the ZooKeeper read](bug-new-zookeeper-read-hung.md) |
 | The lease layer reads the store under a lock that the control thread takes | Right, by reading, and mended with no test. | [the frozen leaseholder](bug-b6-frozen-leaseholder.md) |
 | A move that is stuck for an hour shuns healthy spares; a random run of `recover` hung once | The first was right, and is mended. Several ways for `recover` to hang were mended, and 200 random runs have not hung since. | [shunned spares](bug-new-stuck-move-shuns-spares.md), [a leaver](bug-d13-recover-waits-for-leaver.md) |
-| A queued ZooKeeper `Connect` lands late; one storm of 4,000 sessions expired 2,455 | The first was shown, and mended. **That storm was not run again.** A late Connect renews its session, so it is not what expires one. | [the late Connect](bug-new-late-connect.md) |
-| A node's memory rose in a soak; splits were not soaked | **Not settled.** | |
+| A queued ZooKeeper `Connect` lands late; one storm of 4,000 sessions expired 2,455 | The first was shown, and mended. A like storm expired no session until its client was starved. | [the late Connect](bug-new-late-connect.md), [the storm](#the-storm) |
+| A node's memory rose in a soak; splits were not soaked | It rises, and then stays level. No leak showed in 45 minutes with seven splits. | [the soak](#the-soak) |
 | `mayhem` once had a replica behind 40 s after the last fault | Seen again on a starved machine, where ZooKeeper multis saturate apply. **It is open.** | [catching up](bug-d2-catch-up-at-saturation.md) |
-| 25 of the audit's scenarios have no least number of rounds | **Not settled.** | |
+| 25 of the audit's scenarios have no least number of rounds | Right, and mended. Each now goes on until it has had a round for each story that it tells in turn, and two at least, or the audit is incomplete. `drains`, `split-move` and `growth` were run so with `-seconds 1`, at a load average of 200 to 290, and held. The other 22 were not run again for this. | [the audit](../testing/audit/README.md) |
 | The table frontend's cache of names, if `recover` gave an ID out again | An ID could be given out again, in one case, which was mended. The cache cannot name a wrong table: what it finds by the name must have the ID that was asked for. | [recover on an old map](bug-a7-recover-on-an-old-map.md) |
 
 From the known limits: a flood's own connections that hold over 64 KB did wait, and that was [mended](bug-new-overdrawn-clients-busy-connections.md).
+
+## The storm
+The first storm left no script, so this is a new one. 4,000 sessions, each with an ephemeral node, connected at once to five nodes. Then the
+sequencer was killed, two nodes were killed, the sequencer was paused, all were killed, and all were restarted in turn. Last, as a control, the
+client itself was stopped for about a timeout. Each row is one run, on 20 cores that other work shared.
+
+| timeout | load average | moves to a new connection | expired by the faults | expired once the client was stopped |
+| --- | --- | --- | --- | --- |
+| 10 s | 50 to 340 | 18,232 | 0 | 300, by a stop of 9.2 s |
+| 4 s | 150 to 290 | 24,668 | 0 | 1,226, by a stop of 4.1 s |
+
+So a starved client is enough to explain the 2,455. That it was the cause then cannot be shown any more.
+
+## The soak
+Five nodes with `threads = 2` took about 70 writes a second for 45 minutes, at a load average of 150 to 600, and fewer at its peaks. The writes went to a
+table with an index, a feed and times to live, to ZooKeeper sessions that came and went, and to etcd keys with leases. Each had watchers, and the
+live data did not grow. Seven splits came in the first 15 minutes. No connection broke, and the replicas agreed at the end.
+
+| a node's resident memory in MB: least, mean and most | minutes 18 to 26 | 27 to 35 | 36 to 45 |
+| --- | --- | --- | --- |
+| `store_memory_mib = 32` | 286, 348, 417 | 326, 356, 394 | 294, 338, 374 |
+| the default of 2048 | 415, 483, 576 | 433, 504, 582 | 447, 489, 538 |
+
+Each began at 50 MB. Open files stayed at about 125. Three more nodes, with one shard, 32 MiB, no huge pages and an allocator that kept nothing free, took
+four times that rate. They had 140 MB after 6 to 9 minutes, and then means of 159, 162 and 163 in minutes 18 to 35, over 300,000 writes.
+
+The rise was not traced. It fits the caches filling, [huge pages](../stratum/src/node/huge_pages.rs) and each shard's own buffers. These runs
+could not show a leak of a megabyte in a few minutes.
+
+## The known limits
+Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
+
+| entries | what they are |
+| --- | --- |
+| The first node of a grown cluster on a wrong folder | **A bug** that loses data, with a [known issue](../README.md#known-issues): `grown_first_node_loses_its_whole_machine`. |
+| A replica stops when its store cannot be flushed | **A bug** where that takes a shard's reads down, with a known issue: `all_disks_full_no_reads`. |
+| Floods to many logs or shards hold others up | **A bug** where that lasts seconds, with a known issue: `long_writes_to_many_shards`. What is left of [the floods to bare logs](bug-new-floods-to-many-logs.md) is under a second, and has none. |
+| A paused node is noticed later in an overload; a table client turns slowly | By design: [the price](bug-d1-collapse-after-a-cut.md) of an overload that ends. That [a few slow peers](bug-new-few-slow-peers-pass-for-an-overload.md) should pass for one is not. |
+| A client makes a node grow past its budget; deleted rows, timers, a connection's fixed cost and some work are in no budget or share | **Short of promise 7, and not by choice.** They cost time and memory, and no data. Those that were [measured](costly-inputs.md#what-is-left) mostly held others for under a second. They have no known issue and no failing test. |
+| A thousand nodes on one machine; a store that takes over an hour to copy; a log of thousands of segments; the size of a bare log's entry; dense node IDs | Limits of size, by design or as measured. The log and the entry are refused beforehand. |
+| A row that is read twice; a log server's open files; 1.25 times `store_memory_mib`; a client over its budget is not read; a refusal 1.5 s later | Costs, by design, and bounded. |
+| Wall clocks that were ahead; a fencing lock is kept; a refusal for want of space is about that try; a parent's old rows after `recover` | By design. The other choice would take time back, let an old holder write, claim what no node knows, or delete a last copy. |
+| A stack overflow in apply ends the node; a hung disk is found only by using it; a slow node is never replaced | By design: the first cannot be caught, and the others cannot be told from a sound node. |
+| Tables share the disks; the controller evens out only replicas; an early table stays on the home shard; a log server waits for its shard's split; backups are whole copies | Features that were not built. None loses data or gives a wrong answer. |
+| No real upgrade in `make test`; no backups in the whole-stack simulation; no test against Amazon's S3 | Gaps in the tests, and no known bug. |

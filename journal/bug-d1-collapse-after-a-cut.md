@@ -58,7 +58,7 @@ The referee's longest stall in ms, after a fault of the sequencer, on five nodes
 These follow from the rules, and were not measured:
 - During an overload, and for about 10 s after it, a pause or a cut takes [up to 5 s](bug-new-few-slow-peers-pass-for-an-overload.md) to be noticed.
   A kill is noticed at once, as before.
-  Round trips of over 200 ms to three peers may count as an overload.
+  Round trips of over 200 ms to three peers may count as an overload, if they are a quarter of a node's peers.
 - A sequencer that only one server sends to may take up to a second longer to be replaced, and a second cut within seconds heals later.
 - A client may take 2 s longer to go back to a node that has returned.
 
@@ -70,7 +70,7 @@ That cluster had not recovered three minutes later. With the limit on new peers 
 ## Attacked
 **Broken, and mended:** [calls stayed on nodes that their client had lost](bug-new-calls-stay-on-lost-nodes.md), and
 [the client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md).
-**Broken, and left:** [a few slow peers pass for an overload](bug-new-few-slow-peers-pass-for-an-overload.md).
+**Broken, and mended later:** [a few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md).
 
 **A further cost.** The share of a Python client's first calls that failed, of 500, with a faked clock and dead seeds that refuse at once.
 The Rust client has the same limit, and was not measured.
@@ -84,6 +84,7 @@ The Rust client has the same limit, and was not measured.
 - Run: eight nodes, of which four were of e51ed8b. The sequencer was paused or killed six times. Each time all seven others took a write
   within a second, and read the latest rows. No message has changed.
 - Read: a forwarded write is turned away only before its batch is made. One that was posted and is abandoned is in doubt, and goes to no other node.
+- Read, by another helper later: both table clients always keep a contact, and go back to a seed that returns. Neither says that nothing changed after an attempt in doubt.
 - Read: a dial follows a node that has moved within a second. A client that reaches only its one seed comes back to it.
 
 **The changed test.** The watchers' simulation still runs its eight seeds with every check, and fails if any added seed does. Each rare path must

@@ -1,4 +1,4 @@
-# A few slow peers pass for an overload (open)
+# A few slow peers passed for an overload
 
 ## How it showed
 In an attack on [D1's fix](bug-d1-collapse-after-a-cut.md), in the simulation, with 20 seeds a row. After 40 to 60 s of trouble with some of a
@@ -12,14 +12,21 @@ node's peers, another one was paused.
 | eight are paused for 2.5 s, again and again | 4.8 s | 20 |
 | the same, and nothing is sent to the other one | 9.6 s | 20 |
 
-It lasts for as long as the trouble does. No answer is wrong, since health only decides when to act.
+It lasted for as long as the trouble did. No answer was wrong, since health only decides when to act.
 
 ## Cause
-[The pace](../base/net/src/pace.rs) counts late peers, however many others are prompt.
+[The pace](../base/net/src/pace.rs) counted late peers, however many others were prompt.
 
-## Why it is left
-Asking for a share of the peers is the likely fix, and was not tried. It would also change when a real overload is recognised, which only runs on
-hundreds of nodes can judge, and the machine was not free for those. The collapse that the pace prevents is the worse bug.
+## Fix
+The ticks grow longer only if, besides that count, a quarter of the node's peers were late or came back from silence in the last ten seconds.
+A few sick peers are the same ones each second. An overload soon shows at most peers, even if only at a few in any one second, so a share of that one
+second would have missed it. Peers that do not answer at all are left out of the share.
 
-## Test
-`three_slow_peers_among_forty_do_not_put_off_the_finding_of_a_pause` is expected to fail.
+## Tests
+`three_slow_peers_among_forty_do_not_put_off_the_finding_of_a_pause` and
+`eight_peers_among_forty_that_keep_falling_silent_do_not_put_off_the_finding_of_a_pause` were seen to fail without the fix.
+`lateness_that_wanders_among_forty_peers_is_an_overload` holds the other side, with D1's own tests, which are unchanged.
+
+## Cost
+A mild overload may be recognised some seconds later. A node with twelve peers or fewer goes by the same counts as before, since it cannot tell three
+slow ones from an overload. No format or protocol changed.

@@ -12,7 +12,7 @@ use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
 use crate::link::Link;
-use crate::pace::{Lateness, TICKS_TO_LATE};
+use crate::pace::{IDLE_TICKS_SLOW, Lateness, TICKS_TO_LATE};
 use crate::{Identity, Peers};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -62,6 +62,8 @@ pub(crate) struct Vitals {
     ticks_unanswered: u32,
     /// Since the last idle tick.
     lateness: Lateness,
+    /// How many more idle ticks it counts as slow for, since it was not prompt.
+    idle_ticks_slow: u32,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
     /// Whether the next tick is to ping it, however quiet the link is.
@@ -75,6 +77,19 @@ pub(crate) struct Vitals {
 impl Vitals {
     fn known(&self) -> (Health, Option<Incarnation>, bool) {
         (self.health, self.incarnation, self.has_bad_disk && self.health.is_up())
+    }
+
+    /// For each idle tick. A peer that does not answer is no sign that all is calm, so it has none.
+    fn take_lateness(&mut self) -> Option<Lateness> {
+        let lateness = take(&mut self.lateness);
+        self.idle_ticks_slow = match lateness {
+            Lateness::Prompt => self.idle_ticks_slow.saturating_sub(1),
+            _ => IDLE_TICKS_SLOW,
+        };
+        match self.idle_ticks_slow {
+            0 => self.health.is_up().then_some(Lateness::Prompt),
+            _ => Some(lateness.max(Lateness::LatelySlow)),
+        }
     }
 
     fn is_watched(&self) -> bool {
@@ -258,8 +273,8 @@ impl Peers {
             if idle_tick {
                 next_idle_tick = self.host().now() + IDLE_TICK;
                 idle_ticks = idle_ticks.wrapping_add(1);
-                let lateness = |link: Arc<Link>| take(&mut link.vitals.lock().lateness);
-                let peers = Vec::from_iter(self.active_links().into_iter().map(lateness));
+                let lateness = |link: Arc<Link>| link.vitals.lock().take_lateness();
+                let peers = Vec::from_iter(self.active_links().into_iter().filter_map(lateness));
                 self.pace().lock().adjust(&peers);
             }
             let stretch = self.pace().lock().stretch();

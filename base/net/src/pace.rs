@@ -10,6 +10,11 @@ pub(crate) const TICKS_TO_LATE: u32 = 3;
 const LATE_PEERS_MIN: usize = 3;
 /// More than a log has servers, since these also come back together when a cut is healed.
 const RETURNED_PEERS_MIN: usize = 6;
+/// An overload soon shows at most peers, if only at some in each second. While fewer than one in so
+/// many have lately been slow, it is they who are in trouble.
+const PEERS_FOR_EACH_SLOW_ONE_MAX: usize = 4;
+/// What "lately" means. It is longer than a quiet peer ever goes without a ping.
+pub(crate) const IDLE_TICKS_SLOW: u32 = STRETCH_MAX + 2;
 const STRETCH_MAX: u32 = 8;
 const CALM_SECONDS_TO_HALVE: u32 = 3;
 /// While ticks are stretched, there may be so many at first, and then one a second.
@@ -20,6 +25,8 @@ const NEW_PEERS_AT_ONCE: u32 = 5;
 pub(crate) enum Lateness {
     #[default]
     Prompt,
+    /// It was not prompt in one of the seconds before.
+    LatelySlow,
     /// It had been found silent.
     Returned,
     Late,
@@ -48,14 +55,16 @@ impl Pace {
         is_admitted
     }
 
-    /// Takes how each peer answered in the last second.
+    /// Takes how each peer answered in the last second, but for those of which nothing is known.
     pub fn adjust(&mut self, peers: &[Lateness]) {
         let count = |least| peers.iter().filter(|&&it| it >= least).count();
         self.new_peers = self.new_peers.saturating_sub(1);
         self.calm_seconds += 1;
-        if count(Lateness::Late) >= LATE_PEERS_MIN
-            || count(Lateness::Returned) >= RETURNED_PEERS_MIN
-        {
+        let are_many_slow = count(Lateness::Late) >= LATE_PEERS_MIN
+            || count(Lateness::Returned) >= RETURNED_PEERS_MIN;
+        let is_widespread =
+            count(Lateness::LatelySlow) * PEERS_FOR_EACH_SLOW_ONE_MAX >= peers.len();
+        if are_many_slow && is_widespread {
             (self.doublings, self.calm_seconds) = (STRETCH_MAX.ilog2().min(self.doublings + 1), 0);
         } else if self.calm_seconds >= CALM_SECONDS_TO_HALVE {
             (self.doublings, self.calm_seconds) = (self.doublings.saturating_sub(1), 0);

@@ -1,6 +1,7 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
 use futures::future::join_all;
+use stratum_host::sim::Sim;
 use stratum_net::CallError;
 use stratum_net::Health::{Gone, Silent, Unknown, Up};
 use stratum_types::NodeId;
@@ -263,18 +264,21 @@ fn while_many_peers_fall_silent_and_return_few_new_ones_are_taken_on() {
     });
 }
 
-/// An open bug: see `journal/bug-new-few-slow-peers-pass-for-an-overload.md`.
+/// Has n1 watch 39 more nodes. They run for as long as the result is kept.
+async fn watch_many(sim: &Sim, n1: &Node) -> (Vec<NodeId>, Vec<Node>) {
+    let (others, mut nodes) = (Vec::from_iter((4..43).map(NodeId)), Vec::new());
+    for &other in &others {
+        nodes.push(Node::boot(sim, other).await);
+        n1.peers.set_address(other, format!("{other}:7000"));
+        n1.until(other, Up).await;
+    }
+    (others, nodes)
+}
+
 #[test]
-#[should_panic = "three slow peers passed for an overload"]
 fn three_slow_peers_among_forty_do_not_put_off_the_finding_of_a_pause() {
-    pair_for(0..1, async |sim, n1, _n2| {
-        let others = Vec::from_iter((4..43).map(NodeId));
-        let mut nodes = Vec::new();
-        for &other in &others {
-            nodes.push(Node::boot(sim, other).await);
-            n1.peers.set_address(other, format!("{other}:7000"));
-            n1.until(other, Up).await;
-        }
+    pair_for(0..5, async |sim, n1, _n2| {
+        let (others, _nodes) = watch_many(sim, &n1).await;
         n1.keep_busy(N2);
         others[..3].iter().for_each(|slow| sim.delay(&slow.to_string(), "n1", ms(450)));
         for _ in 0..60 {
@@ -283,5 +287,37 @@ fn three_slow_peers_among_forty_do_not_put_off_the_finding_of_a_pause() {
         }
         sim.machine("n2").pause();
         assert!(n1.until(N2, Silent).await < ms(610), "three slow peers passed for an overload");
+    });
+}
+
+#[test]
+fn eight_peers_among_forty_that_keep_falling_silent_do_not_put_off_the_finding_of_a_pause() {
+    pair_for(0..5, async |sim, n1, _n2| {
+        let (others, _nodes) = watch_many(sim, &n1).await;
+        n1.keep_busy(N2);
+        for _ in 0..10 {
+            others.iter().for_each(|&other| _ = n1.peers.health(other));
+            others[..8].iter().for_each(|other| sim.machine(&other.to_string()).pause());
+            sim.sleep(ms(2500)).await;
+            others[..8].iter().for_each(|other| sim.machine(&other.to_string()).resume());
+            sim.sleep(ms(1000)).await;
+        }
+        sim.machine("n2").pause();
+        assert!(n1.until(N2, Silent).await < ms(610));
+    });
+}
+
+/// As in an overload that holds up each node only now and then.
+#[test]
+fn lateness_that_wanders_among_forty_peers_is_an_overload() {
+    pair_for(0..5, async |sim, n1, _n2| {
+        let (others, _nodes) = watch_many(sim, &n1).await;
+        for slow in others.chunks(5).take(5) {
+            others.iter().for_each(|&other| _ = n1.peers.health(other));
+            slow.iter().for_each(|slow| sim.delay(&slow.to_string(), "n1", ms(450)));
+            sim.sleep(ms(2000)).await;
+            slow.iter().for_each(|slow| sim.delay(&slow.to_string(), "n1", ms(0)));
+        }
+        assert!((100..200).filter(|&node| n1.peers.admit_peer(NodeId(node))).count() <= 5);
     });
 }

@@ -7,8 +7,8 @@ use std::task::{Context, Poll};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{HeaderMap, Response, header};
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use parking_lot::Mutex;
@@ -44,11 +44,12 @@ pub fn send_replies<T: Send + 'static>(
     messages: Messages<T>,
     encode: Encode<T>,
 ) -> Response<Body> {
-    framed(ended_if_unread(host, messages).boxed(), encode)
+    response(ended_if_unread(host, Framer::new(messages, encode)))
 }
 
 pub fn send_reply(message: impl Message + 'static) -> Response<Body> {
-    framed(stream::iter([Ok(message)]).boxed(), encode_protobuf)
+    let mut framer = Framer::new(stream::iter([Ok(message)]).boxed(), encode_protobuf);
+    response(stream::poll_fn(move |context| framer.poll_frame(context)))
 }
 
 /// [`send_replies`], for a method of a generated server. The messages go past tonic, which would
@@ -74,16 +75,14 @@ pub(crate) fn with_streamed_replies(mut response: Response<tonic::body::Body>) -
     response.map(|body| streamed.unwrap_or_else(|| Body::new(body)))
 }
 
-fn framed<T: 'static>(messages: Messages<T>, encode: Encode<T>) -> Response<Body> {
-    let mut framer = Framer { messages: Some(messages), encode, trailers: None };
-    let frames = stream::poll_fn(move |context| framer.poll_frame(context));
+fn response(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> Response<Body> {
     let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
     response.headers_mut().insert(header::CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
     response
 }
 
 /// It keeps no message between polls, since only frames are charged for.
-struct Framer<T> {
+pub(crate) struct Framer<T> {
     /// There are none once the trailers are made.
     messages: Option<Messages<T>>,
     encode: Encode<T>,
@@ -91,7 +90,18 @@ struct Framer<T> {
 }
 
 impl<T> Framer<T> {
-    fn poll_frame(&mut self, context: &mut Context) -> Poll<Option<Frame<Bytes>>> {
+    fn new(messages: Messages<T>, encode: Encode<T>) -> Self {
+        Self { messages: Some(messages), encode, trailers: None }
+    }
+
+    /// Lets go of the messages. If they had ended, their own status stands.
+    pub fn end(&mut self, status: Status) {
+        if self.messages.take().is_some() {
+            let _ = status.add_header(self.trailers.insert(HeaderMap::new()));
+        }
+    }
+
+    pub fn poll_frame(&mut self, context: &mut Context) -> Poll<Option<Frame<Bytes>>> {
         let mut data = Vec::new();
         while data.len() < FRAME_BYTES
             && let Some(messages) = &mut self.messages
@@ -107,9 +117,7 @@ impl<T> Framer<T> {
                     data[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
                 }
                 Poll::Ready(end) => {
-                    let status = end.and_then(Result::err).unwrap_or_else(|| Status::ok(""));
-                    let _ = status.add_header(self.trailers.insert(HeaderMap::new()));
-                    self.messages = None;
+                    self.end(end.and_then(Result::err).unwrap_or_else(|| Status::ok("")));
                 }
             }
         }

@@ -201,8 +201,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The Rust client kept calls on nodes that it had lost](bug-new-calls-stay-on-lost-nodes.md)
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
+- [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
-- [A few slow peers pass for an overload (open)](bug-new-few-slow-peers-pass-for-an-overload.md)
+- [A few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md)
 - [A bit that flipped during a flush got a good checksum, and was served](bug-new-flipped-bit-in-a-flush.md)
 - [A row that changed in a replica's memory was served](bug-new-flipped-bit-in-memory.md)
 - [A flood to hundreds of bare logs held everyone up](bug-new-floods-to-many-logs.md)
@@ -244,6 +245,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A move that was stuck for an hour shunned sound spares](bug-new-stuck-move-shuns-spares.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [Stores that were tried again during a split never served again](bug-new-unaudited-stores-stuck-at-a-fork.md)
+- [A stream that went unread after a small answer was never ended](bug-new-unread-after-a-small-answer.md)
 - [An append stream that nobody read held the node's window](bug-new-unread-stream-held-the-window.md)
 - [An untrimmed log gained an open file every four seconds](bug-new-untrimmed-log-open-files.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](bug-new-upgrade-cannot-be-taken-back.md)

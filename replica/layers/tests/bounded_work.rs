@@ -370,7 +370,7 @@ fn one_clients_long_entries_on_many_shards_do_not_starve_anothers_large_command(
         let write = async |index: usize, client| {
             let toil = shards[index].0.database::<Toil>().unwrap();
             let command = Command::PutLarge(COSTLY, vec![0; 20_000].into());
-            toil.propose(&command).by(ClientId(client)).await.is_ok()
+            toil.propose(&command).by(ClientId(client)).sent_by(&client.to_string()).await.is_ok()
         };
         let flood = join_all((1..8).map(async |index| {
             while sim.elapsed() < Duration::from_secs(10) {
@@ -386,6 +386,34 @@ fn one_clients_long_entries_on_many_shards_do_not_starve_anothers_large_command(
             }
         };
         futures::join!(flood, bystander);
+    });
+}
+
+/// A client gets a new number for each connection without TLS, and for each node that forwards for it.
+#[test]
+fn a_client_does_not_escape_the_nodes_rest_by_connecting_anew() {
+    let (sim, took) = (Sim::new(0), Duration::from_millis(300));
+    sim.run(async {
+        let home = TestShard::start(&sim, 1, |parts| Stack::over(parts).serve(Toil)).await;
+        let (peers, pace, mut done) = (home.peers(1), CostlyPace::default(), Vec::new());
+        for shard in [2, 3, 4].map(LogId) {
+            let parts = Parts {
+                shard,
+                log: FakeLog::new(1).alone_at(peers.me()),
+                store: Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap()),
+                peers: peers.about(shard),
+                quota: DiskQuota::unlimited(peers.host()),
+                costly_pace: pace.clone(),
+            };
+            let slow = Stack::over(parts).layer(|_| Slow(home.machine(1), took));
+            let (replica, _running) = slow.serve(Toil).start();
+            let (toil, connection) = (replica.database::<Toil>().unwrap(), shard.0.into());
+            let command = Command::PutLarge(COSTLY, vec![0; 20_000].into());
+            toil.propose(&command).by(ClientId(connection)).sent_by("one").await.unwrap().unwrap();
+            done.push(sim.elapsed());
+        }
+        let rested = |pair: &[Duration]| pair[1] - pair[0] >= Duration::from_millis(190);
+        assert!(done.windows(2).all(rested), "{done:?}");
     });
 }
 

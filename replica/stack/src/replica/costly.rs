@@ -15,7 +15,7 @@ use super::inbox::{POSTPONED_FOR_MAX, Ticket};
 use super::lane::Lane;
 use super::{Replica, batch_size};
 use crate::state::{Budget, COSTLY_TURN};
-use crate::{ClientId, Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
+use crate::{Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
 
 /// After its own entry a node waits this many times what that took, so that others get turns too.
 const REST_FACTOR: u32 = 2;
@@ -48,15 +48,16 @@ pub struct CostlyPace(Arc<Mutex<Pace>>);
 struct Pace {
     busy_until: Instant,
     rests_until: Instant,
-    /// When each client's last long entry from this node was applied.
-    long_entries: BTreeMap<ClientId, Instant>,
+    /// When each client's last long entry from this node was applied. It goes by name, since a client
+    /// can get another number by connecting anew, or through another node.
+    long_entries: BTreeMap<String, Instant>,
 }
 
 impl CostlyPace {
-    fn try_claim(&self, client: ClientId, now: Instant) -> bool {
+    fn try_claim(&self, client: &str, now: Instant) -> bool {
         let mut pace = self.0.lock();
         pace.long_entries.retain(|_, applied| now < *applied + LONG_ENTRY_REMEMBERED);
-        let must_rest = now < pace.rests_until && pace.long_entries.contains_key(&client);
+        let must_rest = now < pace.rests_until && pace.long_entries.contains_key(client);
         let is_free = now >= pace.busy_until && !must_rest;
         if is_free {
             pace.busy_until = now + COMMIT_TIME;
@@ -69,7 +70,7 @@ impl CostlyPace {
     }
 
     /// The `sender` is known only to the node that sent the entry.
-    fn note_long_entry(&self, sender: Option<ClientId>, now: Instant, rest: Duration) {
+    fn note_long_entry(&self, sender: Option<String>, now: Instant, rest: Duration) {
         let mut pace = self.0.lock();
         pace.rests_until = pace.rests_until.max(now + rest);
         pace.long_entries.extend(sender.map(|client| (client, now)));
@@ -83,7 +84,8 @@ impl Replica {
         let may_go = inbox.with_costly(|costly| {
             costly.large_sender = costly.next_large_sender(now);
             let pace = &self.shared.costly_pace;
-            let may_go = costly.large_sender.is_none_or(|client| pace.try_claim(client, now));
+            let may_go =
+                costly.large_sender.as_ref().is_none_or(|client| pace.try_claim(client, now));
             if !may_go {
                 costly.rest_until(now + NODE_CHECK_PAUSE);
             }
@@ -120,8 +122,8 @@ impl Replica {
             ((now - began).saturating_sub(USUAL_TIME_MAX) * REST_FACTOR).min(COMMON_REST_MAX);
         if is_large {
             if !rest.is_zero() {
-                let sender =
-                    inbox.with_costly(|it| it.large_sender.filter(|_| inbox.issued(ticket)));
+                let sender = inbox
+                    .with_costly(|it| it.large_sender.clone().filter(|_| inbox.issued(ticket)));
                 // Nodes wake at different times, so that the later ones find the first one's entry.
                 pace.note_long_entry(sender, now, host.jitter(rest));
             }
@@ -152,7 +154,7 @@ pub(super) struct Costly {
     sent_weight: usize,
     batch_weight: usize,
     /// Whose large command is in the batch that is in flight.
-    large_sender: Option<ClientId>,
+    large_sender: Option<String>,
 }
 
 impl Costly {
@@ -164,10 +166,10 @@ impl Costly {
     }
 
     /// Who has a large command in the next batch that will be sent, and not refused as stale.
-    fn next_large_sender(&self, now: Instant) -> Option<ClientId> {
+    fn next_large_sender(&self, now: Instant) -> Option<String> {
         let mut next = self.lane.next_batch(self.batch_weight);
         next.find(|it| it.bytes().len() >= LARGE_BYTES_MIN && now - it.made <= POSTPONED_FOR_MAX)
-            .map(|it| it.client)
+            .map(|it| it.sender().into())
     }
 
     fn rest_until(&mut self, then: Instant) {

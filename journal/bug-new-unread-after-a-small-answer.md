@@ -9,7 +9,7 @@ where 45 s at most is promised. They kept their watches, and their part of that 
 a frame until there is none, so that was true of every frame under 32 KB, even while that frame waited for the client.
 
 ## Fix
-It now watches the frames. HTTP/2 asks for the next as soon as it could send the last.
+It now watches the frames. HTTP/2 asks for the next as soon as it could send the last. The two real watches were then ended, and an idle one was not.
 
 ## Tests
 `a_stream_is_let_go_if_it_is_unread_and_not_if_it_is_idle` now goes through the whole body of a response, with a large reply and a small one, and was seen to

@@ -19,3 +19,7 @@ It remembers their names, which travel with every command.
 ## Cost
 Without TLS, programs at one address are one client here, as they are for memory. So one's large costly commands wait for the rest after another's long ones.
 No format or protocol changed.
+
+## Attacked
+Read by another helper, and not run. The frontends of all three databases name the sender, and a forwarded write keeps the name. Commands with no name count as one client,
+which can only make them wait for a rest. The changed test has the same workload and assertions.

@@ -30,3 +30,20 @@ second would have missed it. Peers that do not answer at all are left out of the
 ## Cost
 A mild overload may be recognised some seconds later. A node with twelve peers or fewer goes by the same counts as before, since it cannot tell three
 slow ones from an overload. No format or protocol changed.
+
+## Attacked
+By another helper, in the simulation, with one seed a row. One node watched 400 peers for 40 s, while some were paused again and again for up to 1.5 s.
+Each cell has the figure with the old rule, and then with this one.
+
+| paused | seconds taken for an overload | pauses that were noticed | pings a second |
+| --- | --- | --- | --- |
+| all, with hardly a gap | 40, 40 | 426, 426 | 1,571, 1,571 |
+| all, with gaps of up to 5 s | 40, 38 | 37, 120 | 416, 485 |
+| all, with gaps of up to 20 s | 39, 26 | 29, 193 | 427, 565 |
+| 90, with gaps of up to 2 s | 40, 0 | 24, 780 | 409, 1,038 |
+| 90, with hardly a gap | 40, 0 | 83, 2,904 | 448, 3,705 |
+
+So an overload of all nodes, as in D1, is still recognised. **A further cost:** trouble at just under a quarter of them is not damped at all, and each loss brings a ping to
+all that are lost. D1's script, on 200 real nodes, was not run in this attack, since the machine was not free.
+
+The changed test has the same limit, five seeds in place of one, and is no longer expected to fail.

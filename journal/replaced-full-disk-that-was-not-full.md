@@ -12,3 +12,15 @@ files, and not in the paused one's. No acknowledgement was false.
 It has the same workload, limit and assertion, and makes its premise true first: it takes the rest of the disk with a file of its own, and sees that the disk stays full.
 Before that it makes one more check, in the state that the old test had: an entry that is acknowledged then must be in the server's files.
 It passed 120 times in 120 on the same loaded machine.
+
+## Checked
+By a helper who did not write it. The explanation agrees with the code: a probe needs 2 MB, and a log that has resumed makes two small files whatever its reserve.
+
+**One check was too lenient, and was tightened.** It waited for the acknowledged entry to appear in the server's files. With a server that was changed to acknowledge
+while its storage had stopped, the entry was absent at first and there later, three times. The test now looks at once. It also waits until the paused node has really
+stopped, which took up to 30 ms on a loaded machine.
+
+It then passed 80 times in 80. It caught that lying server in 2 runs of 16, and the old test did in 2 of 19. So it is as strict, but neither is a sure guard against such a lie.
+In 27 runs of 30 the filled disk had stopped the node's MetaStore too, so the look at the files is needed beside the last assertion.
+
+By reading, it could still fail by timing only if a resumption stalled for two seconds, or probes held the free room during both fillings. Neither was seen.

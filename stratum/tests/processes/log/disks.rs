@@ -145,6 +145,9 @@ fn overfill_n1(cluster: &ScratchCluster) {
 
 fn is_acknowledged_without_n3(cluster: &ScratchCluster, number: u64) -> bool {
     cluster.pause(N3);
+    // Its other threads run on until one has taken the signal, and might store the entry.
+    let stat = format!("/proc/{}/stat", cluster.node(N3).pid);
+    assert!(comes_true(|| fs::read_to_string(&stat).unwrap().contains(") T ")));
     let appending = append_all(log_at(cluster, &[N2]), vec![entry(number)]);
     let outcome = wait(async { tokio::time::timeout(A_WHILE, appending).await });
     cluster.resume(N3);
@@ -170,9 +173,10 @@ fn a_full_disk_takes_its_server_out_and_acknowledges_nothing() {
     overfill_n1(&cluster);
     if let Some(disk) = &disk {
         // The log stops short of the disk's end, and resumes now and then to hear of a trim.
-        // What it acknowledges in those moments, it must hold.
+        // What it acknowledges in those moments, it must hold already: a backfill would soon hide
+        // that it did not.
         if is_acknowledged_without_n3(&cluster, TOO_MANY + 1) {
-            assert!(comes_true(|| find(&cluster, N1, TOO_MANY + 1).is_some()));
+            assert!(find(&cluster, N1, TOO_MANY + 1).is_some(), "n1 lacks what it acknowledged");
         }
         let status = || cluster.admin_at(N1).get_text("/v1/status").unwrap_or_default();
         // A probe of the disk gives its room back, so the disk must be seen to stay full.

@@ -206,7 +206,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A bit that flipped during a flush got a good checksum, and was served](bug-new-flipped-bit-in-a-flush.md)
 - [A row that changed in a replica's memory was served](bug-new-flipped-bit-in-memory.md)
 - [A flood to hundreds of bare logs held everyone up](bug-new-floods-to-many-logs.md)
+- [A first node that had gone on alone was believed, once it had heard of the growth](bug-new-forked-first-node-had-the-true-view.md)
 - [`init` and `restore` gave up on slow members](bug-new-founding-gives-up-on-a-slow-disk.md)
+- [A founding took another's success for its own](bug-new-founding-took-anothers-success.md)
 - [A store that was tried again still had four ways past its audit](bug-new-four-ways-past-the-audit.md)
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [A shard with a full chain could not be trimmed](bug-new-full-chain-of-a-shard.md)
@@ -215,6 +217,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)
 - [A ZooKeeper Connect that landed late took the session back](bug-new-late-connect.md)
 - [One client's longest writes, on many shards, ended a node](bug-new-long-writes-on-many-shards.md)
+- [A core that was given up hid a move to another machine](bug-new-lost-core-hid-a-move.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
 - [New: the search of the MetaStore's model missed runs by chance](bug-new-model-search-missed-runs.md)
 - [A restore gave writes that the shard had lost](bug-new-moments-after-a-rollback.md)

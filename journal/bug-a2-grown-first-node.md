@@ -75,3 +75,5 @@ Listing the five in its `seeds` does so, if the config is not put back as well.
 mended. The rest was only read. `stratum up` and `restore --dir` draw a new name and secret, the runbook's restore takes a new name,
 and a blank node has no cluster's ID, so none of them is taken for a claim. The secret is checked first. Without TLS a greeting can
 be recorded and played back with another ID, but whoever can do that may already do anything. With TLS it takes a node's certificate.
+
+**A second helper** read the members file against the model, and the view that tells of a fork. [The view could mislead](bug-new-forked-first-node-had-the-true-view.md), which is mended.

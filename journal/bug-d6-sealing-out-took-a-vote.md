@@ -17,7 +17,7 @@ was too dear to do soon.
   [after an outage](bug-new-sealed-out-after-an-outage.md) and for a minute after the last time. So slow disks gain no changes, and a busy machine at most one a minute.
 - **If the core loses its majority with its disks**, no leader can widen the quorums. So a member that finds those nodes answering
   from other disks takes the core out of its own log, and starts Raft again. The core served only a poll that can no longer be answered,
-  [unless the disks come back](bug-new-core-given-up-in-error.md).
+  [unless the disks come back](bug-new-core-given-up-in-error.md). It also [kept a false proof out](bug-new-lost-core-hid-a-move.md).
 
 ## What cannot be mended
 - **One of the core and both the others** wait for a fourth, or for empty disks in place of the missing two. If those three could

@@ -52,10 +52,16 @@ A member that was only killed still waits for a fourth, beside two dead, if whil
   dead, and nobody who is up could tell. A newcomer would have to take over its predecessor's tokens, which needs a model with changing members.
   `a_proof_outlasts_the_replacement_of_another_members_disk` shows it, and is expected to fail.
 - **it was named in a core** with just those two, and then missed the widening. It may have rejoined through them alone.
-- **the memberships that it missed were compacted away**, and both of the others have restarted since. Only memory keeps those.
+  `a_proof_outlasts_the_widening_of_its_own_core` is expected to fail, as are the next two.
+- **the memberships that it missed were compacted away**, and both of the others have restarted since. Only memory keeps those, and to store them would
+  change the file's format. `a_proof_outlasts_changes_that_were_compacted_away_before_the_others_restarted`.
 - **one of the two others could not keep its token**: it was killed again between a reboot and its poll, or one that it polled had another.
+  `a_proof_outlasts_a_kill_of_another_member_between_its_reboot_and_its_poll` shows the first.
 
 ## Attacked
 Read by a helper who had no part in it: late `AlignToken`s, `keep_tokens` beside a core, fences that void nothing, a core that was settled on unseen, lineages
 that fork when a folder is put back, and a full disk. Nothing was found. [D6's new story](bug-d6-sealing-out-took-a-vote.md#attacked) has moves and rollbacks too,
 and reaches kept tokens, missed memberships and proofs. It has no full disks and no log servers.
+
+A second helper read the proof and the kept tokens against both models, line by line. They agree, but for [a core that is given up](bug-new-lost-core-hid-a-move.md),
+which lost a write. Of the waits above, the first two are what a real move would look like to those who are up, so they cannot end without a new protocol.

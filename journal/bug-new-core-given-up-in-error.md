@@ -25,3 +25,7 @@ One more entry after a lost core.
 ## What is left
 Until that entry has reached it, the disk that came back counts as one that rolled back, and the guarantees now say so. A second rollback just then
 can lose a write. That lasts longer only if the sealed-out member goes again before a leader is elected (reasoned, not seen).
+
+## Attacked
+Read against the model by a helper who had no part in it, which found [another lost write](bug-new-lost-core-hid-a-move.md). The second rollback above cannot be
+told from a reboot beside a dead member, so only never giving up a core would end it.

@@ -15,3 +15,7 @@ The founding is given again for two minutes while its members are only slow. One
 
 ## Cost
 `init` takes two minutes to name a member that is there but never answers.
+
+## Attacked
+The retry was read: a `Found` that lands late or twice, and a founder that is wiped between two tries. It founds no second store. But
+[two foundings at once](bug-new-founding-took-anothers-success.md) could both succeed, which is mended.

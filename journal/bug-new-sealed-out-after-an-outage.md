@@ -16,3 +16,6 @@ That test has its default settings back, and `any_three_serve_after_another_thre
 
 ## Cost
 If two stay dead after an outage, a reboot of a third is safe from waiting after ten seconds, as at e51ed8b, and not after three.
+
+## Attacked
+Only read. `follows_outage` only chooses between two waits, and the model lets a leader seal out at any time, so it cannot lose a write.

@@ -99,6 +99,8 @@ pub struct Growth {
     failure: Mutex<Option<String>>,
     /// The place in the log of the newest membership heard of in which no voter is alone.
     grown_at: Mutex<Option<u64>>,
+    /// The place in the log of the membership in which this node's member has gone on alone.
+    alone_at: Mutex<Option<u64>>,
     /// Whether this node's member is a lone voter that has not been able to confirm that it is.
     is_doubted: AtomicBool,
     has_forked: watch::Sender<bool>,
@@ -124,6 +126,7 @@ impl Growth {
             saving: Arc::default(),
             failure: Mutex::default(),
             grown_at: Mutex::new(grown_at),
+            alone_at: Mutex::default(),
             is_doubted: AtomicBool::new(false),
             has_forked: watch::Sender::new(false),
         }))
@@ -261,6 +264,14 @@ impl Growth {
 
     pub fn has_outgrown(&self, membership: &Membership) -> bool {
         self.is_outgrown(membership.voter_ids().count(), membership.log_id().map(|id| id.index))
+    }
+
+    pub fn set_alone_at(&self, at: Option<u64>) {
+        *self.alone_at.lock() = at;
+    }
+
+    pub fn is_alone_before(&self, at: Option<u64>) -> bool {
+        self.alone_at.lock().is_some_and(|alone_at| Some(alone_at) < at)
     }
 
     pub fn set_doubted(&self, is_doubted: bool) {

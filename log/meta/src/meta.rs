@@ -120,11 +120,18 @@ impl Meta {
             let (founder, founding) =
                 (empty[0], Founding { random: peers.host().random(), request });
             let found = Found { founder, founding, roster, initial };
-            if peers.call(founder.node, &found, ENQUIRY_TIME_MAX).await?.request != request {
+            let taken = peers.call(founder.node, &found, ENQUIRY_TIME_MAX).await?;
+            if taken.request != request {
                 return Err(AdminError::AlreadyFounded(founder.node));
             }
+            begun = Some(taken.cluster());
         }
-        until_settled(&client).await
+        until_settled(&client).await?;
+        // A founding with another founder may have got to this node first, and given the answer.
+        if peers.owner().cluster() != begun {
+            return Err(AdminError::AlreadyFounded(peers.me()));
+        }
+        Ok(())
     }
 
     /// Moves the store to `nodes`, and returns once they are its voters.

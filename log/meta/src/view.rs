@@ -101,6 +101,14 @@ impl Directory {
         answer
     }
 
+    /// A first member that has gone on alone may have heard the view of the store that it grew into.
+    /// With that view, its answers would pass for that store's.
+    pub fn reply<T>(&self, answer: Option<T>) -> Reply<T> {
+        let view = self.view();
+        let has_forked = view.voters.len() > 1 && self.growth.is_alone_before(view.voters_since);
+        Reply { answer: answer.filter(|_| !has_forked), view }
+    }
+
     pub fn view(&self) -> View {
         self.view.borrow().clone()
     }

@@ -88,7 +88,7 @@ impl Relay {
         up_to: Due,
     ) {
         let answer = state.is_open.then(|| self.watches.changes(&poll.seen)).flatten();
-        let view = self.directory.view();
+        let Reply { answer, view } = self.directory.reply(answer);
         let due = match &answer {
             Some(changes) if !poll.at_once && !view.has_news_for(poll.view) => due(&poll, changes),
             _ => Due::Now,

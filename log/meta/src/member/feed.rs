@@ -7,7 +7,7 @@ use stratum_log::Swap;
 use stratum_net::Responder;
 use stratum_types::NodeId;
 
-use crate::protocol::{Changes, Poll, Reply};
+use crate::protocol::{Changes, Poll};
 use crate::registers::{Command, Keys, Registers};
 use crate::view::Directory;
 
@@ -72,10 +72,10 @@ impl Feed {
     pub fn poll(&self, from: NodeId, poll: Poll, responder: Responder<Poll>) {
         let state = &mut *self.state.lock();
         state.take(from);
-        let (answer, view) = (state.changes(&poll), self.directory.view());
-        let has_news = answer.as_ref().is_none_or(|changes| !changes.registers.is_empty());
-        if poll.at_once || has_news || view.has_news_for(poll.view) {
-            return responder.reply(&Reply { answer, view });
+        let reply = self.directory.reply(state.changes(&poll));
+        let has_news = reply.answer.as_ref().is_none_or(|changes| !changes.registers.is_empty());
+        if poll.at_once || has_news || reply.view.has_news_for(poll.view) {
+            return responder.reply(&reply);
         }
         for (keys, _) in &poll.seen {
             state.waiting.entry(keys.clone()).or_default().insert(from);
@@ -85,7 +85,7 @@ impl Feed {
 
     fn release(&self, state: &mut State, node: NodeId) {
         if let Some((poll, responder)) = state.take(node) {
-            responder.reply(&Reply { answer: state.changes(&poll), view: self.directory.view() });
+            responder.reply(&self.directory.reply(state.changes(&poll)));
         }
     }
 

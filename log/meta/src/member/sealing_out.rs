@@ -10,6 +10,7 @@ use futures::future::join_all;
 use openraft::EntryPayload;
 use stratum_host::Instant;
 
+use super::gate::Admission;
 use super::large_quorum::{ROUND_TIME_MAX, is_core_enough, large_quorum};
 use super::{Enquire, Member, Occupancy, Standing, majority};
 use crate::raft::{MemberId, Members, Membership, Narrowing, Voters};
@@ -80,6 +81,9 @@ impl Member {
     /// Returns the core once so many of its nodes answer from other disks that it has no majority,
     /// while the voters have one. No leader can then be elected to widen the quorums. Any sooner
     /// would gain nothing, and the disks may yet come back.
+    ///
+    /// One of the core must have been admitted first. It may have run on another machine, which only
+    /// the lost disks knew, and without the core the others would confirm its proof.
     pub(super) async fn until_core_is_lost(&self) -> Voters {
         let mut standing = self.node.standing.subscribe();
         loop {
@@ -87,7 +91,9 @@ impl Member {
                 |it: &Standing| matches!(it, Standing::Leaderless | Standing::Polling { .. });
             let _ = standing.wait_for(is_stuck).await;
             let membership = self.server().membership_config;
-            if let Some(Narrowing { voters, core, .. }) = Narrowing::of(membership.membership()) {
+            if let Some(Narrowing { voters, core, .. }) = Narrowing::of(membership.membership())
+                && (self.gate.admission() != Admission::None || !core.contains(&self.id))
+            {
                 let asking = voters.iter().map(async |&id| (id, self.has_its_disk(id).await));
                 let found = BTreeMap::from_iter(join_all(asking).await);
                 if core.iter().filter(|id| found[id] != Some(false)).count() <= core.len() / 2
@@ -118,6 +124,8 @@ impl Member {
         tracing::warn!("MetaStore: the members that were sealed out make up for lost disks");
         self.host().mark("meta.core_given_up");
         let _ = self.raft.shutdown().await;
+        // Its log will no longer show that one of the core could have rejoined unseen.
+        core.iter().filter(|&&id| id != self.id).for_each(|id| self.redraw_token(id.node));
         let widen = |members: &Members| match Narrowing::of(members) {
             Some(it) if it.core == core => with_configs(members, vec![it.voters.clone(); 2]),
             _ => members.clone(),

@@ -21,7 +21,7 @@ use super::slot_messages::{
 };
 use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
-use crate::protocol::{Ask, Reply};
+use crate::protocol::Ask;
 use crate::raft::MemberId;
 use crate::storage::{self, Change, Contents, Founding, Loaded, Storage, Tokens};
 use crate::view::Directory;
@@ -187,7 +187,7 @@ impl MemberSlot {
 
     fn ask(&self, ask: Ask, responder: Responder<Ask>) {
         let directory = self.node.directory.clone();
-        let reply = move |answer| responder.reply(&Reply { answer, view: directory.view() });
+        let reply = move |answer| responder.reply(&directory.reply(answer));
         let (Some(member), Ok(place)) = (self.member(), self.room.clone().try_acquire_owned())
         else {
             return reply(None);

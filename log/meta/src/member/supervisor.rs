@@ -44,6 +44,8 @@ impl Member {
         loop {
             let now = self.circumstances();
             self.time_shortage();
+            let alone_in = now.memberships[0].filter(|_| self.has_gone_on_alone());
+            self.growth().set_alone_at(alone_in.map(|id| id.index));
             // Nothing else tells a follower that it was removed, or that its leader stepped aside.
             let led =
                 if now.is_leader { now.members.keys().copied().collect() } else { BTreeSet::new() };

@@ -92,3 +92,16 @@ fn founding_can_be_retried_after_a_loss_of_power_at_any_moment() {
         assert_eq!(cluster.read(5, "first").await.unwrap().version, Version(1));
     });
 }
+
+#[test]
+fn a_founding_does_not_take_the_success_of_another_on_other_nodes_for_its_own() {
+    for_seeds(0..40, 4, async |cluster| {
+        let found = async |node, members, value: &'static str| {
+            let initial = vec![("first".into(), Bytes::from(value))];
+            if cluster.on(node, async |meta| meta.found(members, initial).await).await.is_ok() {
+                assert_eq!(cluster.read(node, "first").await.unwrap().value, value);
+            }
+        };
+        tokio::join!(biased; found(3, ids(1..=3), "a"), found(4, ids(2..=4), "b"));
+    });
+}

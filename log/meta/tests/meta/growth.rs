@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stratum_host::sim::DiskCopy;
+use stratum_log::MetaStore;
 use stratum_meta::{KnownMembers, MembersFile, Meta, check_growth};
 
 use crate::cluster::{Cluster, for_seeds, ids, millis};
@@ -227,5 +228,29 @@ fn a_node_that_is_no_member_remembers_the_growth_across_a_restart() {
         start_first_on(&first, &old).await;
         first.boot_stamped(6, cluster.peers(6).owner().cluster()).await;
         cluster.read(6, "k").await.unwrap_err();
+    });
+}
+
+/// The first member hears of the growth from it, and its slow disk then puts off its stopping.
+#[test]
+fn a_node_that_is_no_member_does_not_believe_a_first_member_that_has_its_view() {
+    for_seeds(0..10, 6, async |cluster| {
+        let first = first(&cluster, None);
+        let old = grow(&first).await;
+        cluster.sim.sleep(millis(5000)).await;
+        let (mut watch, machine) = (cluster.meta(6).watch("k"), cluster.machine(6));
+        cluster.until("it watches", || watch.borrow().value == "new").await;
+        machine.pause();
+        start_first_on(&first, &old).await;
+        for _ in 0..3 {
+            cluster.put(1, "k", "forked").await.unwrap();
+        }
+        cluster.machine(1).set_disk_latency(millis(300)..millis(301));
+        machine.resume();
+        while cluster.sim.marked("meta.forked") == 0 {
+            cluster.read(6, "k").await.unwrap_err();
+        }
+        cluster.sim.sleep(millis(3000)).await;
+        assert_eq!(watch.borrow_and_update().value, "new");
     });
 }

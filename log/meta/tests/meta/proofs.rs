@@ -90,6 +90,62 @@ fn a_proof_outlasts_the_replacement_of_another_members_disk() {
     });
 }
 
+/// An open bug, like the last.
+#[test]
+#[should_panic = "waited in vain until all are caught up"]
+fn a_proof_outlasts_the_widening_of_its_own_core() {
+    for_seeds(0..1, 5, async |cluster| {
+        let [killed, a, b, ..] = found(&cluster).await;
+        [a, b].iter().for_each(|&node| cluster.machine(node).pause());
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.machine(killed).kill();
+        [a, b].iter().for_each(|&node| cluster.machine(node).resume());
+        cluster.until("they vote", || cluster.sim.marked("meta.widening") == 2).await;
+        cluster.sim.sleep(millis(6_000)).await;
+        check_three_serve(&cluster, killed, [a, b]).await;
+    });
+}
+
+/// An open bug, like the last.
+#[test]
+#[should_panic = "waited in vain until all are caught up"]
+fn a_proof_outlasts_changes_that_were_compacted_away_before_the_others_restarted() {
+    for_seeds(0..1, 5, async |cluster| {
+        let [killed, returning, running, ..] = found(&cluster).await;
+        [killed, returning].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.boot(returning).await;
+        cluster.sim.sleep(millis(6_000)).await;
+        for _ in 0..100 {
+            cluster.put(running, "j", "v").await.unwrap();
+        }
+        for node in [returning, running] {
+            cluster.boot(node).await;
+            cluster.until("it is back", || cluster.status(node).caught_up).await;
+        }
+        check_three_serve(&cluster, killed, [returning, running]).await;
+    });
+}
+
+/// An open bug, like the last.
+#[test]
+#[should_panic = "waited in vain until all are caught up"]
+fn a_proof_outlasts_a_kill_of_another_member_between_its_reboot_and_its_poll() {
+    for_seeds(0..1, 5, async |cluster| {
+        let [killed, a, b, ..] = found(&cluster).await;
+        cluster.machine(killed).kill();
+        cluster.machine(a).lose_power();
+        cluster.sim.isolate(&name(a));
+        cluster.boot(a).await;
+        cluster.sim.sleep(millis(100)).await;
+        cluster.machine(a).kill();
+        cluster.sim.heal_all();
+        cluster.boot(a).await;
+        cluster.until("it is back", || cluster.status(a).caught_up).await;
+        check_three_serve(&cluster, killed, [a, b]).await;
+    });
+}
+
 #[test]
 fn a_member_has_a_proof_as_soon_as_it_is_healthy() {
     for_seeds(0..20, 5, async |cluster| {

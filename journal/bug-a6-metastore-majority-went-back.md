@@ -28,3 +28,4 @@ back: tables were refused, status named the three, and `recover --accept-loss` m
 
 ## Attacked
 Only read, for one to five members, and for a cluster that is put back whole and starts in any order. Nothing was found.
+A temporary variant of `no_write_is_forgotten_while_the_quorums_shift` then put two of five disks back at any time, with one tolerated and no reboots. 400 seeds lost nothing.

@@ -70,6 +70,8 @@ By a helper who had no part in it. Three bugs came of it, and are mended: [a los
 - **Two waits that break promise 5** are now known issues, each with a test that is expected to fail. For two that come back to one of the core,
   the ten seconds have become three. That is kept: a cut and a loss of power look alike, so one wait or the other must be had, and a reboot takes fewer faults.
   With `rollbacks_tolerated = 2` the argument above holds if two of the three restart. For one reboot beside two that never stopped it is no proof, and no fix was tried.
+  It would take a new rule, by which a core of three is enough while the other two have not restarted. The model refutes the plain form of that, as `OnlySuspectsCount`:
+  one of them may answer, and only then roll back.
 - **The pinned tests.** `the_first_majority_to_meet_…` had shown a real loss, and is unpinned. `a_change_of_leader_does_not_put_off_sealing_out` asserts that
   eight seconds seal nobody out, which is just what D6 had to end. It now has a twin with the default settings. The log's pin only keeps a seal from coming to the rescue.
   Both are as strict as before.

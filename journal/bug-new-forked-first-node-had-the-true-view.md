@@ -6,7 +6,7 @@ calls, and knows of the growth. It was then given the first node's registers, by
 
 ## Cause
 A node knows such an answer by the view that comes with it, which has one voter. But the first node learns of the growth by taking on its caller's view, and sent that with
-its answers until it had stopped. That takes a round of all its callers and a write to its disk, so up to four seconds.
+its answers until it had stopped. That takes a round of all its callers and a write to its disk, so it can take seconds.
 
 ## Fix
 Every reply is made by `Directory::reply`. It holds the answer back if the view has more voters, from later in the log, than the member that has gone on alone.

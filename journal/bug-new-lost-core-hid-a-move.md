@@ -33,3 +33,7 @@ Both are reasoned, and not seen. The model was not changed, and has not been sea
   A write can still be lost if those requests are lost, and it goes back to the first machine when they have only a part of its log.
 - After `stratum recover` without two of the core, those two may return while the third goes back to before it. They are then the whole core, and go on with the old
   store until another member answers.
+
+## Attacked
+Only by its author so far. A temporary variant of `no_write_is_forgotten_while_the_quorums_shift` moved a member before or after the narrowing, wiped the rest of its
+side, and put it back before or just after the core was given up. 400 seeds passed, with 96 cores given up. That variant was not run without the fix.

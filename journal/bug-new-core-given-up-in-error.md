@@ -24,7 +24,8 @@ One more entry after a lost core.
 
 ## What is left
 Until that entry has reached it, the disk that came back counts as one that rolled back, and the guarantees now say so. A second rollback just then
-can lose a write. That lasts longer only if the sealed-out member goes again before a leader is elected (reasoned, not seen).
+can lose a write, which `a_core_that_was_given_up_does_not_go_on_when_its_disks_return` shows. It is expected to fail. That is two old disks by the present count,
+but e51ed8b's guarantees did not count a disk that only came back. With five members, both of the lost disks must come back. It lasts longer only if the sealed-out member goes again before a leader is elected (reasoned, not seen).
 
 ## Attacked
 Read against the model by a helper who had no part in it, which found [another lost write](bug-new-lost-core-hid-a-move.md). The second rollback above cannot be

@@ -15,3 +15,7 @@ A founding succeeds only if its node has joined the very cluster that it began, 
 
 ## Cost
 None.
+
+## Attacked
+Only read, by a helper who had no part in it: a retry, a caller that is no member, and two calls with the same arguments. Nothing was found.
+`init_founds_second_cluster` passed on real processes.

@@ -13,10 +13,13 @@ takes part, and never lets that count for a proof.
 ## Fix
 - One of the core gives it up only after it has been admitted.
 - Whoever gives it up draws new tokens for its members, since its log no longer shows that they could have rejoined unseen.
+- One of the core first has those that were sealed out draw new tokens for it, by a fence that raises no vote. They may get its log before they hear of its tokens.
 
 ## Tests
 `the_last_of_the_core_does_not_give_it_up_on_a_disk_that_it_left_behind` lost the write, and
-`a_member_that_gives_up_the_core_confirms_no_proof_from_within_it` still did with only the first part of the fix.
+`a_member_that_gives_up_the_core_confirms_no_proof_from_within_it` still did with only the first part of the fix, and
+`the_last_of_the_core_leaves_no_proof_behind_when_it_gives_the_core_up` with the first two. `the_last_of_the_core_has_a_proof_again_once_it_has_given_the_core_up`
+holds the third to its cost.
 
 `two_disks_of_the_core_may_be_lost_while_the_other_two_members_are_killed` restarted the third in half of its runs, and so asked for the unsafe step. All its runs now
 leave it running. That half is `an_operator_loses_nothing_if_the_last_of_the_core_was_only_killed`, and the test below.
@@ -25,15 +28,28 @@ leave it running. That half is `an_operator_loses_nothing_if_the_last_of_the_cor
 If the last of the core is killed after the others' disks are lost, and before those that were sealed out are back, the store waits for `stratum recover`. A reboot there
 always did, and so did e51ed8b once it had sealed a member out. No rule can have both: every disk and machine that is left holds just what it would after such a move.
 `the_last_of_the_core_may_be_killed_as_the_others_lose_their_disks` shows the wait, and is expected to fail.
+It is new for two that were away for three to ten seconds, which e51ed8b had not yet sealed out. The wait also covers the round trip after the third part of the fix, until
+the member has collected its new tokens.
 
 ## What is left
-Both are reasoned, and not seen. The model was not changed, and has not been searched with a move and two lost disks.
+After `stratum recover` without two of the core, those two may return while the third goes back to before it, and the rest are down. They are then the whole core, and go on
+with the old store until another member answers. What they acknowledge meanwhile is lost. It takes only one old disk, though one from across a recovery.
+`a_core_that_an_operator_went_on_without_does_not_go_on_when_it_returns` shows it, and is expected to fail.
 
-- The one that moved may give up the core on its second machine, and lead. It has the others change their tokens as soon as they answer, some round trips before that.
-  A write can still be lost if those requests are lost, and it goes back to the first machine when they have only a part of its log.
-- After `stratum recover` without two of the core, those two may return while the third goes back to before it. They are then the whole core, and go on with the old
-  store until another member answers.
+The three cannot tell it from a loss of power beside two long dead, after which they must serve. So only `recover` could prevent it. To demand most of the core is not
+enough, since the survivors may never have heard of one. It would have to demand four of five nodes, if only empty, where the runbook promises three. That was not tried.
 
 ## Attacked
-Only by its author so far. A temporary variant of `no_write_is_forgotten_while_the_quorums_shift` moved a member before or after the narrowing, wiped the rest of its
+Its author ran a temporary variant of `no_write_is_forgotten_while_the_quorums_shift`, which moved a member before or after the narrowing, wiped the rest of its
 side, and put it back before or just after the core was given up. 400 seeds passed, with 96 cores given up. That variant was not run without the fix.
+
+Then a helper who had no part in it:
+
+- **The first two parts still lost the write**, with one old disk and no lost message. The one that moved gave up the core on its second machine, where a slow disk and a
+  distant node held up its new tokens. It went back when the others had its snapshot. The third part mends that, and has not been attacked by another.
+- **The changed test is sound.** The half that was taken out ends in the same disks as `check_move_within_a_lost_core`, and only the lost nodes saw the difference.
+  Their machines' watermarks may remain, but a reboot or a new machine ends those too, and nothing says how far a disk got elsewhere. A move can be as brief as a kill, so
+  time does not tell either. Only a member that stays up until the others are back can know, and that half was kept, with all 20 seeds.
+- **No other wait was found.** Fourteen scripts of A2, D6 and D7 passed on real processes.
+- **The model** now has a move beside two lost disks, as `move_within_a_lost_core` (509,251 states, one ballot). `PollerGivesUpCore` and `TokensOutliveCore` each undo one of the first two parts,
+  and a ballot is won twice. It copies a log whole, so the third part rests on its test.

@@ -32,7 +32,7 @@ use super::large_quorum::{Awaited, ROUND_TIME_MAX, best_membership};
 use super::report::{Probe, Report};
 use super::{Member, Standing};
 use crate::protocol::request;
-use crate::raft::{Ballot, LogId, fence};
+use crate::raft::{Ballot, LogId, MemberId, fence};
 use crate::reach::backoff;
 use crate::storage::Change;
 
@@ -205,6 +205,12 @@ impl Member {
         self.check_answers(&fenced)?;
         self.keep_tokens(&fenced).await;
         Ok(fenced)
+    }
+
+    /// Has `member` durably draw a new token for this one, and leaves its vote as it is.
+    pub(super) async fn void_token_at(&self, member: MemberId) -> Option<()> {
+        let lowest = Ballot { term: 0, node_id: self.id };
+        self.call(member, Fence(self.id.node, lowest), ROUND_TIME_MAX).await.map(drop)
     }
 
     async fn fence(&self, fence: Fence) -> Result<Vec<Report>, Standing> {

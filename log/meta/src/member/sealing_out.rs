@@ -83,7 +83,8 @@ impl Member {
     /// would gain nothing, and the disks may yet come back.
     ///
     /// One of the core must have been admitted first. It may have run on another machine, which only
-    /// the lost disks knew, and without the core the others would confirm its proof.
+    /// the lost disks knew, and without the core the others would confirm its proof. For that reason
+    /// too, they must draw new tokens for it before they can get a log from it that has no core.
     pub(super) async fn until_core_is_lost(&self) -> Voters {
         let mut standing = self.node.standing.subscribe();
         loop {
@@ -96,10 +97,15 @@ impl Member {
             {
                 let asking = voters.iter().map(async |&id| (id, self.has_its_disk(id).await));
                 let found = BTreeMap::from_iter(join_all(asking).await);
+                let present = || voters.iter().copied().filter(|id| found[id] == Some(true));
                 if core.iter().filter(|id| found[id] != Some(false)).count() <= core.len() / 2
-                    && voters.iter().filter(|id| found[id] == Some(true)).count() > voters.len() / 2
+                    && present().count() > voters.len() / 2
                 {
-                    return core.clone();
+                    let unaware =
+                        present().filter(|id| !core.contains(id) && core.contains(&self.id));
+                    if !join_all(unaware.map(|id| self.void_token_at(id))).await.contains(&None) {
+                        return core.clone();
+                    }
                 }
             }
             self.host().sleep(CORE_CHECK).await;

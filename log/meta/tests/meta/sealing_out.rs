@@ -180,6 +180,68 @@ fn a_member_that_gives_up_the_core_confirms_no_proof_from_within_it() {
     assert!(given_up.get() > 0);
 }
 
+/// The one that moved gives up the core on its second machine, where a slow disk and a distant node
+/// hold up its new tokens. It goes back when the others have its snapshot, but not the write.
+#[test]
+fn the_last_of_the_core_leaves_no_proof_behind_when_it_gives_the_core_up() {
+    let waits = Cell::new(0);
+    for_seeds(0..20, 5, async |cluster| {
+        let sim = &cluster.sim;
+        cluster.found(5).await;
+        let [moved, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], moved).await;
+        let machine = cluster.machine(moved);
+        let (memory, left_behind) = (machine.leave_machine(), machine.copy_disk());
+        cluster.boot(moved).await;
+        cluster.until_caught_up([moved]).await;
+        for _ in 0..80 {
+            cluster.put(moved, "i", "v").await.unwrap();
+        }
+        cluster.put(moved, "j", "acknowledged").await.unwrap();
+        [b, c].iter().for_each(|&node| cluster.machine(node).wipe());
+        for node in [b, c] {
+            cluster.boot(node).await;
+        }
+        sim.sleep(millis(5_000)).await;
+
+        machine.set_disk_latency(millis(700)..millis(701));
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        sim.next_mark("meta.core_given_up").await;
+        machine.set_disk_latency(millis(1)..millis(2));
+        sim.delay(&name(b), &name(moved), millis(100));
+        sim.next_mark("meta.snapshot_received").await;
+        machine.return_to_machine(memory);
+        machine.restore_disk(&left_behind);
+        cluster.boot(moved).await;
+        sim.heal_all();
+        sim.sleep(millis(15_000)).await;
+        match cluster.read(moved, "j").await {
+            Ok(read) => assert_eq!(read.value, "acknowledged", "an acknowledged write is lost"),
+            Err(_) => waits.update(|it| it + 1),
+        }
+    });
+    assert!(waits.get() > 0);
+}
+
+#[test]
+fn the_last_of_the_core_has_a_proof_again_once_it_has_given_the_core_up() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], kept).await;
+        [b, c].iter().for_each(|&node| cluster.machine(node).wipe());
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        for node in [b, c] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.next_mark("meta.core_given_up").await;
+        [b, c].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(1_500)).await;
+        cluster.boot(kept).await;
+        check_that_it_serves(&cluster, &[kept, d, e]).await;
+    });
+}
+
 #[test]
 fn one_disk_of_three_may_be_lost_while_another_member_is_sealed_out() {
     for_seeds(0..20, 3, async |cluster| {
@@ -244,6 +306,58 @@ fn a_core_that_was_given_up_in_error_does_not_forget_a_write() {
         let is_missing = cluster.read(kept, "j").await.is_ok_and(|it| it.version == Version::ZERO);
         assert!(!is_missing, "an acknowledged write is lost");
         assert!(is_healthy);
+    });
+}
+
+/// Starts the whole core as it was, while the others are off. A loss of power looks just the same.
+async fn check_return_of_the_core(cluster: &Cluster, core: &[u32]) {
+    for &node in core {
+        cluster.boot(node).await;
+    }
+    cluster.sim.sleep(millis(5_000)).await;
+    let is_missing = cluster.read(core[0], "j").await.is_ok_and(|it| it.version == Version::ZERO);
+    assert!(!is_missing, "an acknowledged write is lost");
+}
+
+/// An open bug: see `journal/bug-new-core-given-up-in-error.md`.
+#[test]
+#[should_panic = "an acknowledged write is lost"]
+fn a_core_that_was_given_up_does_not_go_on_when_its_disks_return() {
+    for_seeds(0..1, 3, async |cluster| {
+        cluster.found(3).await;
+        let [kept, mistaken, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        let [old, own] = [kept, mistaken].map(|node| cluster.machine(node).copy_disk());
+        cluster.machine(mistaken).wipe();
+        cluster.machine(away).resume();
+        cluster.boot(mistaken).await;
+        cluster.sim.next_mark("meta.core_given_up").await;
+        cluster.machine(mistaken).restore_disk(&own);
+        cluster.sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "j", "acknowledged").await.unwrap();
+        (1..=3).for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(kept).restore_disk(&old);
+        check_return_of_the_core(&cluster, &[kept, mistaken]).await;
+    });
+}
+
+/// An open bug: see `journal/bug-new-lost-core-hid-a-move.md`.
+#[test]
+#[should_panic = "an acknowledged write is lost"]
+fn a_core_that_an_operator_went_on_without_does_not_go_on_when_it_returns() {
+    for_seeds(0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], kept).await;
+        let old = cluster.machine(kept).copy_disk();
+        [b, c].iter().for_each(|&node| cluster.machine(node).lose_power());
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(d).await.unwrap();
+        check_that_it_serves(&cluster, &[kept, d, e]).await;
+        [kept, d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(kept).restore_disk(&old);
+        check_return_of_the_core(&cluster, &[kept, b, c]).await;
     });
 }
 

@@ -92,8 +92,14 @@ impl MetaStore {
         let is_lost = !state.is_majority_of_core(|it| it.role != Role::Gone);
         let is_first = state.count(|it| it.has_given_up_core) == 0;
         require(is_lost || (is_first && self.has(SilentCoreGivenUp)))?;
-        require(state.members[member].role.takes_part())?;
-        state.assume(member, Role::Follower);
+        let Member { role, is_dispensable, .. } = state.members[member];
+        if role.takes_part() {
+            state.assume(member, Role::Follower);
+        } else {
+            require(role != Role::Gone && (is_dispensable || self.has(PollerGivesUpCore)))?;
+        }
+        let has_moved = self.bounds.moves && !state.may_move;
+        state.members[member].has_new_token |= has_moved && !self.has(TokensOutliveCore);
         state.members[member].has_given_up_core = true;
         Some(())
     }

@@ -126,6 +126,10 @@ pub enum Weakening {
     WidensAtOnce,
     /// The core is given up though it may only be silent.
     SilentCoreGivenUp,
+    /// One of the core gives it up before it has been admitted.
+    PollerGivesUpCore,
+    /// Whoever gives up the core keeps its tokens for that core's members.
+    TokensOutliveCore,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

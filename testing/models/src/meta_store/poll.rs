@@ -120,7 +120,8 @@ impl MetaStore {
     fn begin_round(&self, state: &mut State, poller: usize, id: u8, round: Round) {
         let best = self.bounds.voters.map_or(Log::default(), |_| state.members[poller].log);
         let rolled_back = self.known_rollbacks(&state.members[poller]);
-        state.assume(poller, Role::Polling(Poll { id, round, suspects: 1, rolled_back, best }));
+        let poll = Poll { id, round, suspects: 1, rolled_back, best, is_wide: false };
+        state.assume(poller, Role::Polling(poll));
         state.members[poller].answered.insert(id);
     }
 }

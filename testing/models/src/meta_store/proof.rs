@@ -12,6 +12,7 @@
 
 use super::state::{Log, Member, Poll, Role, Round, State};
 use super::{MetaStore, Voters, Weakening::*};
+use crate::quorum::MAJORITY;
 use crate::{require, spend};
 
 impl MetaStore {
@@ -24,14 +25,15 @@ impl MetaStore {
     }
 
     pub(super) fn move_away(&self, state: &mut State, member: usize) -> Option<()> {
-        let Member { ballot, log, .. } = state.members[member];
+        let Member { ballot, log, has_given_up_core, .. } = state.members[member];
         require(std::mem::take(&mut state.may_move) && state.members[member].is_caught_up())?;
-        state.members[member].left_behind = Some((ballot, log));
+        state.members[member].left_behind = Some((ballot, log, has_given_up_core));
         self.boot(state, member, ballot, log)
     }
 
     pub(super) fn move_back(&self, state: &mut State, member: usize) -> Option<()> {
-        let (ballot, log) = state.members[member].left_behind.take()?;
+        let (ballot, log, has_given_up_core) = state.members[member].left_behind.take()?;
+        state.members[member].has_given_up_core = has_given_up_core;
         self.forget(state, member)?;
         self.start(state, member, ballot, log)?;
         if !self.has(ProofUnconfirmed) {
@@ -47,15 +49,19 @@ impl MetaStore {
         state: &mut State,
         member: usize,
         poller: usize,
-        poll: Poll,
+        mut poll: Poll,
     ) -> Option<()> {
         let witness = state.members[member];
         require(!witness.has_new_token)?;
+        poll.is_wide |= witness.has_given_up_core;
         if !self.has(ProofKeepsOwnBallot) {
             state.raise(poller, witness.ballot);
         }
         state.members[poller].role = Role::Polling(poll);
-        if self.is_majority(state, poll.best, |other| other.answered.contains(poll.id))
+        let confirms = |other: &Member| other.answered.contains(poll.id);
+        let is_wide = poll.is_wide || state.members[poller].has_given_up_core;
+        if (self.is_majority(state, poll.best, confirms)
+            || (is_wide && state.count(confirms) >= MAJORITY))
             && !self.may_have_rejoined_unseen(state, poller, poll)
         {
             state.assume(poller, Role::Follower);

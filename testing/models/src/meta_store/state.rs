@@ -63,8 +63,8 @@ pub struct Member {
     pub is_dispensable: bool,
     /// Its own ballots need no majority of the core.
     pub has_given_up_core: bool,
-    /// The ballot and the log that it left on its first machine.
-    pub left_behind: Option<(Ballot, Log)>,
+    /// The ballot and the log that it left on its first machine, and whether that had no core.
+    pub left_behind: Option<(Ballot, Log, bool)>,
     /// Its token for the member that moved is no longer the one on the disk left behind.
     pub has_new_token: bool,
 }
@@ -90,6 +90,8 @@ pub struct Poll {
     pub rolled_back: u8,
     /// The best log among this round's answers. It is kept only where voters change.
     pub best: Log,
+    /// One that confirmed had given up the core, and the best log may be that one's.
+    pub is_wide: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -57,6 +57,13 @@ cases! { MetaStore:
         widens_at_once: WidensAtOnce breaks ONE_LEADER | COMMITS_SURVIVE,
         silent_core_given_up: SilentCoreGivenUp breaks ONE_LEADER | COMMITS_SURVIVE,
     }
+    move_within_a_lost_core = Bounds {
+        ballots: 1, rollbacks: 0, wipes: 2, moves: true, voters: Some(Voters::Narrow),
+        whole_fences: true, ..BASE
+    } => {
+        poller_gives_up_core: PollerGivesUpCore breaks ONE_LEADER | COMMITS_SURVIVE,
+        tokens_outlive_core: TokensOutliveCore breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
     two_rollbacks_in_turn = Bounds { rollbacks: 2, ..BASE } => {}
     rollbacks_with_no_reboot = Bounds { rollbacks: 2, no_reboots: true, ..BASE } => {
         known_rollback_counts: KnownRollbackCounts breaks ONE_LEADER | COMMITS_SURVIVE,

@@ -25,8 +25,8 @@ Four bytes and a hash for each row that is written or read, and one more pass ov
 
 ## What cannot be mended
 A bit can flip after any check: in a request, in a reply, in a row that is being applied, or in a pointer or an index. Only ECC memory covers those.
-So it can in the block that RocksDB is building, in a flush or a compaction, until that gets its checksum. [The rest of a flush is covered](bug-new-flipped-bit-in-a-flush.md).
-`a_row_that_changes_in_the_block_that_is_being_built_is_not_flushed` shows it, and is expected to fail.
+The blocks that RocksDB builds [are covered now](bug-new-flipped-bit-in-a-flush.md), but not the row that a compaction has in hand.
+`a_row_that_changes_between_two_checks_of_a_compaction_is_not_kept` shows that, and is expected to fail.
 A flipped *key* in the buffer hides that row's latest value until the next flush finds it.
 
 ## Attacked

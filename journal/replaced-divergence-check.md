@@ -25,7 +25,7 @@ recovery that the fix's author saw did not come again. At e51ed8b both fail: a p
 
 A first draft failed once at e6bd3b3: a plain change was served. Striking while a flush was under way did the same in 5 rounds of 12, and never in 22 with none. A flush
 checks its rows first and writes them afterwards, so a bit that flips in between gets a good checksum. That is a forged change, and each was noticed 2 s
-after its row's update. That gap has [since been mended](bug-new-flipped-bit-in-a-flush.md), but for the block that RocksDB is building.
+after its row's update. That gap has [since been mended](bug-new-flipped-bit-in-a-flush.md).
 
 ## Checked
 By reading, by a helper who did not write it. The rounds and limits are the old ones, and it asks more about the damage. It was weaker in two ways:

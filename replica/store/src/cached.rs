@@ -154,13 +154,13 @@ impl Store for Cached {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
-        self.write_if(changes, &|| Ok(()))
+        self.write_if(changes, &|_| Ok(()))
     }
 
     fn write_if(
         &self,
         changes: &mut dyn Iterator<Item = Change>,
-        check: &dyn Fn() -> Result<(), StoreError>,
+        check: &dyn Fn(u32) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let contents = self.latest.lock().contents.clone();
         let writes = {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::row_sum::sum_rows;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
     /// What the store holds cannot be trusted, and must be replaced.
@@ -73,15 +75,15 @@ pub trait Store: Any + Send + Sync {
     /// Makes all of the changes or none. Keys come in order, each once. It may wait for the disk.
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError>;
 
-    /// A `write` that makes no change unless `check` passes. That is asked only once the changes have
-    /// been copied, so it can tell whether they were still intact then.
+    /// A `write` that makes no change unless `check` passes. That is given the sum of the rows'
+    /// checksums, as found in the store's own copy, so it can tell whether any changed on the way.
     fn write_if(
         &self,
         changes: &mut dyn Iterator<Item = Change>,
-        check: &dyn Fn() -> Result<(), StoreError>,
+        check: &dyn Fn(u32) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let copy = owned(changes);
-        check().and_then(|()| self.write(&mut borrowed(&copy)))
+        check(sum_rows(borrowed(&copy))).and_then(|()| self.write(&mut borrowed(&copy)))
     }
 
     /// Makes every earlier write durable. *Slow.*

@@ -10,6 +10,10 @@ pub(crate) fn row_sum((key, value): Change) -> u32 {
     xxh3_64_with_seed(key, value.map_or(0, xxh3_64)) as u32
 }
 
+pub(crate) fn sum_rows<'a>(rows: impl Iterator<Item = Change<'a>>) -> u32 {
+    rows.map(row_sum).fold(0, u32::wrapping_add)
+}
+
 pub(crate) fn changed_in_memory() -> StoreError {
     StoreError::Damaged("a row has changed in memory; test the RAM".into())
 }

@@ -28,13 +28,13 @@ struct Flipping(Cached, Flip);
 
 impl Store for Flipping {
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
-        self.write_if(changes, &|| Ok(()))
+        self.write_if(changes, &|_| Ok(()))
     }
 
     fn write_if(
         &self,
         changes: &mut dyn Iterator<Item = Change>,
-        check: &dyn Fn() -> Result<(), StoreError>,
+        check: &dyn Fn(u32) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         self.0.write_if(&mut changes.map(|it| if it == ROW { self.1(it) } else { it }), check)
     }
@@ -106,10 +106,9 @@ fn a_row_that_changes_while_a_fork_is_written_is_not_flushed() {
     });
 }
 
-/// An open bug: see `journal/bug-new-flipped-bit-in-memory.md`.
 #[test]
-#[should_panic = "a spoilt batch is on the disk"]
-fn a_row_that_changes_in_the_block_that_is_being_built_is_not_flushed() {
+fn a_row_that_changes_in_the_copy_that_the_store_makes_is_not_flushed() {
     // The buffer's bytes stay as they were, and only the copy that the store makes is wrong.
     nothing_is_flushed(|(key, _)| (key, Some(b"sight")), write);
+    nothing_is_flushed(|(key, _)| (key, None), write);
 }

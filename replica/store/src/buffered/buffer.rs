@@ -136,9 +136,10 @@ impl Buffer {
         }
     }
 
-    /// The same, after a look at each key's newest row. *Slow.*
-    pub fn check_all(&self) -> Result<(), StoreError> {
-        if !self.stripes.iter().all(|stripe| stripe.0.read().are_newest_intact()) {
+    /// The same, after comparing the sum of a copy with that of all the rows at `serial`. *Slow.*
+    pub fn check_copy(&self, serial: Serial, sum: u32) -> Result<(), StoreError> {
+        let sums = self.stripes.iter().map(|stripe| stripe.0.read().sum(serial));
+        if sums.fold(0, u32::wrapping_add) != sum {
             self.is_damaged.store(true, Relaxed);
         }
         self.check()
@@ -162,18 +163,14 @@ impl Buffer {
         keys.filter_map(change).take(count).collect()
     }
 
-    /// Lends each key's newest change, in order, as the very bytes that `check_all` looks at. It is
-    /// for a buffer that is written no more.
+    /// Lends each key's newest change, in order and unchecked. It is for a buffer that is written no
+    /// more.
     pub fn with_changes<T>(&self, take: impl FnOnce(&mut dyn Iterator<Item = Change>) -> T) -> T {
         let (by_order, stripes) = (self.by_order.read(), self.read_all());
         let mut changes = by_order.iter().filter_map(|key| {
             let (stripe, hash) = locate(key);
-            let Some(version) = stripes[stripe].newest(hash, key) else {
-                // One of the key's two copies has changed.
-                self.is_damaged.store(true, Relaxed);
-                return None;
-            };
-            Some(stripes[stripe].change(&version))
+            // If one of the key's two copies has changed, `check_copy` misses the row.
+            Some(stripes[stripe].change(&stripes[stripe].newest(hash, key)?))
         });
         let some = || Some(Vec::from_iter(changes.by_ref().take(LOOKED_UP_TOGETHER)));
         take(&mut std::iter::from_fn(some).take_while(|some| !some.is_empty()).flatten())
@@ -195,6 +192,10 @@ mod tests {
     impl Buffer {
         pub fn spoil(&self, bytes: &[u8]) {
             self.stripes.iter().for_each(|stripe| stripe.0.write().spoil(bytes));
+        }
+
+        pub fn spoil_index(&self, only_key: &[u8]) {
+            *self.by_order.write() = [Key::from_slice(only_key)].into();
         }
     }
 
@@ -228,9 +229,9 @@ mod tests {
     fn a_key_that_has_changed_in_the_index_is_not_left_out_unnoticed() {
         let buffer = Buffer::default();
         buffer.write(Serial(1), [(&b"key"[..], Some(&b"value"[..]))].into_iter());
-        *buffer.by_order.write() = [Key::from_slice(b"jey")].into();
-        assert_eq!(buffer.with_changes(|changes| changes.count()), 0);
-        assert_eq!(buffer.check_all(), Err(changed_in_memory()));
+        buffer.spoil_index(b"jey");
+        let sum = buffer.with_changes(|changes| crate::row_sum::sum_rows(changes));
+        assert_eq!(buffer.check_copy(Serial(1), sum), Err(changed_in_memory()));
     }
 
     #[test]

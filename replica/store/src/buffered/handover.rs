@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::snapshot::Strata;
 use super::{Buffered, State};
 use crate::contract::{Changes, borrowed, owned};
-use crate::row_sum::{changed_in_memory, row_sum};
+use crate::row_sum::{changed_in_memory, sum_rows};
 use crate::{Change, Direction, Store, StoreError};
 
 pub(super) struct Handover {
@@ -26,6 +26,7 @@ struct Work {
     child: Arc<dyn Store>,
     cut: Arc<Strata>,
     changes: Changes,
+    changes_sum: u32,
 }
 
 impl Buffered {
@@ -42,8 +43,8 @@ impl Buffered {
         state.now.serial.0 += 1;
         state.now.filling.buffer.write(state.now.serial, borrowed(&changes));
 
-        let work =
-            Work { origin: origin.0.below.clone(), child: self.0.below.clone(), cut, changes };
+        let (child, changes_sum) = (self.0.below.clone(), sum_rows(borrowed(&changes)));
+        let work = Work { origin: origin.0.below.clone(), child, cut, changes, changes_sum };
         let handover = Arc::new(Handover { work: Some(work).into(), outcome: OnceLock::new() });
         state.handover = Some(handover.clone());
         origin.0.state.lock().handover = Some(handover.clone());
@@ -79,18 +80,11 @@ impl Work {
             // Copied, since the origin's writer needs the lock.
             let all = (Unbounded, Unbounded);
             let recent = shared.buffer.range(self.cut.serial, all, Direction::Forward, usize::MAX);
-            shared.buffer.check()?;
-            self.write(&recent)?;
+            let check = |sum| shared.buffer.check_copy(self.cut.serial, sum);
+            self.child.write_if(&mut borrowed(&recent), &check)?;
         }
-        self.write(&self.changes)?;
+        let check = |sum| if sum == self.changes_sum { Ok(()) } else { Err(changed_in_memory()) };
+        self.child.write_if(&mut borrowed(&self.changes), &check)?;
         self.child.flush()
-    }
-
-    /// A copy has no checksums of its own, and may wait seconds for the disk.
-    fn write(&self, copy: &Changes) -> Result<(), StoreError> {
-        let sum = || borrowed(copy).map(row_sum).fold(0, u32::wrapping_add);
-        let before = sum();
-        let check = || if sum() == before { Ok(()) } else { Err(changed_in_memory()) };
-        self.child.write_if(&mut borrowed(copy), &check)
     }
 }

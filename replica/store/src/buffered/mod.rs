@@ -122,12 +122,13 @@ impl Buffered {
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
     fn drain(&self) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
-        let Strata { draining: Some(draining), .. } = self.0.state.lock().now.clone() else {
+        let Strata { draining: Some(draining), serial, .. } = self.0.state.lock().now.clone()
+        else {
             return Ok(());
         };
         self.finish_handover()?;
         // Checked last, since the write may take seconds, and gives whatever it finds a checksum.
-        let check = || draining.buffer.check_all();
+        let check = |sum| draining.buffer.check_copy(serial, sum);
         draining.buffer.with_changes(|changes| self.0.below.write_if(changes, &check))?;
         let below = Arc::new(DroppedAside::new(&self.0.host, self.0.below.snapshot()));
         self.measure_below();
@@ -307,5 +308,19 @@ mod tests {
             assert!(matches!(using(&store), Err(StoreError::Damaged(_))));
             assert_eq!(store.0.below.snapshot().get(b"key"), Ok(None));
         }
+    }
+
+    #[test]
+    fn a_key_that_has_changed_in_the_index_is_not_left_out_of_a_fork() {
+        let sim = Sim::new(0);
+        let host = sim.machine("n1").boot();
+        let [origin, child] = ["origin", "child"].map(|name| {
+            Buffered::new(host.clone(), MemoryStore::open(host.disk(), name).unwrap(), 1 << 20)
+        });
+        origin.write(&mut [(&b"key"[..], Some(&b"right"[..]))].into_iter()).unwrap();
+        origin.0.state.lock().now.filling.buffer.spoil_index(b"jey");
+        child.fork_from(&origin, &mut [(&b"mark"[..], Some(&b""[..]))].into_iter()).unwrap();
+        assert!(matches!(child.flush(), Err(StoreError::Damaged(_))));
+        assert_eq!(child.0.below.snapshot().get(b"mark"), Ok(None));
     }
 }

@@ -121,7 +121,10 @@ impl Stripe {
 
     /// The version that a reader at `serial` sees, if the key had been changed by then.
     pub fn visible(&self, hash: u32, key: &[u8], serial: Serial) -> Option<Version> {
-        let mut version = self.newest(hash, key)?;
+        self.as_of(self.newest(hash, key)?, serial)
+    }
+
+    fn as_of(&self, mut version: Version, serial: Serial) -> Option<Version> {
         while version.written > serial {
             let is_far = version.written.epoch() > serial.epoch();
             let older = if is_far { version.before_epoch } else { version.previous };
@@ -147,8 +150,10 @@ impl Stripe {
         version.sum == row_sum(self.change(version))
     }
 
-    pub fn are_newest_intact(&self) -> bool {
-        self.newest.iter().all(|&(_, place)| self.is_intact(&self.version(place)))
+    /// The sum of the checksums that the rows at `serial` got when they were written.
+    pub fn sum(&self, serial: Serial) -> u32 {
+        let rows = self.newest.iter().filter_map(|it| self.as_of(self.version(it.1), serial));
+        rows.map(|version| version.sum).fold(0, u32::wrapping_add)
     }
 
     pub fn owned_value(&self, version: &Version) -> Option<Bytes> {

@@ -1,7 +1,7 @@
 //! A sorted file on its way to the disk.
 //!
 //! RocksDB's writer drops what it writes from the page cache, and ranges would then wait for the
-//! disk. Reading a file back holds up the log's syncs for as long as that takes. So the writer is
+//! disk. To read a file in again holds up the log's syncs for as long as that takes. So the writer is
 //! given a file in memory, and that is moved to the disk a step at a time.
 
 use std::fs::File;

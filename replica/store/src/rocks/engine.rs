@@ -53,7 +53,9 @@ impl RocksEngine {
 
         // Else each file that is being written takes 70 MB, however little it will hold.
         // And a block's checksum is checked only as it is read, so cached rows need their own.
-        let named = "allow_fallocate=false;block_protection_bytes_per_key=4";
+        // And it is made only once the block is full, so a compaction must read its files back.
+        let named =
+            "allow_fallocate=false;block_protection_bytes_per_key=4;paranoid_file_checks=true";
         let options = Options::default().get_options_from_string(named);
         let mut options = options.expect("RocksDB has those options");
         options.set_block_based_table_factory(&table);

@@ -10,6 +10,7 @@ use stratum_host::DiskSpace;
 
 use super::draft::{Draft, STEP_BYTES};
 use super::engine::{RocksEngine, UNMERGED_FILES};
+use super::read_back::Blocks;
 use crate::{Change, StoreError};
 
 /// A read may have to look in each of these files, so beyond this many writes wait for compaction.
@@ -22,15 +23,15 @@ pub(super) fn write(
     options: &Options,
     draft: &Path,
     changes: &mut dyn Iterator<Item = Change>,
-    check: &dyn Fn() -> Result<(), StoreError>,
+    check: &dyn Fn(u32) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     let mut changes = changes.peekable();
     if changes.peek().is_none() {
-        return check();
+        return check(0);
     }
     wait_for_compaction(engine, db)?;
-    let written = write_file(options, draft, changes).and_then(|()| {
-        check()?;
+    let written = write_file(options, draft, changes).and_then(|blocks| {
+        check(blocks.sum_rows_in(draft)?)?;
         let mut moving = IngestExternalFileOptions::default();
         moving.set_move_files(true);
         Ok(db.ingest_external_file_opts(&moving, vec![draft])?)
@@ -44,10 +45,10 @@ fn write_file<'a>(
     options: &Options,
     path: &Path,
     changes: impl Iterator<Item = Change<'a>>,
-) -> Result<(), StoreError> {
+) -> Result<Blocks, StoreError> {
     let (mut draft, mut file) = (Draft::create(path)?, SstFileWriter::create(options));
     file.open(draft.inlet())?;
-    let mut unchecked_bytes = 0;
+    let (mut unchecked_bytes, mut blocks) = (0, Blocks::default());
     for (key, value) in changes {
         unchecked_bytes += key.len() + value.map_or(0, |value| value.len());
         // A smaller file, such as of deletions, is written for as long as the disk takes it.
@@ -63,9 +64,11 @@ fn write_file<'a>(
             Some(value) => file.put(key, value)?,
             None => file.delete(key)?,
         }
+        blocks.note_row(file.file_size());
     }
     file.finish()?;
-    Ok(draft.move_to_disk()?)
+    draft.move_to_disk()?;
+    Ok(blocks)
 }
 
 fn wait_for_compaction(engine: &RocksEngine, db: &DB) -> Result<(), StoreError> {

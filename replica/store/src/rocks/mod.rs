@@ -7,9 +7,12 @@
 mod draft;
 mod engine;
 mod fetch_times;
+#[cfg(test)]
+mod flipped_bit;
 mod generation;
 mod ingest;
 mod paced_deleter;
+mod read_back;
 mod read_watch;
 mod throttle;
 mod transfer;
@@ -100,13 +103,13 @@ impl Store for RocksStore {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
-        self.write_if(changes, &|| Ok(()))
+        self.write_if(changes, &|_| Ok(()))
     }
 
     fn write_if(
         &self,
         changes: &mut dyn Iterator<Item = Change>,
-        check: &dyn Fn() -> Result<(), StoreError>,
+        check: &dyn Fn(u32) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let draft = self.root().join(format!("draft-{}.sst", self.next_number()));
         ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes, check)

@@ -1,0 +1,106 @@
+//! Tests in which a bit flips in RocksDB's own memory, as it would in a bad chip.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use parking_lot::Mutex;
+use rocksdb::{CompactionDecision, DB};
+
+use super::{RocksEngine, RocksStore, ingest};
+use crate::row_sum::{changed_in_memory, sum_rows};
+use crate::{Change, Store};
+
+const PAGE_BYTES: usize = 4096;
+
+fn flip_at(address: u64) {
+    let (memory, mut byte) = (File::options().read(true).write(true).open("/proc/self/mem"), [0]);
+    let memory = memory.unwrap();
+    memory.read_exact_at(&mut byte, address).unwrap();
+    memory.write_all_at(&[byte[0] ^ 1], address).unwrap();
+}
+
+/// Flips a bit of `first` in the block that has `second` next, as the value of a one-byte key.
+/// Nothing else in this process may have those two so close together.
+fn flip_in_block(first: &[u8], second: &[u8]) {
+    // A search copies what another looks for, so there is one at a time, and it leaves no copy.
+    static PAGE: Mutex<[u8; PAGE_BYTES + 64]> = Mutex::new([0; _]);
+    let mut page = PAGE.lock();
+    let (memory, maps) = (File::open("/proc/self/mem"), fs::read_to_string("/proc/self/maps"));
+    let (memory, maps) = (memory.unwrap(), maps.unwrap());
+    let pages = maps.lines().filter(|line| line.contains(" rw-p ")).flat_map(|line| {
+        let mut ends = line.split([' ', '-']).map(|it| u64::from_str_radix(it, 16).unwrap());
+        (ends.next().unwrap()..ends.next().unwrap()).step_by(PAGE_BYTES)
+    });
+    // Between them are three lengths, the key and its kind.
+    let pair_bytes = first.len() + 3 + 1 + 8 + second.len();
+    let is_pair = |it: &[u8]| it[0] == first[0] && it.starts_with(first) && it.ends_with(second);
+    let found = pages.into_iter().find_map(|start| {
+        let read = memory.read_at(&mut page[..], start);
+        let read = read.or_else(|_| memory.read_at(&mut page[..PAGE_BYTES], start)).ok()?;
+        let at = page[..read].windows(pair_bytes).position(is_pair)?;
+        Some(start + at as u64)
+    });
+    page.fill(0);
+    flip_at(found.expect("RocksDB is building that block"));
+}
+
+#[test]
+fn a_row_that_changes_in_the_block_that_is_being_built_is_not_flushed() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+    let rows: [Change; 3] = [(b"a", Some(b"flushed")), (b"b", Some(b"next")), (b"c", None)];
+    let mut flipping = rows.into_iter().inspect(|(key, _)| {
+        if key == b"c" {
+            flip_in_block(b"flushed", b"next");
+        }
+    });
+    let check = |sum| (sum == sum_rows(rows.into_iter())).then_some(()).ok_or(changed_in_memory());
+    let written = store.write_if(&mut flipping, &check);
+    assert_eq!(store.snapshot().get(b"a"), Ok(None));
+    assert_eq!(written, Err(changed_in_memory()));
+    assert_eq!(store.write_if(&mut rows.into_iter(), &check), Ok(()));
+}
+
+/// Merges the keys `a`, `b` and `c`, and calls `meddle` with each row as it is taken up.
+fn a_merge_keeps(value: &'static [u8], meddle: fn(&[u8], &[u8])) {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let mut options = engine.options();
+    options.create_if_missing(true);
+    // A second merge would flip the bit back.
+    options.set_disable_auto_compactions(true);
+    options.set_compaction_filter("meddle", move |_, key: &[u8], value: &[u8]| {
+        meddle(key, value);
+        CompactionDecision::Keep
+    });
+    let db = DB::open(&options, folder.path().join("db")).unwrap();
+    let files: [&[Change]; 2] =
+        [&[(b"a", Some(value)), (b"c", Some(b""))], &[(b"b", Some(b"next"))]];
+    for rows in files {
+        let (draft, mut rows) = (folder.path().join("draft.sst"), rows.iter().copied());
+        ingest::write(&engine, &db, &options, &draft, &mut rows, &|_| Ok(())).unwrap();
+    }
+    db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    assert_eq!(db.get(b"a").unwrap().unwrap(), value, "a spoilt row is on the disk");
+    let flaw = db.put(b"d", b"").unwrap_err();
+    assert!(matches!(flaw.into(), crate::StoreError::Damaged(_)));
+}
+
+#[test]
+fn a_row_that_changes_in_the_block_that_a_compaction_builds_is_not_kept() {
+    a_merge_keeps(b"merged", |key, _| {
+        if key == b"c" {
+            flip_in_block(b"merged", b"next");
+        }
+    });
+}
+
+/// An open bug: see `journal/bug-new-flipped-bit-in-a-flush.md`.
+#[test]
+#[should_panic = "a spoilt row is on the disk"]
+fn a_row_that_changes_between_two_checks_of_a_compaction_is_not_kept() {
+    a_merge_keeps(b"in hand", |key, value| {
+        if key == b"a" {
+            flip_at(value.as_ptr().expose_provenance() as u64);
+        }
+    });
+}

@@ -196,6 +196,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
 - [A backup had a hole after a restart of all](bug-new-backup-hole-after-a-restart.md)
 - [A backup had a hole after a long outage of its log](bug-new-backup-hole-after-an-outage.md)
+- [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
 - [The Rust client kept calls on nodes that it had lost](bug-new-calls-stay-on-lost-nodes.md)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_host::sim::{DiskCopy, Sim};
+use stratum_layers::checksum::Checksum;
 use stratum_layers::time::Time;
 use stratum_services::backup::{
     Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
@@ -12,7 +13,7 @@ use stratum_services::backup::{
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Parts, Position, Stack, Urgency, WallTime};
+use stratum_stack::{Parts, Position, Stack, Tag, Urgency, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use self::common::{Bells, Command, assert_replicas_agree, rings, send};
@@ -24,21 +25,28 @@ const SECOND: Duration = Duration::from_secs(1);
 const CATCH_UP_MAX: Duration = Duration::from_secs(20);
 const SHARD: LogId = LogId(1);
 
-fn stack(parts: Parts) -> Stack {
+fn services(parts: Parts) -> Stack {
     let eager =
         trim::Settings { flush_every: SECOND, absence_max: SECOND, catch_up_max: CATCH_UP_MAX };
     Stack::over(parts)
         .service(Snapshot::with(Default::default()))
         .service(Trim::with(eager))
         .service(Backup::new)
-        .layer(Time::new)
-        .serve(Bells)
+}
+
+fn stack(parts: Parts) -> Stack {
+    services(parts).layer(Time::new).serve(Bells)
+}
+
+fn audited_stack(parts: Parts) -> Stack {
+    services(parts).layer(Checksum::new).layer(Time::new).serve(Bells)
 }
 
 /// A shard of three that is backed up, and when each of its entries was applied.
 struct Rig {
     sim: Sim,
     shard: TestShard,
+    stack: fn(Parts) -> Stack,
     archive: Arc<MemoryArchive>,
     vault: Vault,
     schedule: Schedule,
@@ -47,12 +55,21 @@ struct Rig {
 
 impl Rig {
     async fn start(sim: &Sim, snapshot_every: Duration, keep: Duration) -> Self {
+        Self::start_with(sim, stack, snapshot_every, keep).await
+    }
+
+    async fn start_with(
+        sim: &Sim,
+        stack: fn(Parts) -> Stack,
+        snapshot_every: Duration,
+        keep: Duration,
+    ) -> Self {
         let archive = Arc::<MemoryArchive>::default();
         let vault = Vault::new(archive.clone(), BackupId(7));
         vault.claim().await.unwrap();
         let (shard, sim) = (TestShard::start(sim, 3, stack).await, sim.clone());
         let schedule = Schedule { ship_every: SECOND, snapshot_every, keep };
-        let rig = Self { sim, shard, archive, vault, schedule, rung: Vec::new() };
+        let rig = Self { sim, shard, stack, archive, vault, schedule, rung: Vec::new() };
         (1..=3).for_each(|node| rig.assign(node));
         rig.sim.sleep(2 * SECOND).await;
         rig
@@ -88,13 +105,15 @@ impl Rig {
         let recipe = self.catalog().await.recipe(time).unwrap();
         recipe.verify(&self.vault).await.unwrap();
         (1..=3).for_each(|node| self.shard.machine(node).wipe());
-        self.shard = TestShard::start(&self.sim, 3, stack).await;
+        self.shard = TestShard::start(&self.sim, 3, self.stack).await;
         let (start, log) = (recipe.end() + 1, self.shard.log.at(NodeId(1)));
         (0..start.0).for_each(|_| log.append(Bytes::new(), Urgency::Normal, Box::new(drop)));
         self.shard.log.trim(start);
         for _twice in 0..2 {
             recipe.restore(&self.vault, self.shard.replica(2), start).await.unwrap();
         }
+        // The log grows until all have a store, if their snapshots are audited.
+        futures::join!(self.shard.contents(1), self.shard.contents(3));
         assert_replicas_agree(&self.shard, 3).await;
         let expected = Vec::from_iter(self.rung.iter().copied().filter(|&rung| rung <= time));
         assert_eq!(rings(&self.shard, 3, 0), expected);
@@ -517,5 +536,35 @@ fn rows_and_entries_of_a_raised_shard_are_in_a_format_that_the_first_build_refus
         }
         assert_eq!(format("identity"), 3);
         rig.check_restore(rig.rung[30]).await;
+    });
+}
+
+#[test]
+fn a_row_that_only_the_leader_has_lost_is_not_lost_in_the_backup() {
+    for seed in 0..10 {
+        let sim = Sim::new(seed);
+        sim.clone().run(async move {
+            let mut rig = Rig::start_with(&sim, audited_stack, 10 * SECOND, Duration::MAX).await;
+            let rung = send(&rig.shard, 1, Command::Ring(1)).await;
+            let key = [&Tag::of("bells").bytes()[..], &1u64.to_be_bytes()].concat();
+            rig.shard.store(1).write(&mut [(&key[..], None)].into_iter()).unwrap();
+            rig.write_for(2, 30).await;
+            sim.sleep(3 * SECOND).await;
+            assert!(sim.marked("backup.base_shipped") > 1);
+            for time in [rig.rung[290], rig.rung[150], rig.rung[100]] {
+                rig.check_restore(time).await;
+                assert_eq!(rings(&rig.shard, 3, 1), [rung]);
+            }
+        });
+    }
+}
+
+#[test]
+fn the_audit_of_a_snapshot_is_no_reason_for_another() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let _rig = Rig::start_with(&sim, audited_stack, 10 * SECOND, Duration::MAX).await;
+        sim.sleep(60 * SECOND).await;
+        assert_eq!(sim.marked("backup.base_shipped"), 1);
     });
 }

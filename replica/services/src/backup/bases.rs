@@ -66,7 +66,8 @@ impl Backup {
                 break;
             }
             if host.now() >= due {
-                if self.context.view()?.position() != latest.position {
+                // One entry is that base's own audit.
+                if self.context.view()?.position() > latest.position + 1 {
                     break;
                 }
                 self.try_to_delete_expired(job).await;
@@ -78,7 +79,14 @@ impl Backup {
 
     async fn ship_base(&self, job: &Job, progress: &Progress) -> Result<Base, BackupError> {
         job.vault.check().await?;
-        let (base, parts) = self.ship_rows(job, self.context.barrier().await?).await?;
+        let view = self.context.barrier().await?;
+        // A restore gives these rows to every replica, and then no comparison can find damage.
+        let (time, finding) = futures::join!(self.now(job), self.context.examine());
+        finding.map_err(|why| {
+            BackupError::Unavailable(format!("this replica's store fails its audit: {why}"))
+        })?;
+        let base = Base { time, position: view.position() };
+        let parts = self.ship_rows(job, base, view).await?;
         // So the archive ends with an entry, by which a later leader knows its history.
         let _ = progress.shipped.subscribe().wait_for(|&until| until >= base.position).await;
         job.vault.put(&base.name(job.shard), &parts).await?;
@@ -88,9 +96,8 @@ impl Backup {
     }
 
     /// Returns how many parts they make.
-    async fn ship_rows(&self, job: &Job, view: View) -> Result<(Base, u64), BackupError> {
+    async fn ship_rows(&self, job: &Job, base: Base, view: View) -> Result<u64, BackupError> {
         let host = self.context.host();
-        let base = Base { time: self.now(job).await, position: view.position() };
         let (mut parts, mut next_key) = (0, Some(Bytes::new()));
         while let Some(from) = next_key {
             let (began, name) = (host.now(), base.part_name(job.shard, parts));
@@ -106,7 +113,7 @@ impl Backup {
             (parts, next_key) = (parts + 1, next);
             host.sleep_until(began + PART_TIME_MIN).await;
         }
-        Ok((base, parts))
+        Ok(parts)
     }
 
     /// A bucket may refuse deletes on purpose, and that harms no restore.

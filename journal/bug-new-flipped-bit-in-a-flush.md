@@ -45,3 +45,4 @@ while they are built. The same holds [wherever a row is used](bug-new-flipped-bi
 
 ## Attacked
 The first fix was read by a helper who did not write it, who found the fork's lost key and wrote the second.
+With that, `testing/promises/flipped_bit.py` and the chaos scenario `flipped-bits` passed on real processes. No other helper has attacked it.

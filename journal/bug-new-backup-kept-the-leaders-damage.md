@@ -19,5 +19,13 @@ The audit is an entry of the log. So a shard that is one entry past its snapshot
 to fail without the rule for idle shards.
 
 ## Cost
-Every replica reads its whole store for each snapshot, which is every 6 hours by default, and the snapshot is finished that much later. That was not measured.
+Every replica reads its whole store for each snapshot, which is every 6 hours by default, and the snapshot is finished that much later. They read without rests,
+as for a donor. That was not measured.
 No format or message changes. Snapshots that are in an archive already were not examined, and none is while the checksum layer is off.
+
+## Attacked
+By a helper who did not write it, in the simulator. If the audit kept failing, as when no majority agrees, its error also cut short the shipping of the log. With an archive
+slower than the audit no more of the log arrived, and every replica read its store again every two seconds. Now only the audit is tried again, after pauses that
+double up to five minutes. `the_log_is_shipped_while_the_leader_keeps_failing_its_audit` was seen to fail without that.
+
+Only read, and found sound: one node, two of five down, a replica that hangs, the layer switched off, a child of a split, and the rule for idle shards.

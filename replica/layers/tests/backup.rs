@@ -3,12 +3,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_layers::checksum::Checksum;
 use stratum_layers::time::Time;
 use stratum_services::backup::{
-    Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
+    Archive, Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
 };
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
@@ -566,5 +567,57 @@ fn the_audit_of_a_snapshot_is_no_reason_for_another() {
         let _rig = Rig::start_with(&sim, audited_stack, 10 * SECOND, Duration::MAX).await;
         sim.sleep(60 * SECOND).await;
         assert_eq!(sim.marked("backup.base_shipped"), 1);
+    });
+}
+
+/// Takes a moment over each object that it is given, as a bucket does.
+struct SlowArchive(Arc<MemoryArchive>, Sim);
+
+#[async_trait]
+impl Archive for SlowArchive {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), String> {
+        self.1.sleep(SECOND / 4).await;
+        self.0.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, String> {
+        self.0.get(name).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, String> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), String> {
+        self.0.delete(name).await
+    }
+}
+
+#[test]
+fn the_log_is_shipped_while_the_leader_keeps_failing_its_audit() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 10 * SECOND, Duration::MAX).await;
+        let slow = Arc::new(SlowArchive(rig.archive.clone(), sim.clone()));
+        rig.vault = Vault::new(slow, BackupId(7));
+        (1..=3).for_each(|node| rig.assign(node));
+        // No two replicas agree, so none is outvoted and rebuilds.
+        let spoil = |rig: &Rig, node: u32, value: Option<&[u8]>| {
+            let key = [&Tag::of("bells").bytes()[..], &u64::from(node).to_be_bytes()].concat();
+            rig.shard.store(node).write(&mut [(&key[..], value)].into_iter()).unwrap();
+        };
+        [1, 2].into_iter().for_each(|node| spoil(&rig, node, Some(b"wrong")));
+        rig.write_for(3, 100).await;
+        sim.sleep(3 * SECOND).await;
+        assert!(rig.catalog().await.recipe(*rig.rung.last().unwrap()).is_ok());
+        assert_eq!(sim.marked("backup.base_shipped"), 1);
+        assert!(rig.delay() > 60 * SECOND);
+        // For each of these every replica has read its whole store.
+        assert!((2..10).contains(&sim.marked("checksum.copy_refused")));
+
+        [1, 2].into_iter().for_each(|node| spoil(&rig, node, None));
+        rig.write_for(3, 100).await;
+        assert!(sim.marked("backup.base_shipped") > 1 && rig.delay() < SECOND);
+        rig.check_restore(rig.rung[500]).await;
     });
 }

@@ -13,13 +13,15 @@ use stratum_stack::{Fault, Position, View, WallTime};
 use super::catalog::Base;
 use super::shipper::Progress;
 use super::vault::is_there;
-use super::{Backup, BackupError, Catalog, Job};
+use super::{Backup, BackupError, Catalog, Job, RETRY_PAUSE};
 
 const PART_BYTES_MAX: usize = 8 << 20;
 /// So a base takes 64 MB a second at most from the shard's own work.
 const PART_TIME_MIN: Duration = Duration::from_millis(125);
 /// A listing has a name for each round that is kept, so the other rounds look for one object only.
 const ROUNDS_PER_LISTING: u32 = 60;
+/// Each audit has every replica read its whole store, so one that keeps failing is tried seldom.
+const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(300);
 
 pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
@@ -79,13 +81,7 @@ impl Backup {
 
     async fn ship_base(&self, job: &Job, progress: &Progress) -> Result<Base, BackupError> {
         job.vault.check().await?;
-        let view = self.context.barrier().await?;
-        // A restore gives these rows to every replica, and then no comparison can find damage.
-        let (time, finding) = futures::join!(self.now(job), self.context.examine());
-        finding.map_err(|why| {
-            BackupError::Unavailable(format!("this replica's store fails its audit: {why}"))
-        })?;
-        let base = Base { time, position: view.position() };
+        let (base, view) = self.audited_view(job).await?;
         let parts = self.ship_rows(job, base, view).await?;
         // So the archive ends with an entry, by which a later leader knows its history.
         let _ = progress.shipped.subscribe().wait_for(|&until| until >= base.position).await;
@@ -93,6 +89,26 @@ impl Backup {
         check_listing(job, base, progress).await?;
         self.context.host().mark("backup.base_shipped");
         Ok(base)
+    }
+
+    /// A restore gives these rows to every replica, and then no comparison can find damage.
+    ///
+    /// It tries again by itself, since an error would also cut short the shipping of the log.
+    async fn audited_view(&self, job: &Job) -> Result<(Base, View), BackupError> {
+        let mut pause = RETRY_PAUSE;
+        loop {
+            let view = self.context.barrier().await?;
+            let (time, finding) = futures::join!(self.now(job), self.context.examine());
+            let Err(why) = finding else {
+                return Ok((Base { time, position: view.position() }, view));
+            };
+            drop(view);
+            self.failures().inc();
+            self.set_held_up("snapshot", true);
+            tracing::warn!("the backup of {} takes no snapshot of this store: {why}", job.shard);
+            self.context.host().sleep(pause).await;
+            pause = (pause * 2).min(AUDIT_PAUSE_MAX);
+        }
     }
 
     /// Returns how many parts they make.

@@ -20,7 +20,8 @@ fn flip_at(address: u64) {
 }
 
 /// Flips a bit of `first` in the block that has `second` next, as the value of a one-byte key.
-/// Nothing else in this process may have those two so close together.
+/// Nothing else in this process may have those two so close together, not even in memory that
+/// another test has freed, so each caller has words of its own.
 fn flip_in_block(first: &[u8], second: &[u8]) {
     // A search copies what another looks for, so there is one at a time, and it leaves no copy.
     static PAGE: Mutex<[u8; PAGE_BYTES + 64]> = Mutex::new([0; _]);
@@ -48,10 +49,10 @@ fn flip_in_block(first: &[u8], second: &[u8]) {
 fn a_row_that_changes_in_the_block_that_is_being_built_is_not_flushed() {
     let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
     let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
-    let rows: [Change; 3] = [(b"a", Some(b"flushed")), (b"b", Some(b"next")), (b"c", None)];
+    let rows: [Change; 3] = [(b"a", Some(b"flushed")), (b"b", Some(b"behind")), (b"c", None)];
     let mut flipping = rows.into_iter().inspect(|(key, _)| {
         if key == b"c" {
-            flip_in_block(b"flushed", b"next");
+            flip_in_block(b"flushed", b"behind");
         }
     });
     let check = |sum| (sum == sum_rows(rows.into_iter())).then_some(()).ok_or(changed_in_memory());

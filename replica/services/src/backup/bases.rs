@@ -13,13 +13,15 @@ use stratum_stack::{Fault, Position, View, WallTime};
 use super::catalog::Base;
 use super::shipper::Progress;
 use super::vault::is_there;
-use super::{Backup, BackupError, Catalog, Job};
+use super::{Backup, BackupError, Catalog, Job, RETRY_PAUSE};
 
 const PART_BYTES_MAX: usize = 8 << 20;
 /// So a base takes 64 MB a second at most from the shard's own work.
 const PART_TIME_MIN: Duration = Duration::from_millis(125);
 /// A listing has a name for each round that is kept, so the other rounds look for one object only.
 const ROUNDS_PER_LISTING: u32 = 60;
+/// Each audit has every replica read its whole store, so one that keeps failing is tried seldom.
+const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(300);
 
 pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
@@ -66,7 +68,8 @@ impl Backup {
                 break;
             }
             if host.now() >= due {
-                if self.context.view()?.position() != latest.position {
+                // One entry is that base's own audit.
+                if self.context.view()?.position() > latest.position + 1 {
                     break;
                 }
                 self.try_to_delete_expired(job).await;
@@ -78,7 +81,8 @@ impl Backup {
 
     async fn ship_base(&self, job: &Job, progress: &Progress) -> Result<Base, BackupError> {
         job.vault.check().await?;
-        let (base, parts) = self.ship_rows(job, self.context.barrier().await?).await?;
+        let (base, view) = self.audited_view(job).await?;
+        let parts = self.ship_rows(job, base, view).await?;
         // So the archive ends with an entry, by which a later leader knows its history.
         let _ = progress.shipped.subscribe().wait_for(|&until| until >= base.position).await;
         job.vault.put(&base.name(job.shard), &parts).await?;
@@ -87,10 +91,29 @@ impl Backup {
         Ok(base)
     }
 
+    /// A restore gives these rows to every replica, and then no comparison can find damage.
+    ///
+    /// It tries again by itself, since an error would also cut short the shipping of the log.
+    async fn audited_view(&self, job: &Job) -> Result<(Base, View), BackupError> {
+        let mut pause = RETRY_PAUSE;
+        loop {
+            let view = self.context.barrier().await?;
+            let (time, finding) = futures::join!(self.now(job), self.context.examine());
+            let Err(why) = finding else {
+                return Ok((Base { time, position: view.position() }, view));
+            };
+            drop(view);
+            self.failures().inc();
+            self.set_held_up("snapshot", true);
+            tracing::warn!("the backup of {} takes no snapshot of this store: {why}", job.shard);
+            self.context.host().sleep(pause).await;
+            pause = (pause * 2).min(AUDIT_PAUSE_MAX);
+        }
+    }
+
     /// Returns how many parts they make.
-    async fn ship_rows(&self, job: &Job, view: View) -> Result<(Base, u64), BackupError> {
+    async fn ship_rows(&self, job: &Job, base: Base, view: View) -> Result<u64, BackupError> {
         let host = self.context.host();
-        let base = Base { time: self.now(job).await, position: view.position() };
         let (mut parts, mut next_key) = (0, Some(Bytes::new()));
         while let Some(from) = next_key {
             let (began, name) = (host.now(), base.part_name(job.shard, parts));
@@ -106,7 +129,7 @@ impl Backup {
             (parts, next_key) = (parts + 1, next);
             host.sleep_until(began + PART_TIME_MIN).await;
         }
-        Ok((base, parts))
+        Ok(parts)
     }
 
     /// A bucket may refuse deletes on purpose, and that harms no restore.

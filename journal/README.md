@@ -224,6 +224,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
+- [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` found no MetaStore when the map was large](bug-new-recover-large-map.md)

@@ -35,12 +35,7 @@ impl Args {
         let (layer, on) = match &self.command {
             Command::Enable { layer } => (layer, true),
             Command::Disable { layer } => (layer, false),
-            Command::List => {
-                for Shard { status, .. } in self.shards(&admin)? {
-                    println!("{}: off: {}", status.id, listed(&status.layers_off));
-                }
-                return Ok(());
-            }
+            Command::List => return list(self.shards(&admin)?),
         };
         let switched: Vec<LogId> = match self.shard {
             None => admin.post(&format!("/v1/layers/{layer}"), &Switch { on })?,
@@ -65,4 +60,14 @@ impl Args {
         ensure!(!shards.is_empty(), "no such shard has layers; see `stratum status`");
         Ok(shards)
     }
+}
+
+/// Only a replica that plays can tell what is off.
+fn list(shards: Vec<Shard>) -> anyhow::Result<()> {
+    let statuses = shards.into_iter().map(|shard| shard.status);
+    let (silent, known): (Vec<_>, Vec<_>) = statuses.partition(|it| it.replicas.is_empty());
+    known.iter().for_each(|it| println!("{}: off: {}", it.id, listed(&it.layers_off)));
+    let ids = listed(silent.iter().map(|it| it.id));
+    ensure!(silent.is_empty(), "no replica of {ids} says what is off there; see `stratum status`");
+    Ok(())
 }

@@ -132,6 +132,22 @@ fn two_running_nodes_go_on_after_three_are_wiped() {
     assert_eq!(keys(&cluster), ["new", "old"]);
 }
 
+/// An empty list would say that leases are on, and that no node holds anything.
+#[test]
+fn a_list_that_no_node_can_give_is_an_error() {
+    let mut cluster = start(3, &[]);
+    let is_refused = |cluster: &ScratchCluster, what, why| {
+        comes_true(|| complaint(cluster, &[what, "list"]).contains(why))
+    };
+    printed(&cluster, &["layer", "disable", "lease"]);
+    N[1..=3].iter().for_each(|&node| cluster.kill(node));
+    restart(&mut cluster, &[N[1]]);
+    assert!(is_refused(&cluster, "layer", "no replica of s1"));
+    cluster.wipe(N[1]).unwrap();
+    restart(&mut cluster, &[N[1]]);
+    assert!(is_refused(&cluster, "node", "has no map"));
+}
+
 /// The two that are left missed a row, some seals and a trim. One of the three comes back after
 /// all, with a store that is ahead of the recovered log, and must not bring the row back.
 #[test]

@@ -2,6 +2,7 @@
 
 mod join;
 
+use anyhow::ensure;
 use stratum_cluster::Member;
 use stratum_types::NodeId;
 
@@ -61,7 +62,12 @@ impl Args {
                 Ok(())
             }
             Some(Command::List { target }) => {
-                print_members(AdminClient::of(&target)?.get("/v1/nodes")?);
+                let members: Vec<Member> = AdminClient::of(&target)?.get("/v1/nodes")?;
+                ensure!(
+                    !members.is_empty(),
+                    "the node that answers has no map of its cluster yet; see `stratum status`"
+                );
+                print_members(members);
                 Ok(())
             }
         }

@@ -10,10 +10,13 @@ Only the shard's leader trims, and that is the sequencer until a failover replac
 ## Fix
 While a replica finds the log down, it trims too. The rule for how far is the same: a quorum's flushes, and what the others still need.
 
-By reading, one case is left. A split that is unfinished forbids any trim, and only an entry ends it. That takes 7,000 seals, each after some entry, during one split.
+A split that is unfinished forbade any trim, and only an entry ends it. So a parent whose chain filled during a split was down for good. That takes some 7,000 seals,
+each after some entry. Now, while its log is down, each of its replicas asks for what that entry rests on: that a quorum of the child's stores is durable. If so, it
+counts towards a trim for as long as it stands at that position. The entry follows once the log is back.
 
 ## Tests
-`a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer` failed without the fix on each of four seeds.
+`a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer` failed without the fix on each of four seeds. So did `a_shard_whose_chain_fills_during_a_split_comes_back`,
+which passes on 12.
 
 ## Cost
 During an outage each replica asks the others for their progress, and not only one.

@@ -8,15 +8,22 @@ every store. The second had all five, yet its rows were served from the parent's
 A shard owns one range of each dataset, and gives away only its top. So [an orphan](bug-new-recover-loses-a-split.md) was taken only if it was at the top.
 
 ## Fix
-What lies above the orphan goes to a new child, which the parent forks as it skips its gap. That one has the lost child's rows as they were before the splits. If the
-map has the elder's split as unfinished, that split's routes are written first (this case was not run).
+What lies above the orphan goes to a new child, which has the lost one's rows as they were before the splits. Its store is a copy of the parent's best, made and
+flushed before the map names it and before the parent skips its gap. From then on it is an orphan like any other, so there may be any number of them, and a `recover`
+that is cut short can be given again. If the map has the elder's split as unfinished, that split's routes are written first, and the parent forks it again.
 
-**Still open:** a parent has one unfinished split at a time, so one lost child is made up for. A second takes four splits that no node saved, and two more shards that
-lose every store. `recover` then names the child that it left out. To fork twice, the parent would have to serve that child's rows in between. And if the new child took
-them and forked in its turn, it would be in a new era, where it cannot tell that orphan from one that an earlier recovery left behind. Neither was built.
+The first fix had the parent fork the new child *as* it skipped, in a split that went on afterwards. That had two faults:
+- A parent has one unfinished split at a time, so a second lost child was not made up for, and the orphan below it was left out.
+- The new child was in a new era. So it took the lost child's own children for leftovers of an earlier recovery, served their old rows, and `recover` said nothing.
 
 ## Tests
-`recover_finds_a_child_whose_elder_is_lost` failed without the fix on each of four seeds. `recover_finds_two_children_whose_elders_are_lost` is expected to fail.
+`recover_finds_a_child_whose_elder_is_lost` failed before the first fix on each of four seeds. With that fix, `recover_finds_two_children_whose_elders_are_lost`,
+`recover_finds_two_children_whose_elders_are_lost_at_a_second_try` and `recover_finds_the_child_of_a_lost_elder` failed on each of four. They pass on 24, as does
+`recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split`. Two lost children were also made up for on real processes, from folders of e51ed8b.
 
 ## Cost
-The new child has another ID than the lost one. No format changed.
+The new child has another ID than the lost one. A new order between nodes, which only `recover` gives, and only to a node of this build. No format changed.
+A `recover` that is cut short just then may leave a store that no shard uses.
+
+## Attacked
+The first fix was, in the last session: the second fault above was found by reading, and then run.

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_host::{Disk, Host};
@@ -130,9 +131,15 @@ impl Node {
         }
     }
 
+    /// It may block.
+    pub(crate) fn open_own_store(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
+        let store = self.settings().stores.open(shard)?;
+        self.claim_store(shard, &*store).map(|()| store)
+    }
+
     /// Refuses a store that has just been opened unless it is this node's, and stamps a new one.
     /// It may block.
-    pub(crate) fn claim_store(&self, shard: LogId, store: &dyn Store) -> Result<(), StoreError> {
+    fn claim_store(&self, shard: LogId, store: &dyn Store) -> Result<(), StoreError> {
         let (disk, owner) = (self.host().disk(), self.peers().owner());
         let stamped = Stamped::store(&*self.settings().stores, shard);
         let is_empty =

@@ -12,7 +12,7 @@ use stratum_log::{
     Unavailable,
 };
 use stratum_net::{Handler, Peers};
-use stratum_types::{LogId, NodeId};
+use stratum_types::{Incarnation, LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::copies::Copies;
@@ -87,6 +87,17 @@ impl Loglets {
     /// What this node's disk has had of each segment of `log`, from that one on.
     pub fn summaries(&self, log: LogId, segment: SegmentNumber) -> Vec<(SegmentNumber, Summary)> {
         self.copies.storage.summaries(LogletId { log, segment })
+    }
+
+    /// That of the segment of this number which this node has served, even if it is trimmed.
+    pub fn fingerprint(&self, loglet: LogletId) -> Option<u32> {
+        self.copies.storage.fingerprint(loglet)
+    }
+
+    /// This node's incarnations since its machine last lost its memory, newest first.
+    pub fn earlier_incarnations(&self) -> Vec<Incarnation> {
+        let (now, boots) = (self.copies.storage.incarnation(), self.copies.storage.intact_since());
+        boots.into_iter().map(|boot| Incarnation { boot, ..now }).collect()
     }
 
     /// Some records from the start of `range`, as one of `holders` has them, committed or not.

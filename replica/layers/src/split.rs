@@ -122,7 +122,7 @@ impl Split {
         given: Vec<(LogId, Vec<Slice>)>,
         due: Option<Fork>,
     ) {
-        // A shard gives away its top first, and the fork may stand in for a child that was lost.
+        // A shard gives away its top first, and `given` may have children that came after that fork.
         let forked = due.iter().flat_map(|fork| &fork.slices);
         let forked = BTreeMap::from_iter(forked.map(|slice| (slice.dataset, slice.first_hash)));
         let is_below = |it: &Slice| forked.get(&it.dataset).is_some_and(|&at| it.first_hash < at);
@@ -132,6 +132,11 @@ impl Split {
             let _its_entry_fails_too = Self::record_fork(txn, &fork, position);
         }
         Self::cede_all(txn, younger);
+    }
+
+    /// For the copy that replaces a child shard which is lost. The parent's own store is left as it is.
+    pub fn before_replacing(txn: &mut LayerTxn, fork: &Fork) -> Result<(), Fault> {
+        Self::record_fork(txn, fork, txn.position()).map_err(|why| Fault::Fatal(why.message))
     }
 
     fn cede_all(txn: &mut LayerTxn, given: Vec<(LogId, Vec<Slice>)>) {

@@ -122,6 +122,8 @@ struct Flushed {
     store: u64,
     loaded_at: Position,
     position: Option<Position>,
+    /// The child shard that the store had not released at this position needs none of its log.
+    released_at: Option<Position>,
 }
 
 impl Trim {
@@ -129,10 +131,18 @@ impl Trim {
         move |context| Self { context, settings, flushed: Mutex::default() }
     }
 
+    /// Does what the entry that releases a child shard does, for as long as this replica stands at
+    /// `position`. A log may be down for want of a trim, and then takes no such entry.
+    pub fn release_child_at(&self, position: Position) {
+        self.flushed.lock().released_at = Some(position);
+    }
+
     fn progress(&self) -> Progress {
-        let Flushed { loaded_at, position, .. } = *self.flushed.lock();
+        let Flushed { loaded_at, position, released_at, .. } = *self.flushed.lock();
         // This store may have come as a snapshot, and so stand for no copy of a split's other half.
-        let counts = self.context.view().is_ok_and(|view| !view.ownership().has_dependant);
+        let counts = self.context.view().is_ok_and(|view| {
+            !view.ownership().has_dependant || released_at == Some(view.position())
+        });
         let flushed = position.filter(|_| counts);
         let pinned = self.context.pinned();
         let own = position.unwrap_or(loaded_at);
@@ -295,7 +305,7 @@ impl Service for Trim {
 
     fn loaded(&self, position: Position) {
         let mut flushed = self.flushed.lock();
-        *flushed = Flushed { store: flushed.store + 1, loaded_at: position, position: None };
+        *flushed = Flushed { store: flushed.store + 1, loaded_at: position, ..Flushed::default() };
     }
 
     async fn run(self: Arc<Self>) {

@@ -26,9 +26,17 @@ stories!(
     recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map,
     recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map,
     recover_finds_the_children_that_nothing_of_their_parent_tells_of,
+    recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of,
+    recover_places_a_segment_by_the_boots_that_its_servers_remember,
+    recover_is_sure_of_a_segment_that_stayed_empty,
     recover_finds_a_child_whose_elder_is_lost,
+    recover_finds_two_children_whose_elders_are_lost,
+    recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
+    recover_finds_two_children_whose_elders_are_lost_at_a_second_try,
+    recover_finds_the_child_of_a_lost_elder,
     recover_ends_after_any_changes,
     a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer,
+    a_shard_whose_chain_fills_during_a_split_comes_back,
     recover_says_where_it_had_to_guess_a_position,
     recover_names_a_stray_store_that_cannot_be_opened,
     recover_does_not_wait_for_a_store_in_quarantine,
@@ -49,17 +57,8 @@ stories!(
 /// said what it left out.
 #[test]
 #[should_panic = "failed: of p"]
-fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of() {
-    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of as story;
+fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of() {
+    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// An open bug: see `journal/bug-new-recover-loses-a-younger-child.md`.
-#[test]
-#[should_panic = "failed: of p"]
-fn recover_finds_two_children_whose_elders_are_lost() {
-    use stratum_sim::stack::recovery::recover_finds_two_children_whose_elders_are_lost as story;
-    let report = runner::run(story, 0..2, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

@@ -1,26 +1,30 @@
 //! Segments that the map does not account for.
 //!
 //! If no node has saved a seal, the rebuilt chain ends before it, and the later entries would be left
-//! out. Log files number their segments, but do not say where each ended. Two things show it:
+//! out. Log files number their segments, but do not say where each ended. Three things show it:
 //! - A server that joined later was told, and filled its copy up to just there.
 //! - A writer appends again whatever a seal cut off, before anything else. So its first record in
 //!   a later segment says which of its last ones had got in.
+//! - The next segment's fingerprint covers where that began. It covers its servers' incarnations
+//!   too, so it tells only if those are still known.
 //!
-//! Where neither does, a bare log goes on from the likeliest end, since its positions would be given
+//! Where none does, a bare log goes on from the likeliest end, since its positions would be given
 //! out again otherwise. A shard of databases stops there: a store that is further on would skip
 //! entries, or apply them twice. Either way the operator is told.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_log::{AppendId, Chain, LogletConfig, LogletId, Offset, SegmentNumber, Versioned};
+use stratum_log::{
+    AppendId, Chain, LogletConfig, LogletId, Offset, Segment, SegmentNumber, Versioned,
+};
 use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
 use stratum_net::{Handler, Message, Request};
-use stratum_types::{LogId, NodeId};
+use stratum_types::{Incarnation, LogId, NodeId, Position};
 
 use crate::map::{Key, to_json};
 use crate::placement::{majority, union};
@@ -31,6 +35,10 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const SEARCH_BYTES_MAX: usize = 64 << 20;
 /// A longer run of numbers with no entries was skipped by an earlier recovery.
 const EMPTY_SEGMENTS_MAX: u64 = 10_000;
+/// A fingerprint has 32 bits, so each guess is a chance in four billion of a match by accident.
+const GUESSES_MAX: usize = 1 << 17;
+/// Of each server. The segment in question was open at the disaster, or not long before.
+const EARLIER_INCARNATIONS_MAX: usize = 3;
 
 /// Each node's copy of one segment. None is empty.
 type Held = BTreeMap<NodeId, Summary>;
@@ -42,6 +50,7 @@ struct End {
     /// All before this was in it.
     least: Offset,
     likeliest: Offset,
+    greatest: Offset,
     is_certain: bool,
 }
 
@@ -57,7 +66,26 @@ impl Request for ListSegments {
     type Reply = Vec<(LogId, SegmentNumber, Summary)>;
 }
 
+/// Asks for a segment's fingerprint, and for the incarnations in which the node may have served it.
+#[derive(Serialize, Deserialize)]
+struct AskFingerprint(LogletId);
+
+impl Message for AskFingerprint {
+    const NAME: &'static str = "cluster.fingerprint";
+}
+
+impl Request for AskFingerprint {
+    type Reply = (Option<u32>, Vec<Incarnation>);
+}
+
 impl Node {
+    pub(super) fn serve_fingerprints(&self) -> Handler {
+        let loglets = self.loglets().clone();
+        self.peers().serve(move |_, AskFingerprint(loglet), responder| {
+            responder.reply(&(loglets.fingerprint(loglet), loglets.earlier_incarnations()));
+        })
+    }
+
     pub(super) fn serve_segment_lists(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |_, ListSegments(logs), responder| {
@@ -81,6 +109,7 @@ impl Node {
         let (map, mut caveats) = (self.map_of(registers), Vec::new());
         let live = |shard| Some((shard, map.chains.get(&shard)?.live().number));
         let logs = shards.into_iter().filter_map(live);
+        let recent = Vec::from_iter(map.chains.values().map(|chain| chain.live().clone()));
         for (shard, copies) in self.find_copies(logs.collect()).await {
             let (chain, Some(mut record)) = (&map.chains[&shard], map.shards.get(&shard).cloned())
             else {
@@ -90,7 +119,8 @@ impl Node {
                 continue;
             }
             let may_guess = matches!(record.purpose, Purpose::Bare(_));
-            let (chain, caveat) = self.with_all_found(shard, chain, &copies, may_guess).await;
+            let (chain, caveat) =
+                self.with_all_found(shard, chain, &copies, &recent, may_guess).await;
             caveats.extend(caveat);
             let servers = &chain.live().config.servers;
             tracing::warn!("{shard} went on at {servers:?}, which the map had lost");
@@ -118,28 +148,47 @@ impl Node {
     }
 
     /// `known` with all of `copies` that can be placed, and then an empty segment on the servers
-    /// of the last. It also says what was guessed or left out, if anything.
+    /// of the last. It also says what was guessed or left out, if anything. `recent` are segments of
+    /// any logs, which may name the same incarnations as the lost ones.
     pub(super) async fn with_all_found(
         &self,
         log: LogId,
         known: &Chain,
         copies: &Copies,
+        recent: &[Segment],
         may_guess: bool,
     ) -> (Chain, Option<String>) {
         let (mut chain, mut trimmed, mut caveat) = (known.clone(), known.trimmed(), None);
         let (config, none, reason) = (&known.live().config, Held::new(), "recover found it");
+        let servers = &config.servers;
         loop {
             let live = chain.live().clone();
             let held = copies.get(&live.number).unwrap_or(&none);
             let next = copies.range(live.number + 1..).next();
-            let end = match next {
-                Some(_) => self.find_end(log, live.number, &config.servers, copies).await,
+            let is_known = live.number == known.live().number;
+            let mut end = match next {
+                Some(_) => self.find_end(log, live.number, servers, copies).await,
                 // No writer has appended any of it again.
                 None => End::at(most(held, |it| it.tail)),
             };
+            if !end.is_certain && held.is_empty() {
+                let id = LogletId { log, segment: live.number };
+                // One on an outside engine leaves a fingerprint and no records too.
+                let starts = live.start..=live.start;
+                end.is_certain = self.is_remembered(id, servers).await
+                    && (is_known
+                        || self.find_start(id, starts, servers, servers, recent).await.is_some());
+            }
+            if let Some((&segment, held)) = next.filter(|_| !end.is_certain) {
+                let (id, holders) =
+                    (LogletId { log, segment }, Vec::from_iter(held.keys().copied()));
+                let starts = live.position(end.least)..=live.position(end.greatest);
+                let start = self.find_start(id, starts, &holders, servers, recent).await;
+                end = start.map_or(end, |start| End::at(live.offset(start)));
+            }
             // An outside engine has entries that no node does.
             let is_near = |&(&number, _): &(&SegmentNumber, _)| {
-                number - live.number <= EMPTY_SEGMENTS_MAX && !config.servers.is_empty()
+                number - live.number <= EMPTY_SEGMENTS_MAX && !servers.is_empty()
             };
             let followed = next.filter(is_near).filter(|_| end.is_certain || may_guess);
             let (doubted, last) = (live.position(end.least), live.position(end.likeliest));
@@ -165,7 +214,7 @@ impl Node {
             }
             match followed {
                 Some((_, next)) => chain = chain.extended(end, on(next, config), reason),
-                None if held.is_empty() && live.number == known.live().number => {
+                None if is_known && held.is_empty() => {
                     return (chain, caveat);
                 }
                 None => {
@@ -186,7 +235,7 @@ impl Node {
         servers: &[NodeId],
         copies: &Copies,
     ) -> End {
-        // Most likely it was empty, but all of its servers may be gone.
+        // Most likely it was empty, but all of its servers may be gone, or it was on an outside engine.
         let Some(held) = copies.get(&segment) else {
             return End { is_certain: false, ..End::at(Offset::ZERO) };
         };
@@ -225,8 +274,58 @@ impl Node {
         End {
             least,
             likeliest: (*on_majority.unwrap_or(&tails[0])).clamp(least, greatest),
+            greatest,
             is_certain,
         }
+    }
+
+    /// Which of `starts` gives a native loglet the fingerprint that its `holders` have. It is on them,
+    /// or has stayed on `servers`.
+    async fn find_start(
+        &self,
+        loglet: LogletId,
+        starts: RangeInclusive<Position>,
+        holders: &[NodeId],
+        servers: &[NodeId],
+        recent: &[Segment],
+    ) -> Option<Position> {
+        let named = recent.iter().flat_map(|it| native::incarnations(&it.config));
+        let (mut known, mut fingerprints) = (BTreeSet::from_iter(named), BTreeSet::new());
+        for (node, (fingerprint, earlier)) in self.fingerprints(loglet, holders).await {
+            fingerprints.extend(fingerprint);
+            known.extend(earlier.into_iter().take(EARLIER_INCARNATIONS_MAX).map(|it| (node, it)));
+        }
+        let fingerprint = fingerprints.pop_first().filter(|_| fingerprints.is_empty())?;
+        let groups = BTreeSet::from([servers.to_vec(), holders.to_vec()]);
+        let search = move |servers: &Vec<NodeId>| {
+            let guesses = native::possible_configs(servers, &known).flat_map(|config| {
+                (starts.start().0..=starts.end().0).map(move |start| Segment {
+                    number: loglet.segment,
+                    start: Position(start),
+                    config: config.clone(),
+                    reason: String::new(),
+                })
+            });
+            guesses.take(GUESSES_MAX).find(|it| it.fingerprint() == fingerprint).map(|it| it.start)
+        };
+        self.host().unblock(move || groups.iter().find_map(search)).await
+    }
+
+    /// Whether most of its `servers` have the disks on which they served it, and so would show a record.
+    async fn is_remembered(&self, loglet: LogletId, servers: &[NodeId]) -> bool {
+        let answers = self.fingerprints(loglet, servers).await;
+        answers.iter().filter(|(_, (it, _))| it.is_some()).count() >= majority(servers.len())
+    }
+
+    async fn fingerprints(
+        &self,
+        loglet: LogletId,
+        nodes: &[NodeId],
+    ) -> Vec<(NodeId, <AskFingerprint as Request>::Reply)> {
+        let request = AskFingerprint(loglet);
+        let ask =
+            async |&node| Some((node, self.peers().call(node, &request, ANSWER_WAIT).await.ok()?));
+        join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// With which of its records each of `writers` first appears, from that segment on.
@@ -279,7 +378,7 @@ impl Node {
 
 impl End {
     fn at(end: Offset) -> Self {
-        Self { least: end, likeliest: end, is_certain: true }
+        Self { least: end, likeliest: end, greatest: end, is_certain: true }
     }
 }
 

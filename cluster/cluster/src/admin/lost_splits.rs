@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_layers::split::Fork;
+use stratum_layers::split::{Fork, Split};
 use stratum_log::{Chain, MetaStore, Offset};
 use stratum_loglets::native;
 use stratum_net::{CallError, Handler, Message, Request};
-use stratum_stack::{Slice, StoredState};
+use stratum_stack::{LayerTxn, Replica, Slice, StoredState};
 use stratum_types::{LogId, NodeId, Position};
 
+use super::orders::{Order, Task};
 use super::recovery::{Findings, GAP};
 use super::strays::OPEN_WAIT;
 use super::{AdminError, unavailable};
@@ -70,11 +71,7 @@ impl Node {
         for shard in held {
             let reading = || async {
                 let node = self.clone();
-                let open = move || {
-                    let store = node.settings().stores.open(shard)?;
-                    node.claim_store(shard, &*store)?;
-                    StoredState::of(&*store)
-                };
+                let open = move || StoredState::of(&*node.open_own_store(shard)?);
                 match self.replica(shard) {
                     Some(replica) => replica.stored_state().await,
                     None => self.host().unblock(open).await,
@@ -169,15 +166,7 @@ impl Node {
             }
             let Some(above) = left_above(&self.map(), parent, child, &slices) else { continue };
             if !above.is_empty() {
-                if self.is_splitting(parent) {
-                    found.caveats.push(format!(
-                        "{parent} serves the rows that it gave to {child} as they were before \
-                         that split, since too much is lost of its other children. The newer rows \
-                         are in stores/{child}"
-                    ));
-                    continue;
-                }
-                self.replace_lost_child(parent, own.position, above, found).await?;
+                self.replace_lost_child(parent, node, own.position, above, found).await?;
             }
             let fork = Fork { child, start: start_of_log_at(state.position), slices };
             self.record_lost_split(SplitPlan { parent, fork }, false, found).await?;
@@ -186,10 +175,14 @@ impl Node {
     }
 
     /// Nothing is left of the child that took `slices`, and `parent` cannot keep hashes above a
-    /// younger child's. So it forks once more, and a new child has those rows as they were.
+    /// younger child's. So a new child has those rows as they were, in a copy of the store on `node`.
+    ///
+    /// The copy is made before the map names it, and in the parent's old era. So it is an orphan like
+    /// any other if this is cut short, and it knows the lost child's children for its own.
     async fn replace_lost_child(
         &self,
         parent: LogId,
+        node: NodeId,
         position: Position,
         slices: Vec<Slice>,
         found: &mut Findings,
@@ -197,7 +190,20 @@ impl Node {
         let (chain, start) = (self.chain(parent).await?, child_start(position));
         let child = self.claim_log(Chain::starting_at(start, chain.live().config.clone())).await?;
         let fork = Fork { child, start, slices };
-        self.record_lost_split(SplitPlan { parent, fork }, true, found).await
+        self.order(node, Order(parent, Task::ForkAtGap(fork.clone()))).await?;
+        self.host().mark("recover.child_replaced");
+        self.record_lost_split(SplitPlan { parent, fork }, false, found).await
+    }
+
+    pub(super) async fn fork_at_gap(&self, parent: &Replica, fork: Fork) -> Result<(), AdminError> {
+        let (child, start) = (fork.child, fork.start);
+        let opening = || {
+            let node = self.clone();
+            self.host().unblock(move || node.open_own_store(child))
+        };
+        let store = self.retry_for(OPEN_WAIT, opening).await.map_err(unavailable)?;
+        let prepare = move |txn: &mut LayerTxn| Split::before_replacing(txn, &fork);
+        parent.fork_at_gap::<Split>(store, start, prepare).await.map_err(unavailable)
     }
 
     async fn record_lost_split(
@@ -246,14 +252,16 @@ impl Node {
         found: &mut Findings,
     ) -> Result<(), AdminError> {
         let Fork { child, start, .. } = plan.fork;
-        let servers = self.chain(plan.parent).await?.home().config.servers.clone();
+        let parents = self.chain(plan.parent).await?;
+        let servers = parents.home().config.servers.clone();
         let servers = if servers.is_empty() { parent.placement().servers } else { servers };
         let loglet = native::founding(servers.clone(), servers[0]);
         // A log's very first segment takes no entries.
         let first = Chain::starting_at(start, loglet.clone()).extended(Offset::ZERO, loglet, "");
         let mut copies = self.find_copies(vec![(child, first.live().number)]).await;
         let copies = copies.remove(&child).unwrap_or_default();
-        let (mut chain, caveat) = self.with_all_found(child, &first, &copies, false).await;
+        let (mut chain, caveat) =
+            self.with_all_found(child, &first, &copies, parents.segments(), false).await;
         found.caveats.extend(caveat);
         chain.doubt(GAP);
         let key = Key::Chain(child).to_string();

@@ -65,6 +65,7 @@ impl Node {
             self.serve_store_descriptions(),
             self.serve_orphan_lists(),
             self.serve_segment_lists(),
+            self.serve_fingerprints(),
         ]
     }
 

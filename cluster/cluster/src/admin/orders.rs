@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
-use stratum_layers::split::Split;
+use stratum_layers::split::{Fork, Split};
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
 use stratum_stack::{DatasetId, DatasetState, FailureKind, LayerTxn, StuckEntry};
@@ -46,6 +46,8 @@ pub(crate) enum Task {
     DescribeDatasets(String, Vec<DatasetId>),
     /// Asks which entry has halted the node's replica, if any.
     Stuck,
+    /// A step of [`super::recovery`], for a child that is lost.
+    ForkAtGap(Fork),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -172,6 +174,7 @@ impl Node {
                 let (entry, applied) = (replica.stuck_entry(), replica.furthest_applied().await);
                 return Ok(Done::Stuck { entry, applied });
             }
+            Task::ForkAtGap(fork) => self.fork_at_gap(&replica()?, fork).await?,
             Task::SkipGap => {
                 let start = log()?.chain().live().start;
                 let (given, due) = self.given_away_by(shard).await?;

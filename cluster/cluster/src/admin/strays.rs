@@ -87,7 +87,7 @@ impl Node {
                 if record.is_some_and(|it| it.replicas.contains(&self.id())) {
                     return Ok(());
                 }
-                let open = move || node.claim_store(shard, &*node.settings().stores.open(shard)?);
+                let open = move || node.open_own_store(shard).map(drop);
                 self.host().unblock(open).await
             };
             let opened = self.retry_for(OPEN_WAIT, opening).await;

@@ -209,11 +209,7 @@ impl Node {
         let (mut last_error, began) = (None, self.host().now());
         loop {
             let node = self.clone();
-            let opening = move || {
-                let store = node.settings().stores.open(shard)?;
-                node.claim_store(shard, &*store).map(|()| store)
-            };
-            let error = match self.host().unblock(opening).await {
+            let error = match self.host().unblock(move || node.open_own_store(shard)).await {
                 Ok(store) => return store,
                 Err(error) => error,
             };

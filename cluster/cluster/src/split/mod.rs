@@ -17,6 +17,7 @@ mod steps;
 
 use std::time::Duration;
 
+use stratum_stack::Replica;
 use stratum_types::LogId;
 
 pub(crate) use self::on_replicas::SplitStep;
@@ -59,15 +60,16 @@ impl Node {
     }
 
     /// Runs beside each replica.
-    pub(crate) async fn attend_splits(&self, replica: &stratum_stack::Replica) {
+    pub(crate) async fn attend_splits(&self, replica: &Replica) {
         futures::join!(
             self.hand_over_at_forks(replica),
             self.release_forgotten_children(replica),
-            self.finish_splits(replica.shard())
+            self.finish_splits(replica)
         );
     }
 
-    async fn finish_splits(&self, shard: LogId) {
+    async fn finish_splits(&self, replica: &Replica) {
+        let shard = replica.shard();
         let unfinished = || self.map().shards.get(&shard)?.lineage.split.clone();
         let mut changes = self.map_changes();
         loop {
@@ -82,6 +84,9 @@ impl Node {
                     Err(why) => {
                         tracing::warn!("the split of {shard} is not finished yet: {why}");
                         let _tried_again_next_time = self.add_stand_ins(&plan).await;
+                        if self.log(shard).is_some_and(|log| log.outage().is_some()) {
+                            self.release_without_an_entry(&plan, replica).await;
+                        }
                     }
                 }
             }

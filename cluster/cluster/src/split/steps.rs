@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stratum_log::MetaError;
-use stratum_stack::Dataset;
+use stratum_services::trim::Trim;
+use stratum_stack::{Dataset, Replica};
 use stratum_types::LogId;
 
 use super::SplitStep;
@@ -44,6 +45,21 @@ impl Node {
         }
         tracing::info!("{} has half of {parent}, and the split is finished", fork.child);
         Ok(())
+    }
+
+    /// For a parent whose log is down. Its chain may be full, since it has not been trimmed since the
+    /// fork. So this lets `replica` count towards a trim, on the same evidence as a release needs.
+    pub(super) async fn release_without_an_entry(
+        &self,
+        plan: &SplitPlan,
+        replica: &Replica,
+    ) -> Option<()> {
+        // The plan is still the parent's after this, so no later fork lies before that position.
+        let position = replica.condition().borrow().view().ok()?.position();
+        let (record, fork) = (self.record_child(plan).await.ok()??, &plan.fork);
+        let secure = SplitStep::Secure(fork.start);
+        self.on_quorum(fork.child, &record, secure, Duration::ZERO).await.ok()?;
+        replica.service::<Trim>().map(|trim| trim.release_child_at(position))
     }
 
     /// Puts the child on the map. Returns its record, unless it has been released.

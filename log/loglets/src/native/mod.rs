@@ -31,9 +31,11 @@ mod stream;
 mod survey;
 mod tail;
 
+use std::collections::BTreeSet;
+
 use stratum_log::LogletConfig;
 use stratum_net::Peers;
-use stratum_types::NodeId;
+use stratum_types::{Incarnation, NodeId};
 
 pub(crate) use self::handle::open;
 use self::membership::{Membership, Standing};
@@ -48,6 +50,33 @@ pub const KIND: &str = "native";
 pub fn founding(servers: Vec<NodeId>, sequencer: NodeId) -> LogletConfig {
     Membership { sequencer, servers: servers.into_iter().map(|node| (node, None)).collect() }
         .config()
+}
+
+/// The incarnations that `config` names, if it is of this kind.
+pub fn incarnations(config: &LogletConfig) -> Vec<(NodeId, Incarnation)> {
+    Membership::of(config).map_or(Vec::new(), |it| it.members().collect())
+}
+
+/// Every loglet on `servers` that names none but the `known` incarnations. There may be very many.
+pub fn possible_configs(
+    servers: &[NodeId],
+    known: &BTreeSet<(NodeId, Incarnation)>,
+) -> impl Iterator<Item = LogletConfig> {
+    let choices = Vec::from_iter(servers.iter().map(|&node| {
+        let own = known.iter().filter(|it| it.0 == node).map(|it| Some(it.1));
+        Vec::from_iter(own.chain([None]).map(|incarnation| (node, incarnation)))
+    }));
+    let count = choices.iter().map(Vec::len).fold(1, usize::saturating_mul);
+    (0..count).flat_map(move |mut index| {
+        let chosen = Vec::from_iter(choices.iter().map(|of_node| {
+            let choice = of_node[index % of_node.len()];
+            index /= of_node.len();
+            choice
+        }));
+        servers
+            .iter()
+            .map(move |&sequencer| Membership { sequencer, servers: chosen.clone() }.config())
+    })
 }
 
 /// What this node awaits, if `live` names it as a server but not in its present incarnation.

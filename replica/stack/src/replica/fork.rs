@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use stratum_store::Store;
 use stratum_types::{Position, wire};
 
 use super::{Condition, Replica};
 use crate::state::CURSOR;
-use crate::{Fault, LayerTxn};
+use crate::{Fault, Layer, LayerTxn, Tag};
 
 impl Replica {
     /// Gives `child` the state that this replica has at `position`, where a layer must be holding
@@ -22,6 +23,27 @@ impl Replica {
             self.shared.report(fault);
             false
         })
+    }
+
+    /// Like [`fork`](Self::fork), for a replica that stands at a gap in its log, and a `child` that no
+    /// replica has open. `prepare` does for the layer `L` what the entry of a fork would have, in the
+    /// copy alone. That is durable on return.
+    pub async fn fork_at_gap<L: Layer>(
+        &self,
+        child: Arc<dyn Store>,
+        start: Position,
+        prepare: impl FnOnce(&mut LayerTxn) -> Result<(), Fault> + Send + 'static,
+    ) -> Result<(), Fault> {
+        let _unreplaced = self.shared.replacing_store.lock().await;
+        let replica = self.clone();
+        let forking = move || {
+            let mut txn = LayerTxn::new(replica.stored()?, std::iter::empty());
+            txn.as_owner(Tag::of(L::NAME), prepare)?;
+            replica.hand_down(&mut txn, start)?;
+            child.fork_from(&*replica.shared.store, &mut txn.changes())?;
+            Ok(child.flush()?)
+        };
+        self.shared.peers.host().unblock(forking).await
     }
 
     /// A new child shard needs a snapshot as soon as it has looked at its log, and can then be
@@ -54,16 +76,12 @@ impl Replica {
             return Ok(false);
         };
         let is_unaudited = self.shared.is_unaudited.load(SeqCst);
-        let levels = self.levels.clone();
+        let replica = self.clone();
         let handing_down = move || {
             let mut txn = LayerTxn::new(view, std::iter::empty());
-            for (index, on_fork) in &levels.hooks.on_fork {
-                txn.as_owner(levels[*index].tag, on_fork)?;
-            }
-            Ok::<_, Fault>(txn)
+            replica.hand_down(&mut txn, start).map(|()| txn)
         };
-        let mut txn = self.shared.peers.host().isolate(handing_down).await?;
-        txn.put(CURSOR, wire::encode(&start));
+        let txn = self.shared.peers.host().isolate(handing_down).await?;
         let (origin, copy) = (Arc::clone(&self.shared.store), Arc::clone(&child.shared));
         let forking = move || {
             copy.is_unaudited.store(is_unaudited, SeqCst);
@@ -71,5 +89,13 @@ impl Replica {
         };
         child.shared.rescue(forking).await?;
         Ok(has_state().await)
+    }
+
+    fn hand_down(&self, txn: &mut LayerTxn, start: Position) -> Result<(), Fault> {
+        for (index, on_fork) in &self.levels.hooks.on_fork {
+            txn.as_owner(self.levels[*index].tag, on_fork)?;
+        }
+        txn.put(CURSOR, wire::encode(&start));
+        Ok(())
     }
 }

@@ -158,7 +158,7 @@ pub fn recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map(
     })
 }
 
-/// The end of a segment is trimmed away, and with it all that showed where that was.
+/// The end of a segment is trimmed away, and a restart hides what the next one's fingerprint covers.
 pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let node = scene.node(MEMBERS[0]);
@@ -169,6 +169,7 @@ pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), St
         MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
         append(log(), "trimmed".into()).await.expect("its servers run");
         sim.sleep(ms(3000)).await;
+        scene.restart_and_take_back(SECOND_FIVE[4]).await;
         node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
         let (position, text) = append(log(), "kept".into()).await.expect("its servers run");
         log().trim(position).await.expect("a majority runs");
@@ -176,6 +177,26 @@ pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), St
         scene.lose_saved_maps();
         let caveats = scene.lose_members_and_recover().await.caveats;
         assert!(caveats.iter().any(|it| it.contains("may have moved")), "{caveats:?}");
+        assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
+/// The map's last segment took no entry. The next has lost a server, so its fingerprint tells nothing.
+pub fn recover_is_sure_of_a_segment_that_stayed_empty(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        sim.sleep(ms(1000)).await;
+        node.move_shard(id, SECOND_FIVE.into()).await.expect("all is well");
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        sim.sleep(ms(1000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let servers = [&MEMBERS[..1], &SECOND_FIVE[..4]].concat();
+        node.move_shard(id, servers).await.expect("a majority runs");
+        let (position, text) = append(log(), "last".into()).await.expect("its servers run");
+        scene.lose_saved_maps();
+        let caveats = scene.lose_members_and_recover().await.caveats;
+        assert!(!caveats.iter().any(|it| it.contains("may have moved")), "{caveats:?}");
         assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
     })
 }
@@ -204,10 +225,36 @@ pub fn recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_an
     })
 }
 
-/// The log is trimmed past the seal, so nothing shows at which position the rows' segment begins.
+/// The log is trimmed past the seal, so no record shows at which position the rows' segment begins.
 pub fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of(
     sim: &Sim,
 ) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::OnTheMap)
+}
+
+/// The seal took in a server that had restarted, so no map has all that went into its fingerprint.
+pub fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::Forgotten)
+}
+
+/// The same, but the shard's machines stay up, so that server still knows of its earlier boots.
+pub fn recover_places_a_segment_by_the_boots_that_its_servers_remember(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::Remembered)
+}
+
+/// Who knows in which boots the servers were at the seal.
+#[derive(Clone, Copy, PartialEq)]
+enum Boots {
+    OnTheMap,
+    Remembered,
+    Forgotten,
+}
+
+fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
@@ -218,14 +265,24 @@ pub fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_o
             written.expect("a majority runs").expect("a plain put");
         };
         write("early".into()).await;
+        if boots != Boots::OnTheMap {
+            scene.restart_and_take_back(SECOND_FIVE[4]).await;
+        }
         node.reconfigure(SHARD, Change::because("a test says so")).await.expect("a majority runs");
         sim.sleep(ms(30_000)).await;
         for name in partitions() {
             write(name).await;
         }
         scene.lose_saved_maps();
-        let caveats = scene.lose_members_and_recover().await.caveats;
-        assert!(caveats.iter().any(|it| it.contains("s1 lacks its entries")), "{caveats:?}");
+        if boots == Boots::Remembered {
+            MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+            scene.cluster.release_all();
+        } else {
+            scene.lose_members();
+        }
+        let caveats = scene.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
+        assert_eq!(is_told, boots == Boots::Forgotten, "{caveats:?}");
         scene.assert_rows().await;
     })
 }
@@ -270,15 +327,42 @@ pub fn recover_finds_the_children_that_nothing_of_their_parent_tells_of(
 /// All that is left of the parent is from before it split twice, and nothing is left of the first
 /// child. So its rows come from the parent, and the second child's from its own stores.
 pub fn recover_finds_a_child_whose_elder_is_lost(sim: &Sim) -> Result<(), String> {
-    lose_every_other_child(sim, 1)
+    lose_every_other_child(sim, 1, Twist::None)
 }
 
 /// The same, and then again with a third child and a fourth.
 pub fn recover_finds_two_children_whose_elders_are_lost(sim: &Sim) -> Result<(), String> {
-    lose_every_other_child(sim, 2)
+    lose_every_other_child(sim, 2, Twist::None)
 }
 
-fn lose_every_other_child(sim: &Sim, pairs: usize) -> Result<(), String> {
+/// The members have heard of the first split, but not that it ended.
+pub fn recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_every_other_child(sim, 2, Twist::FirstSplitIsKnown)
+}
+
+/// The lost child has one of its own, which is younger than all of the parent's.
+pub fn recover_finds_the_child_of_a_lost_elder(sim: &Sim) -> Result<(), String> {
+    lose_every_other_child(sim, 1, Twist::ElderSplits)
+}
+
+/// The first `recover` is cut short at some moment after it has met the first of those children.
+pub fn recover_finds_two_children_whose_elders_are_lost_at_a_second_try(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_every_other_child(sim, 2, Twist::CutShort)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    None,
+    FirstSplitIsKnown,
+    ElderSplits,
+    CutShort,
+}
+
+fn lose_every_other_child(sim: &Sim, pairs: usize, twist: Twist) -> Result<(), String> {
     Scene::play(sim, 15, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
@@ -287,10 +371,18 @@ fn lose_every_other_child(sim: &Sim, pairs: usize) -> Result<(), String> {
         let range = dataset.ranges.iter().find(|it| it.shard == SHARD).expect("it has some");
         // Three names for each child, oldest first, and then for the parent.
         let (mut early, mut late, mut last_hash) = (Vec::new(), Vec::new(), range.last_hash);
+        let names_above = |kept: u64, last_hash| {
+            let names = (0..).map(|index| format!("p{index}"));
+            names.filter(move |it| (kept + 1..=last_hash).contains(&hash(it))).take(3)
+        };
         for child in 0..=2 * pairs {
             let kept = range.first_hash.midpoint(last_hash);
-            let names = (0..).map(|index| format!("p{index}"));
-            let names = names.filter(|it| (kept + 1..=last_hash).contains(&hash(it))).take(3);
+            if child == 0 && twist == Twist::ElderSplits {
+                let given_above = (kept + 1).midpoint(last_hash);
+                late.extend(names_above(given_above, last_hash));
+                last_hash = given_above;
+            }
+            let names = names_above(kept, last_hash);
             if child % 2 == 0 {
                 early.extend(names)
             } else {
@@ -307,20 +399,50 @@ fn lose_every_other_child(sim: &Sim, pairs: usize) -> Result<(), String> {
             sim.sleep(ms(12_000)).await;
         };
         write(&early).await;
-        let splitting = async |node: &Node| {
-            let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
-            for _ in 0..pairs {
-                node.split_shard(SHARD).await?;
-                let younger = node.split_shard(SHARD).await?;
-                node.move_shard(younger, THIRD_FIVE.into()).await?;
+        let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+        if twist == Twist::FirstSplitIsKnown {
+            drop(scene.split_until_forked(SECOND_FIVE[0]).await);
+        }
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        if twist != Twist::FirstSplitIsKnown {
+            sim.sleep(ms(3000)).await;
+        }
+        for _ in 0..pairs {
+            let elder = node.split_shard(SHARD).await.expect("a majority runs");
+            let mut kept = vec![node.split_shard(SHARD).await.expect("a majority runs")];
+            if twist == Twist::ElderSplits {
+                kept.push(node.split_shard(elder).await.expect("a majority runs"));
             }
-            write(&late).await;
-            scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
-            SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
-            scene.lose_saved_maps();
-            Ok::<_, AdminError>(())
-        };
-        scene.recover_after(splitting).await;
+            for shard in kept {
+                node.move_shard(shard, THIRD_FIVE.into()).await.expect("a majority runs");
+            }
+        }
+        write(&late).await;
+        scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.lose_saved_maps();
+        scene.lose_members();
+        if twist == Twist::FirstSplitIsKnown {
+            // That fork is made again, and starts another history at the same position.
+            let elder = LogId(stage.shards.len() as u32 + 1);
+            scene.system.digests.lock().retain(|key, _| key.0 != elder);
+        }
+        if twist == Twist::CutShort {
+            sim.sleep(ms(5000)).await;
+            let cutting = async {
+                while sim.marked("recover.child_replaced") == 0 {
+                    sim.sleep(ms(1)).await;
+                }
+                sim.sleep(ms(sim.below(2) * (1 << sim.below(14)))).await;
+            };
+            let node = scene.node(MEMBERS[4]);
+            tokio::select! {
+                biased;
+                () = cutting => {}
+                _ = node.recover() => {}
+            }
+        }
+        assert_eq!(scene.recover().await.caveats, [""; 0]);
         sim.sleep(ms(20_000)).await;
         assert!(!scene.node(MEMBERS[0]).is_splitting(SHARD));
         scene.assert_rows_of([late, early].concat()).await;
@@ -732,35 +854,34 @@ async fn append(log: VirtualLog, text: String) -> Option<(Position, String)> {
     Some((told.await.ok()?.ok()?, text))
 }
 
-/// One segment with very many servers stands in for thousands that were never trimmed. The sequencer
-/// is dead, and the chain has no room for the failover.
 pub fn a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer(
     sim: &Sim,
 ) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
-        let (log, meta) =
-            (scene.node(SECOND_FIVE[0]).log(SHARD), scene.node(MEMBERS[0]).meta().clone());
-        let log = log.expect("it is open");
         let table = scene.replica(SECOND_FIVE[0]).database::<Table>().expect("it has it");
         table.propose(&table::ballast("p".into())).await.expect("all run").expect("a plain put");
-        let (chain, end) = (log.chain(), log.barrier().await.expect("all run"));
-        drop((log, table));
-        let dead = chain.live().config.sequencer.expect("it is native");
-        let padded = |count: usize| {
-            let many = SECOND_FIVE.into_iter().chain((1 << 20..).map(NodeId).take(count));
-            let long = native::founding(many.collect(), dead);
-            let chain = chain.extended(chain.live().offset(end), long, "");
-            chain.extended(Offset::ZERO, native::founding(SECOND_FIVE.into(), dead), "").encode()
-        };
-        let room = REGISTER_BYTES_MAX - 64 - padded(100_000).len();
-        let full = padded(100_000 + room / (padded(100_001).len() - padded(100_000).len()));
-        scene.kill(dead);
-        let version = meta.read(&chain_key(SHARD)).await.expect("it is up").version;
-        meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+        drop(table);
+        scene.fill_chain_and_kill_sequencer().await;
         sim.sleep(ms(40_000)).await;
         let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
         assert_eq!(shard.down, None);
+    })
+}
+
+/// An unreleased child forbids a trim, and the entry that would release it needs one.
+pub fn a_shard_whose_chain_fills_during_a_split_comes_back(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        drop(scene.split_until_forked(SECOND_FIVE[0]).await);
+        scene.fill_chain_and_kill_sequencer().await;
+        sim.sleep(ms(60_000)).await;
+        let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
+        assert_eq!(shard.down, None);
+        assert!(!scene.node(MEMBERS[0]).is_splitting(SHARD));
+        scene.cluster.release_all();
+        scene.cluster.expect_health("after the split").await;
+        scene.assert_rows().await;
     })
 }
 
@@ -841,6 +962,34 @@ impl Scene {
         outcome
     }
 
+    /// One segment with very many servers stands in for thousands that were never trimmed. The chain
+    /// then has no room for the failover.
+    async fn fill_chain_and_kill_sequencer(&self) {
+        let (log, meta) =
+            (self.node(SECOND_FIVE[0]).log(SHARD), self.node(MEMBERS[0]).meta().clone());
+        let log = log.expect("it is open");
+        let (chain, end) = (log.chain(), log.barrier().await.expect("all run"));
+        drop(log);
+        let dead = chain.live().config.sequencer.expect("it is native");
+        let padded = |count: usize| {
+            let many = SECOND_FIVE.into_iter().chain((1 << 20..).map(NodeId).take(count));
+            let long = native::founding(many.collect(), dead);
+            let chain = chain.extended(chain.live().offset(end), long, "");
+            chain.extended(Offset::ZERO, native::founding(SECOND_FIVE.into(), dead), "").encode()
+        };
+        let room = REGISTER_BYTES_MAX - 64 - padded(100_000).len();
+        let full = padded(100_000 + room / (padded(100_001).len() - padded(100_000).len()));
+        self.kill(dead);
+        let version = meta.read(&chain_key(SHARD)).await.expect("it is up").version;
+        meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+    }
+
+    /// Its logs have a segment with its new boot by the time that this returns.
+    async fn restart_and_take_back(&self, node: NodeId) {
+        self.cluster.machine(node).kill();
+        self.cluster.sim.sleep(ms(10_000)).await;
+    }
+
     /// As if the nodes had run a build that saves none.
     fn lose_saved_maps(&self) {
         self.cluster.nodes.iter().for_each(|&it| self.kill(it));
@@ -879,10 +1028,14 @@ impl Scene {
     }
 
     async fn lose_members_and_recover(&self) -> Recovered {
+        self.lose_members();
+        self.recover().await
+    }
+
+    fn lose_members(&self) {
         self.cluster.nodes.iter().for_each(|&node| self.cluster.machine(node).lose_power());
         MEMBERS[..3].iter().for_each(|&node| self.cluster.machine(node).wipe());
         self.cluster.release_all();
-        self.recover().await
     }
 
     async fn recover(&self) -> Recovered {

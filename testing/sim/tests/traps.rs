@@ -13,7 +13,11 @@ fn every_trap_can_still_be_planted() {
     let applies = |patch: &Path| {
         let mut git = Command::new("git");
         git.args(["apply", "--check", "--unidiff-zero"]).arg(patch).current_dir(sim.join("../.."));
-        git.status().expect("git is installed").success()
+        // Lines that replace none would go in by their number, whatever has moved there.
+        let text = fs::read_to_string(patch).unwrap();
+        let is_anchored =
+            text.lines().all(|line| !(line.starts_with("@@") && line.contains(",0 +")));
+        is_anchored && git.status().expect("git is installed").success()
     };
     let stale: Vec<_> = patches.iter().filter(|patch| !applies(patch)).collect();
     assert!(

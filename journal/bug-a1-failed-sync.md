@@ -59,3 +59,5 @@ By a helper who had no hand in the fix.
   never written again.
 - `crashes.rs` is as strict. Three tests follow a mark's new name. The fourth expects `file_replaced` for `file_recycled`, since a spare from
   before a start is now removed. No assertion, seed or workload changed.
+- Run, by a second helper: `faults_that_come_together_leave_a_prefix_of_the_writes` mixes full disks, failed syncs, failed reads, kills and losses
+  of power, also in up to three starts in a row. All of 3,000 seeds passed.

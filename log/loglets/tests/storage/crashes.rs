@@ -209,3 +209,44 @@ fn a_seed_replays_exactly() {
     };
     assert_eq!(run(), run());
 }
+
+fn plan_faults(Rig { sim, machine, .. }: &Rig) {
+    machine.set_disk_full(sim.chance(0.25));
+    machine.set_sync_failing(sim.chance(0.4));
+    match sim.below(4) {
+        0 => machine.fail_reads(*sim.pick(&[1, 2, 5, u32::MAX])),
+        1 => machine.fail_read_after(sim.below(12) as u32),
+        _ => {}
+    }
+    match sim.below(4) {
+        0 | 1 => machine.kill_after_disk_calls(sim.below(12) as u32),
+        2 => machine.lose_power_after_disk_calls(sim.below(12) as u32),
+        _ => {}
+    }
+}
+
+#[test]
+fn faults_that_come_together_leave_a_prefix_of_the_writes() {
+    let paths = ["storage.unsaved_commit_dropped", "storage.chunk_restored"];
+    with_seeds(&paths, async |mut rig| {
+        for _ in 0..8 {
+            rig.machine.fail_reads(*rig.sim.pick(&[0, 0, 2, 10, u32::MAX]));
+            rig.churn(rig.sim.below(120)).await;
+            if rig.sim.chance(0.3) {
+                rig.settle().await;
+            }
+            plan_faults(&rig);
+            rig.churn(rig.sim.below(60)).await;
+            end_the_process(&rig);
+            for _ in 0..rig.sim.below(4) {
+                let host = rig.machine.boot();
+                rig.machine.fail_reads(0);
+                plan_faults(&rig);
+                try_open(&host, &Settings::tiny()).await;
+                end_the_process(&rig);
+            }
+            rig.machine.fail_reads(0);
+            rig.restart().await;
+        }
+    });
+}

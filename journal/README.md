@@ -201,6 +201,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The Rust client kept calls on nodes that it had lost](bug-new-calls-stay-on-lost-nodes.md)
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
+- [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers pass for an overload (open)](bug-new-few-slow-peers-pass-for-an-overload.md)
 - [A bit that flipped during a flush got a good checksum, and was served](bug-new-flipped-bit-in-a-flush.md)

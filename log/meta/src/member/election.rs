@@ -21,6 +21,9 @@ const PRE_VOTE_TIME_MAX: Duration = Duration::from_secs(2);
 const BID_TIME_MAX: Duration = Duration::from_secs(3);
 /// How long a polled member gives a leader that the candidate has already found to be down.
 const SECOND_OPINION_TIME_MAX: Duration = Duration::from_millis(100);
+/// Between these, a candidate waits for further support as long as its majority took.
+const SPARE_WAIT_MIN: Duration = Duration::from_millis(2);
+const SPARE_WAIT_MAX: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PreVote {
@@ -49,7 +52,7 @@ pub struct Candidacy(Mutex<Bid>);
 struct Bid {
     /// The candidate's ballot before it polled.
     before: Option<Ballot>,
-    /// Of a bare majority, less those whose votes are in.
+    /// Of a majority or more, less those whose votes are in.
     stamps: BTreeMap<MemberId, Stamp>,
     expires: Instant,
 }
@@ -89,7 +92,7 @@ impl Member {
             |id| async move { (id, self.call(id, pre_vote.clone(), PRE_VOTE_TIME_MAX).await) };
         let others = me.membership.voter_ids().filter(|&id| id != self.id);
         let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
-        let (mut stamps, mut last_resort) = (BTreeMap::new(), Vec::new());
+        let (mut stamps, mut last_resort, began) = (BTreeMap::new(), Vec::new(), self.host().now());
         while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {
             if asking.is_empty() {
                 stamps.extend([last_resort.pop()?]);
@@ -105,6 +108,17 @@ impl Member {
             }
             asking = rest;
         }
+        // A disk that has only just begun to hang gives its support, and then no vote.
+        let gathering_spares = async {
+            while !asking.is_empty() {
+                let ((voter, support), _, rest) = select_all(asking).await;
+                let sound = support.filter(|support| !support.has_doubtful_disk);
+                stamps.extend(sound.map(|support| (voter, support.stamp)));
+                asking = rest;
+            }
+        };
+        let wait = (self.host().now() - began).clamp(SPARE_WAIT_MIN, SPARE_WAIT_MAX);
+        let _ = self.host().timeout(wait, gathering_spares).await;
         let expires = self.host().now() + self.patience.stretch(BID_TIME_MAX);
         *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
         self.host().metrics().counter("meta_campaigns", "MetaStore elections stood in").inc();

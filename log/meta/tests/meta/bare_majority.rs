@@ -221,6 +221,21 @@ fn an_election_does_not_count_on_a_disk_that_has_only_begun_to_hang() {
     });
 }
 
+/// No write has shown yet that it hangs, so it supports the candidate like any other.
+#[test]
+fn an_election_does_not_wait_for_a_disk_that_hangs_as_the_leader_dies() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [asker, .., hung]: [u32; 4] = cluster.others(&[leader]);
+        cluster.sim.sleep(millis(1000)).await;
+        cluster.machine(hung).set_disk_hung(true);
+        cluster.machine(leader).kill();
+        let began = cluster.sim.elapsed();
+        cluster.put(asker, "k", "after").await.unwrap();
+        assert!(cluster.sim.elapsed() - began < millis(1000));
+    });
+}
+
 #[test]
 fn a_sealed_out_node_that_comes_back_empty_is_not_healthy_until_it_votes() {
     for_seeds(0..10, 3, async |cluster| {

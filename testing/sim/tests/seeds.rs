@@ -29,7 +29,7 @@ fn assert_reached(report: &Report, area: &str, paths: &str) {
 
 #[test]
 fn the_log_keeps_its_promises() {
-    let report = run(stratum_sim::log::simulate, 48);
+    let report = run(stratum_sim::log::simulate, 96);
     assert_reached(&report, "fault", FAULTS);
     assert_reached(&report, "operator", "sealed moved abandoned trimmed");
     assert_reached(&report, "log", "failover appends_sent_again barrier_started_over swap_lost");

@@ -52,8 +52,10 @@ pub struct Candidacy(Mutex<Bid>);
 struct Bid {
     /// The candidate's ballot before it polled.
     before: Option<Ballot>,
-    /// Of a majority or more, less those whose votes are in.
+    /// Of a bare majority, less those whose votes are in.
     stamps: BTreeMap<MemberId, Stamp>,
+    /// Of its other supporters. They are asked too, but nobody waits for them.
+    spares: BTreeMap<MemberId, Stamp>,
     expires: Instant,
 }
 
@@ -61,7 +63,8 @@ impl Candidacy {
     /// A stamp of `voter`'s that was collected before `ballot` began.
     pub fn stamp(&self, voter: MemberId, ballot: Ballot) -> Option<Stamp> {
         let bid = self.0.lock();
-        bid.stamps.get(&voter).copied().filter(|_| Some(ballot) > bid.before)
+        let stamp = bid.stamps.get(&voter).or(bid.spares.get(&voter));
+        stamp.copied().filter(|_| Some(ballot) > bid.before)
     }
 
     pub fn answered(&self, voter: MemberId, ballot: Ballot) {
@@ -109,18 +112,18 @@ impl Member {
             asking = rest;
         }
         // A disk that has only just begun to hang gives its support, and then no vote.
+        let mut spares = BTreeMap::from_iter(last_resort);
         let gathering_spares = async {
             while !asking.is_empty() {
                 let ((voter, support), _, rest) = select_all(asking).await;
-                let sound = support.filter(|support| !support.has_doubtful_disk);
-                stamps.extend(sound.map(|support| (voter, support.stamp)));
+                spares.extend(support.map(|support| (voter, support.stamp)));
                 asking = rest;
             }
         };
         let wait = (self.host().now() - began).clamp(SPARE_WAIT_MIN, SPARE_WAIT_MAX);
         let _ = self.host().timeout(wait, gathering_spares).await;
         let expires = self.host().now() + self.patience.stretch(BID_TIME_MAX);
-        *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
+        *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, spares, expires };
         self.host().metrics().counter("meta_campaigns", "MetaStore elections stood in").inc();
         self.raft.trigger().elect(false).await.ok()
     }

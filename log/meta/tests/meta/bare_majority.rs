@@ -221,19 +221,26 @@ fn an_election_does_not_count_on_a_disk_that_has_only_begun_to_hang() {
     });
 }
 
-/// No write has shown yet that it hangs, so it supports the candidate like any other.
+/// No write has shown yet that it hangs, so it looks better than one that was slow a moment ago.
 #[test]
 fn an_election_does_not_wait_for_a_disk_that_hangs_as_the_leader_dies() {
-    for_seeds(0..20, 5, async |cluster| {
-        let leader = cluster.found(5).await;
-        let [asker, .., hung]: [u32; 4] = cluster.others(&[leader]);
-        cluster.sim.sleep(millis(1000)).await;
-        cluster.machine(hung).set_disk_hung(true);
-        cluster.machine(leader).kill();
-        let began = cluster.sim.elapsed();
-        cluster.put(asker, "k", "after").await.unwrap();
-        assert!(cluster.sim.elapsed() - began < millis(1000));
-    });
+    for was_one_slow in [false, true] {
+        for_seeds(0..20, 5, async |cluster| {
+            let leader = cluster.found(5).await;
+            let [asker, slow, _, hung]: [u32; 4] = cluster.others(&[leader]);
+            if was_one_slow {
+                cluster.machine(slow).set_disk_latency(millis(1100)..millis(1200));
+                cluster.sim.sleep(millis(1500)).await;
+                cluster.machine(slow).set_disk_latency(millis(1)..millis(2));
+            }
+            cluster.sim.sleep(millis(1500)).await;
+            cluster.machine(hung).set_disk_hung(true);
+            cluster.machine(leader).kill();
+            let began = cluster.sim.elapsed();
+            cluster.put(asker, "k", "after").await.unwrap();
+            assert!(cluster.sim.elapsed() - began < millis(1000));
+        });
+    }
 }
 
 #[test]

@@ -21,6 +21,9 @@ const PRE_VOTE_TIME_MAX: Duration = Duration::from_secs(2);
 const BID_TIME_MAX: Duration = Duration::from_secs(3);
 /// How long a polled member gives a leader that the candidate has already found to be down.
 const SECOND_OPINION_TIME_MAX: Duration = Duration::from_millis(100);
+/// Between these, a candidate waits for further support as long as its majority took.
+const SPARE_WAIT_MIN: Duration = Duration::from_millis(2);
+const SPARE_WAIT_MAX: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PreVote {
@@ -51,6 +54,8 @@ struct Bid {
     before: Option<Ballot>,
     /// Of a bare majority, less those whose votes are in.
     stamps: BTreeMap<MemberId, Stamp>,
+    /// Of its other supporters. They are asked too, but nobody waits for them.
+    spares: BTreeMap<MemberId, Stamp>,
     expires: Instant,
 }
 
@@ -58,7 +63,8 @@ impl Candidacy {
     /// A stamp of `voter`'s that was collected before `ballot` began.
     pub fn stamp(&self, voter: MemberId, ballot: Ballot) -> Option<Stamp> {
         let bid = self.0.lock();
-        bid.stamps.get(&voter).copied().filter(|_| Some(ballot) > bid.before)
+        let stamp = bid.stamps.get(&voter).or(bid.spares.get(&voter));
+        stamp.copied().filter(|_| Some(ballot) > bid.before)
     }
 
     pub fn answered(&self, voter: MemberId, ballot: Ballot) {
@@ -89,7 +95,7 @@ impl Member {
             |id| async move { (id, self.call(id, pre_vote.clone(), PRE_VOTE_TIME_MAX).await) };
         let others = me.membership.voter_ids().filter(|&id| id != self.id);
         let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
-        let (mut stamps, mut last_resort) = (BTreeMap::new(), Vec::new());
+        let (mut stamps, mut last_resort, began) = (BTreeMap::new(), Vec::new(), self.host().now());
         while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {
             if asking.is_empty() {
                 stamps.extend([last_resort.pop()?]);
@@ -105,8 +111,19 @@ impl Member {
             }
             asking = rest;
         }
+        // A disk that has only just begun to hang gives its support, and then no vote.
+        let mut spares = BTreeMap::from_iter(last_resort);
+        let gathering_spares = async {
+            while !asking.is_empty() {
+                let ((voter, support), _, rest) = select_all(asking).await;
+                spares.extend(support.map(|support| (voter, support.stamp)));
+                asking = rest;
+            }
+        };
+        let wait = (self.host().now() - began).clamp(SPARE_WAIT_MIN, SPARE_WAIT_MAX);
+        let _ = self.host().timeout(wait, gathering_spares).await;
         let expires = self.host().now() + self.patience.stretch(BID_TIME_MAX);
-        *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
+        *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, spares, expires };
         self.host().metrics().counter("meta_campaigns", "MetaStore elections stood in").inc();
         self.raft.trigger().elect(false).await.ok()
     }

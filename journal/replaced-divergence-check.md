@@ -29,5 +29,9 @@ after its row's update. That gap has [since been mended](bug-new-flipped-bit-in-
 
 ## Checked
 By reading, by a helper who did not write it. The rounds and limits are the old ones, and it asks more about the damage. It was weaker in two ways:
-- It struck only between flushes, which stepped round a real bug. Plain rounds now strike at any moment. That change has not been run.
-- Its load only writes and reads back at the end, while the referee checks each answer. That is still so, and only the run of the old script with forging covers it.
+- It struck only between flushes, which stepped round a real bug. Plain rounds now strike at any moment.
+- Its load only writes and reads back at the end, while the referee checks each answer. It now has [a load that does](../testing/promises/judged_load.py).
+
+A second such helper added that load, and found no other weakness. It has transactions, conditional writes, adds, retries, gets and scans, and the namespace's gets and sets, at
+a higher rate than the referee's 500 a second. It caught each of four planted faults: a stale row, a stale node, a torn scan and an add that counted twice.
+At 76c6a63b both forms passed with both changes, and so did both of the old script, with its referee and the forging added. **The frozen script still gives no verdict.**

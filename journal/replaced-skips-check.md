@@ -18,4 +18,7 @@ It passed twice at e6bd3b3, and each run needed `--without`. So did the old scri
 ## Checked
 By reading, by a helper who did not write it. The load, limits and checks are the old ones, and the old script was wrong. `--without` is no wider than the runbook's, except that a status
 call which fails excuses every struck node in that round. It was weaker in one way: its last loss of two disks took any two nodes, where the old one always took a sequencer or
-the MetaStore's leader. It now does so too. That change has not been run.
+the MetaStore's leader. It now does so too.
+
+A second such helper closed that exception. A status is now asked of node after node, and a node that was once seen stuck is not excused, even if the skip has
+since cleared the status. At 76c6a63b it passed with both changes. So did the frozen `skips`, which won its race.

@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 from common import Cluster, Load, fail, log_of, need, say, verdict, wait_for
+from judged_load import JudgedLoad
 
 SECONDS_MAX = 10  # The promise is "about two".
 KEY_BYTES_MAX = 200
@@ -127,11 +128,12 @@ def run(rounds):
     cluster = Cluster(shards=1)
     for table in ("t", "damaged"):
         cluster.ok("PUT", f"/v1/tables/{table}")
-    load = Load(cluster, pause=0.02)
+    load, judged = Load(cluster, pause=0.02), JudgedLoad(cluster)
     need(is_young or wait_for(lambda: cluster.shard()["trimmed"], 60), "the log is not trimmed")
     times = [strike(cluster, *it) for it in rounds]
-    if problems := [it for it in (load.lost(), *(f"{node} panicked" for node in cluster.nodes if "panicked" in log_of(node))) if it]:
+    if problems := [it for it in (load.lost(), judged.problem(), *(f"{node} panicked" for node in cluster.nodes if "panicked" in log_of(node))) if it]:
         fail("; ".join(problems))
+    say(judged.reads, "reads were judged beside it")
     cluster.shut_down()
     return times
 

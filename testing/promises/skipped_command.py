@@ -43,7 +43,9 @@ def keep_adding():
 
 
 def stuck():
-    return (cluster.status(random.choice(cluster.nodes)) or {"shards": [{}]})["shards"][0].get("stuck", {})
+    """Asks node after node: a status that fails must not excuse anybody."""
+    status = need(wait_for(lambda: cluster.status(*random.sample(cluster.nodes, 5)), 20), "no node gives a status")
+    return {*status["shards"][0].get("stuck", {})}
 
 
 def skip(excused=()):
@@ -97,10 +99,10 @@ def strike(fault, victims):
 adds, is_running = [], True
 clients = [in_background(keep_adding) for _ in range(6)]
 for fault, count in random.sample([(kill, 2), (cut_power, 2), (cut_power, 5), (wipe, 2), (roll_back, 1)], 5):
-    need(wait_for(lambda: call("POST", "panic")[0] != 503, 20) and wait_for(stuck, 20), "the shard is not stuck")
+    seen_stuck = need(wait_for(lambda: call("POST", "panic")[0] != 503, 20) and wait_for(stuck, 20), "the shard is not stuck")
     skipping = in_background(skip)
     time.sleep(random.uniform(0, 0.3))
-    proven = set() if fault in (wipe, roll_back) else {*stuck()}
+    proven = set() if fault in (wipe, roll_back) else seen_stuck | stuck()
     excused = strike(fault, random.sample(cluster.nodes, count)) - proven
     skipping.join()
     if not wait_for(lambda: skip(excused), 60, pause=1):

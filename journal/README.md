@@ -210,6 +210,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A store that was tried again still had four ways past its audit](bug-new-four-ways-past-the-audit.md)
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [A shard with a full chain could not be trimmed](bug-new-full-chain-of-a-shard.md)
+- [Status stopped saying that a server's disk was full](bug-new-full-disk-not-named.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)

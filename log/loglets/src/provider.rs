@@ -150,7 +150,10 @@ impl LogletProvider for Loglets {
             return Some(loss.to_string());
         }
         let chain = self.copies.chain(log)?;
-        native::backlog(&self.copies.peers, &chain.live().config).or(self.copies.backlog(log))
+        let standing = native::backlog(&self.copies.peers, &chain.live().config);
+        let copies = self.copies.backlog(log);
+        // No segment takes it back while its storage has stopped, so that is what there is to mend.
+        if self.copies.storage.has_failed() { copies.or(standing) } else { standing.or(copies) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_log::AppendError;
+use stratum_log::{AppendError, Change};
 use stratum_types::NodeId;
 
 use crate::cluster::{Cluster, FIVE, ms, segment, simulate, simulate_seeds};
@@ -112,6 +112,18 @@ fn a_sequencer_whose_disk_fails_hands_over() {
         let status = cluster.log(1).status();
         assert!(status.sequencer != Some(NodeId(1)) && !status.current, "{status:?}");
         cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_server_that_is_left_out_for_its_disk_goes_on_saying_what_is_wrong_with_that() {
+    simulate(&["log.failover"], async |cluster| {
+        stall_after(cluster, || cluster.machine(1).set_sync_failing(true)).await;
+        cluster.append(1, 5).await;
+        cluster.log(2).reconfigure(Change::because("any later seal")).await.unwrap();
+        cluster.sim.sleep(ms(5000)).await;
+        let awaiting = cluster.log(1).status().awaiting.unwrap();
+        assert!(awaiting.contains("on n1, log storage has stopped"), "{awaiting}");
     });
 }
 

@@ -1,7 +1,7 @@
 # New: status stopped saying that a server's disk was full
 
 ## How it showed
-`chaos::full_disk` failed in one run of seven, on a busy machine. The sequencer's disk filled up, and for two minutes all that status said of
+`chaos::full_disk` failed in one run of eight, on a busy machine. The sequencer's disk filled up, and for two minutes all that status said of
 that node's part in the shard was that it "awaits a segment that takes it back".
 
 ## Cause

@@ -1,7 +1,7 @@
 # New: status stopped saying that a server's disk was full
 
 ## How it showed
-`chaos::full_disk` failed in one run of eight, on a busy machine. The sequencer's disk filled up, and for two minutes all that status said of
+`chaos::full_disk` failed in one run of thirty, on a busy machine. The sequencer's disk filled up, and for two minutes all that status said of
 that node's part in the shard was that it "awaits a segment that takes it back".
 
 ## Cause
@@ -13,6 +13,7 @@ While a server's log storage has stopped, that is what it tells of (`backlog` in
 
 ## Tests
 `a_server_that_is_left_out_for_its_disk_goes_on_saying_what_is_wrong_with_that` was seen to fail, with the same words.
+With the fix the scenario passed 30 times of 30.
 
 ## Cost
 None.

@@ -28,7 +28,7 @@ leave it running. That half is `an_operator_loses_nothing_if_the_last_of_the_cor
 If the last of the core is killed after the others' disks are lost, and before those that were sealed out are back, the store waits for `stratum recover`. A reboot there
 always did, and so did e51ed8b once it had sealed a member out. No rule can have both: every disk and machine that is left holds just what it would after such a move.
 `the_last_of_the_core_may_be_killed_as_the_others_lose_their_disks` shows the wait, and is expected to fail.
-It is new for two that were away for three to ten seconds, which e51ed8b had not yet sealed out. The wait also covers the round trip after the third part of the fix, until
+It is new for two that were away for three to ten seconds, which e51ed8b had not yet sealed out (reasoned, not run). The wait also covers the round trip after the third part of the fix, until
 the member has collected its new tokens.
 
 ## What is left
@@ -47,9 +47,10 @@ Then a helper who had no part in it:
 
 - **The first two parts still lost the write**, with one old disk and no lost message. The one that moved gave up the core on its second machine, where a slow disk and a
   distant node held up its new tokens. It went back when the others had its snapshot. The third part mends that, and has not been attacked by another.
+  A temporary variant with three members or five, more restarts and random timing then passed 600 runs.
 - **The changed test is sound.** The half that was taken out ends in the same disks as `check_move_within_a_lost_core`, and only the lost nodes saw the difference.
   Their machines' watermarks may remain, but a reboot or a new machine ends those too, and nothing says how far a disk got elsewhere. A move can be as brief as a kill, so
   time does not tell either. Only a member that stays up until the others are back can know, and that half was kept, with all 20 seeds.
 - **No other wait was found.** Fourteen scripts of A2, D6 and D7 passed on real processes.
-- **The model** now has a move beside two lost disks, as `move_within_a_lost_core` (509,251 states, one ballot). `PollerGivesUpCore` and `TokensOutliveCore` each undo one of the first two parts,
-  and a ballot is won twice. It copies a log whole, so the third part rests on its test.
+- **The model** now has a move beside two lost disks, as `move_within_a_lost_core` (509,277 states, one ballot). `PollerGivesUpCore` and `TokensOutliveCore` each undo one of the first two parts,
+  and a ballot is won twice. With two ballots, by hand, no promise broke in 95.6 million states. It copies a log whole, so the third part rests on its test.

@@ -114,20 +114,29 @@ impl MetaStore {
         Some(())
     }
 
-    /// Three of the four are a majority of the five too.
+    /// As a candidate or a leader counts, which is one of those that agree.
     pub(super) fn is_majority(
         &self,
         state: &State,
         log: Log,
         agrees: impl Fn(&Member) -> bool,
     ) -> bool {
+        let counts_widely = |it: &Member| {
+            agrees(it) && it.has_given_up_core && matches!(it.role, Role::Candidate | Role::Leader)
+        };
+        self.is_quorum(state, log, state.count(counts_widely) > 0, agrees)
+    }
+
+    /// Three of the four are a majority of the five too.
+    pub(super) fn is_quorum(
+        &self,
+        state: &State,
+        log: Log,
+        is_core_given_up: bool,
+        agrees: impl Fn(&Member) -> bool,
+    ) -> bool {
         if state.voters(log).narrows() {
-            let counts_widely = |it: &Member| {
-                agrees(it)
-                    && it.has_given_up_core
-                    && matches!(it.role, Role::Candidate | Role::Leader)
-            };
-            let is_wide = state.voters(log) == Voters::Wide || state.count(counts_widely) > 0;
+            let is_wide = state.voters(log) == Voters::Wide || is_core_given_up;
             return state.count(&agrees) >= MAJORITY
                 && (is_wide || state.is_majority_of_core(agrees));
         }

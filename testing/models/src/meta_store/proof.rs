@@ -12,7 +12,6 @@
 
 use super::state::{Log, Member, Poll, Role, Round, State};
 use super::{MetaStore, Voters, Weakening::*};
-use crate::quorum::MAJORITY;
 use crate::{require, spend};
 
 impl MetaStore {
@@ -60,8 +59,7 @@ impl MetaStore {
         state.members[poller].role = Role::Polling(poll);
         let confirms = |other: &Member| other.answered.contains(poll.id);
         let is_wide = poll.is_wide || state.members[poller].has_given_up_core;
-        if (self.is_majority(state, poll.best, confirms)
-            || (is_wide && state.count(confirms) >= MAJORITY))
+        if self.is_quorum(state, poll.best, is_wide, confirms)
             && !self.may_have_rejoined_unseen(state, poller, poll)
         {
             state.assume(poller, Role::Follower);

@@ -99,6 +99,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
 - [The audit's multi that is too much work was no longer too much](replaced-multi-in-the-audit.md)
 - [The customer's `power` and `mayhem` give no verdict, and `power_in_bulk` replaces the two scenarios at fault](replaced-power-in-bulk.md)
+- [The simulations' fourth ending took seeds from the other three](replaced-ending-of-the-simulations.md)
 - [`testing/promises/room.py` filled a disk under a compaction](replaced-scene-of-room.md)
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)

@@ -15,6 +15,8 @@ fn run(simulation: Simulation, seeds: u64) -> Report {
         true => runner::replay(simulation, sim),
         false => simulation(sim),
     };
+    // A run has one of four endings, and `seeds` were chosen for three. Each keeps its share.
+    let seeds = (4 * seeds).div_ceil(3);
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     assert!(report.leaks.is_empty(), "these seeds leaked: {:?}", report.leaks);

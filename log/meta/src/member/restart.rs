@@ -94,7 +94,13 @@ impl Member {
     /// Only a member that can write answers. Else the asker would begin a fence that cannot end,
     /// and have no proof for its next restart until it had collected the tokens again.
     pub(super) async fn answer_survey(&self, Survey { node, boot }: Survey) -> Option<Report> {
-        if self.gate.hear_of_restart(node, boot).await {
+        let is_news = tokio::select! {
+            biased;
+            is_news = self.gate.hear_of_restart(node, boot) => is_news,
+            // A vote holds the stamp until it is written.
+            () = self.host().until_disk_hangs() => return None,
+        };
+        if is_news {
             let unchanged = self.storage.read(|contents| contents.issued.of(node));
             self.storage.change(Change::Issue(node, unchanged));
         }

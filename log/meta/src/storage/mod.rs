@@ -64,6 +64,7 @@ impl Storage {
     }
 
     pub fn replace(&self, contents: Contents) {
+        self.state.lock().past_memberships.clear();
         self.rewrite(|old| *old = contents);
     }
 
@@ -72,7 +73,6 @@ impl Storage {
         let mut state = self.state.lock();
         edit(&mut state.contents);
         state.rewrite = true;
-        state.past_memberships.clear();
     }
 
     /// It replaces the file, so that builds that do not know of rollbacks can read it again.

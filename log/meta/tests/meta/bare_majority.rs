@@ -243,6 +243,23 @@ fn an_election_does_not_wait_for_a_disk_that_hangs_as_the_leader_dies() {
     }
 }
 
+/// The election asks the hung one for a vote. The restart's fence does wait for it, for two seconds.
+#[test]
+fn a_survey_does_not_wait_for_a_vote_that_hangs() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [hung, successor, restarted, _] = cluster.others(&[leader]);
+        cluster.sim.sleep(millis(1000)).await;
+        cluster.machine(hung).set_disk_hung(true);
+        cluster.sim.sleep(millis(2500)).await;
+        let to = NodeId(successor);
+        cluster.on(successor, async move |meta| meta.hand_over_leadership(to).await).await.unwrap();
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.boot(restarted).await;
+        assert!(cluster.until_caught_up([restarted]).await < millis(3000));
+    });
+}
+
 #[test]
 fn a_sealed_out_node_that_comes_back_empty_is_not_healthy_until_it_votes() {
     for_seeds(0..10, 3, async |cluster| {

@@ -95,6 +95,29 @@ fn two_disks_of_the_core_may_be_lost_while_the_other_two_members_are_killed() {
     });
 }
 
+/// Their proofs need the memberships that they missed, which by then are only in its memory.
+#[test]
+fn two_that_were_killed_keep_their_proofs_if_the_core_is_given_up_before_they_meet() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.sim.sleep(millis(1_000)).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        [d, e].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(5_000)).await;
+        for _ in 0..50 {
+            cluster.put(kept, "k", "acknowledged").await.unwrap();
+        }
+        [b, c].iter().for_each(|&node| cluster.machine(node).wipe());
+        cluster.cut_both_ways(d, e);
+        for node in [b, c, d, e] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.next_mark("meta.core_given_up").await;
+        cluster.sim.heal_all();
+        check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
+    });
+}
+
 /// An open bug: see `journal/bug-new-lost-core-hid-a-move.md`.
 #[test]
 #[should_panic = "waited in vain until all are caught up"]

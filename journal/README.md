@@ -218,6 +218,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [A shard with a full chain could not be trimmed](bug-new-full-chain-of-a-shard.md)
 - [Status stopped saying that a server's disk was full](bug-new-full-disk-not-named.md)
+- [New: to give up the core cost the others their proofs](bug-new-given-up-core-dropped-memberships.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)

@@ -21,3 +21,13 @@ with only the wait. The seed passes.
 ## Cost
 An election takes up to 20 ms longer, until the last member that is not known to be down has answered. If the sound one is slower than
 that, the bid still has to run out.
+
+## Attacked
+By a helper who had no part in it.
+
+- **The rule for stamps holds for spares** (by reading). They are all in before the ballot begins, and pass the same test against the candidate's earlier ballot. A spare that restarts
+  has a new stamp. If it forgets a vote, its survey has seen that ballot, or has changed a stamp in every majority, however many were asked.
+- **A restart beside a hung disk took 4 s, where it had taken 2.** A vote holds the stamp until it is written, and a hung disk was now always asked for one. Each survey then ran
+  out of time there. That member now refuses the survey, as was meant. `a_survey_does_not_wait_for_a_vote_that_hangs` was seen to fail without that.
+- **One delay is as it was.** A disk hangs through one election, the new leader dies, and two of the other three disks were slow a moment ago. A write
+  then failed after about 2 s, with this fix and without it. It seems that the candidate waits for the hung one's answer before it counts the slow.

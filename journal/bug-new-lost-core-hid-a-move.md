@@ -36,8 +36,11 @@ After `stratum recover` without two of the core, those two may return while the 
 with the old store until another member answers. What they acknowledge meanwhile is lost. It takes only one old disk, though one from across a recovery.
 `a_core_that_an_operator_went_on_without_does_not_go_on_when_it_returns` shows it, and is expected to fail.
 
-The three cannot tell it from a loss of power beside two long dead, after which they must serve. So only `recover` could prevent it. To demand most of the core is not
-enough, since the survivors may never have heard of one. It would have to demand four of five nodes, if only empty, where the runbook promises three. That was not tried.
+No rule mends it without breaking another promise. The test starts the three on what their disks held at one instant, with empty memories, and nobody else answers. Had
+they merely lost power at that instant, they would have the very same, and [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost)
+has them serve: three are enough, "however they restarted, if they had been serving without the others". So it did at e51ed8b. Whatever `recover` might write is on the two that are
+down, or goes back with the third. So it could only refuse until it has reached the disk of a second of the core, and then it is no way on when those are gone for good, as
+[the runbook](../docs/runbook.md) promises. To demand an empty node in place of one does not help: the old disk can return all the same, and would only be counted as a second rollback.
 
 ## Attacked
 Its author ran a temporary variant of `no_write_is_forgotten_while_the_quorums_shift`, which moved a member before or after the narrowing, wiped the rest of its
@@ -46,7 +49,7 @@ side, and put it back before or just after the core was given up. 400 seeds pass
 Then a helper who had no part in it:
 
 - **The first two parts still lost the write**, with one old disk and no lost message. The one that moved gave up the core on its second machine, where a slow disk and a
-  distant node held up its new tokens. It went back when the others had its snapshot. The third part mends that, and has not been attacked by another.
+  distant node held up its new tokens. It went back when the others had its snapshot. The third part mends that.
   A temporary variant with three members or five, more restarts and random timing then passed 600 runs.
 - **The changed test is sound.** The half that was taken out ends in the same disks as `check_move_within_a_lost_core`, and only the lost nodes saw the difference.
   Their machines' watermarks may remain, but a reboot or a new machine ends those too, and nothing says how far a disk got elsewhere. A move can be as brief as a kill, so
@@ -54,3 +57,13 @@ Then a helper who had no part in it:
 - **No other wait was found.** Fourteen scripts of A2, D6 and D7 passed on real processes.
 - **The model** now has a move beside two lost disks, as `move_within_a_lost_core` (509,277 states, one ballot). `PollerGivesUpCore` and `TokensOutliveCore` each undo one of the first two parts,
   and a ballot is won twice. With two ballots, by hand, no promise broke in 95.6 million states. It copies a log whole, so the third part rests on its test.
+
+Then a third helper, against the third part:
+
+- **Safety, by reading.** Nothing was found. The fence is of term 0, so it raises no real vote, and it is answered only once the token is durable. A late `AlignToken` names the token
+  that it replaces, and the member's own alignments spread only the token of its present life. With at most five members, all who are asked are needed for a majority anyway.
+- **A temporary random search** over three members and five mixed a narrowing, moves, wipes, one rollback or returning disk, kills, reboots, cuts, and slow and hung disks, under
+  load. No write was lost in 7,000 seeds, 3,000 of them after the fix below. Without the first and third parts it finds a lost write in 4 of 200 seeds. Without the third alone it finds none
+  in 1,500, so that part still rests on its test. Over half of the runs end in a wait after lost disks, nearly all with a restart or rollback as well. Of the last 3,000, nine had besides only the move, a kill of one that was
+  sealed out, and frequent snapshots, which fits [the compacted memberships](bug-d7-proofs-voided.md#what-is-left).
+- **It led to [a wait](bug-new-given-up-core-dropped-memberships.md)** that is older than the third part, and is mended.

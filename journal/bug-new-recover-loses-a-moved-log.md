@@ -18,8 +18,8 @@ writer's first in the later segments: a higher number shows that the record got 
 
 Those records may be trimmed, or their writer may never have written again. But each server keeps the next segment's *fingerprint* for good, as those of e51ed8b do.
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
-the map names or that a server remembers, until it has that hash. And a segment with no record was empty if most of its servers still have its fingerprint, and it is
-known not to have been on etcd.
+the map names or that a server remembers, until it has that hash. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
+known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated.
 
 ## What is left
 A fingerprint tells nothing if one of those boots is forgotten: the server restarted after the last seal that any map has, and its machine has lost its memory since.
@@ -55,6 +55,11 @@ A fingerprint may be matched by accident: with five known boots that is one chan
 ## Attacked
 Run, and mended: **the log had not moved at all, and the members had only missed a seal.** The chain was extended only after a move, so all that
 followed the seal was lost. The even seeds of the bare log's new test show it.
+
+Run, and mended: **one disk that went back made `recover` sure of a wrong end.** An entry was on three disks, of which two were lost and one put back. The three that were
+left agreed that the segment was empty, or shorter. So all later entries moved down, and nothing was said. `recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back`
+and `recover_does_not_take_a_segments_end_from_a_disk_that_went_back` failed on each of four seeds. The cost: with just three of five left, the end is now in doubt unless a
+writer or a fingerprint shows it.
 
 Run, and a limit: a seal cut off all of a log's first segment, which was therefore dropped like a trimmed one. The guess was one entry too long, on 2 seeds of 8.
 

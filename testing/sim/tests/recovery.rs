@@ -29,6 +29,8 @@ stories!(
     recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of,
     recover_places_a_segment_by_the_boots_that_its_servers_remember,
     recover_is_sure_of_a_segment_that_stayed_empty,
+    recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back,
+    recover_does_not_take_a_segments_end_from_a_disk_that_went_back,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,

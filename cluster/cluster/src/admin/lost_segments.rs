@@ -27,7 +27,7 @@ use stratum_net::{Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
 use crate::map::{Key, to_json};
-use crate::placement::{majority, union};
+use crate::placement::{majority, union, without};
 use crate::{Node, Purpose};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -75,14 +75,27 @@ impl Message for AskFingerprint {
 }
 
 impl Request for AskFingerprint {
-    type Reply = (Option<u32>, Vec<Incarnation>);
+    type Reply = Memory;
+}
+
+/// What one node remembers of a segment.
+#[derive(Serialize, Deserialize)]
+struct Memory {
+    fingerprint: Option<u32>,
+    has_had_records: bool,
+    earlier_incarnations: Vec<Incarnation>,
 }
 
 impl Node {
     pub(super) fn serve_fingerprints(&self) -> Handler {
         let loglets = self.loglets().clone();
         self.peers().serve(move |_, AskFingerprint(loglet), responder| {
-            responder.reply(&(loglets.fingerprint(loglet), loglets.earlier_incarnations()));
+            let summaries = loglets.summaries(loglet.log, loglet.segment);
+            responder.reply(&Memory {
+                fingerprint: loglets.fingerprint(loglet),
+                has_had_records: summaries.first().is_some_and(|it| it.0 == loglet.segment),
+                earlier_incarnations: loglets.earlier_incarnations(),
+            });
         })
     }
 
@@ -167,7 +180,7 @@ impl Node {
             let next = copies.range(live.number + 1..).next();
             let is_known = live.number == known.live().number;
             let mut end = match next {
-                Some(_) => self.find_end(log, live.number, servers, copies).await,
+                Some(_) => self.find_end(log, &live, servers, copies).await,
                 // No writer has appended any of it again.
                 None => End::at(most(held, |it| it.tail)),
             };
@@ -175,7 +188,7 @@ impl Node {
                 let id = LogletId { log, segment: live.number };
                 // One on an outside engine leaves a fingerprint and no records too.
                 let starts = live.start..=live.start;
-                end.is_certain = self.is_remembered(id, servers).await
+                end.is_certain = self.is_witnessed(log, &live, servers, held).await
                     && (is_known
                         || self.find_start(id, starts, servers, servers, recent).await.is_some());
             }
@@ -231,10 +244,11 @@ impl Node {
     async fn find_end(
         &self,
         log: LogId,
-        segment: SegmentNumber,
+        ended: &Segment,
         servers: &[NodeId],
         copies: &Copies,
     ) -> End {
+        let segment = ended.number;
         // Most likely it was empty, but all of its servers may be gone, or it was on an outside engine.
         let Some(held) = copies.get(&segment) else {
             return End { is_certain: false, ..End::at(Offset::ZERO) };
@@ -270,7 +284,9 @@ impl Node {
         // What a seal keeps is on a majority, and what is on a majority is kept, unless its sequencer
         // was stopped just before it heard so.
         let on_majority = tails.get(majority(servers.len().max(tails.len())) - 1);
-        let is_certain = least == greatest && (on_majority.is_some() || greatest < tails[0]);
+        let is_certain = least == greatest
+            && (greatest < tails[0]
+                || on_majority.is_some() && self.is_witnessed(log, ended, servers, held).await);
         End {
             least,
             likeliest: (*on_majority.unwrap_or(&tails[0])).clamp(least, greatest),
@@ -291,9 +307,10 @@ impl Node {
     ) -> Option<Position> {
         let named = recent.iter().flat_map(|it| native::incarnations(&it.config));
         let (mut known, mut fingerprints) = (BTreeSet::from_iter(named), BTreeSet::new());
-        for (node, (fingerprint, earlier)) in self.fingerprints(loglet, holders).await {
-            fingerprints.extend(fingerprint);
-            known.extend(earlier.into_iter().take(EARLIER_INCARNATIONS_MAX).map(|it| (node, it)));
+        for (node, memory) in self.memories(loglet, holders).await {
+            fingerprints.extend(memory.fingerprint);
+            let earlier = memory.earlier_incarnations.into_iter().take(EARLIER_INCARNATIONS_MAX);
+            known.extend(earlier.map(|it| (node, it)));
         }
         let fingerprint = fingerprints.pop_first().filter(|_| fingerprints.is_empty())?;
         let groups = BTreeSet::from([servers.to_vec(), holders.to_vec()]);
@@ -311,17 +328,29 @@ impl Node {
         self.host().unblock(move || groups.iter().find_map(search)).await
     }
 
-    /// Whether most of its `servers` have the disks on which they served it, and so would show a record.
-    async fn is_remembered(&self, loglet: LogletId, servers: &[NodeId]) -> bool {
-        let answers = self.fingerprints(loglet, servers).await;
-        answers.iter().filter(|(_, (it, _))| it.is_some()).count() >= majority(servers.len())
+    /// Whether `held` must show every record that `segment` committed. As in a seal, each disk that
+    /// may have gone back takes one witness more than a majority.
+    async fn is_witnessed(
+        &self,
+        log: LogId,
+        segment: &Segment,
+        servers: &[NodeId],
+        held: &Held,
+    ) -> bool {
+        let mut witnesses = BTreeSet::from_iter(held.keys().copied());
+        let memories = self.memories(LogletId { log, segment: segment.number }, servers).await;
+        let is_empty = |it: &Memory| it.fingerprint.is_some() && !it.has_had_records;
+        witnesses.extend(memories.iter().filter(|it| is_empty(&it.1)).map(|it| it.0));
+        // A server with no incarnation recorded took no appends. A segment that was found names none.
+        let members = Vec::from_iter(native::incarnations(&segment.config).iter().map(|it| it.0));
+        if !members.is_empty() {
+            witnesses.extend(without(servers, &members));
+        }
+        let count = servers.len().max(held.len()).max(1);
+        witnesses.len() >= count.min(majority(count) + self.settings().loglets.rollbacks_tolerated)
     }
 
-    async fn fingerprints(
-        &self,
-        loglet: LogletId,
-        nodes: &[NodeId],
-    ) -> Vec<(NodeId, <AskFingerprint as Request>::Reply)> {
+    async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {
         let request = AskFingerprint(loglet);
         let ask =
             async |&node| Some((node, self.peers().call(node, &request, ANSWER_WAIT).await.ok()?));

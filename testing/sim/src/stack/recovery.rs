@@ -201,6 +201,52 @@ pub fn recover_is_sure_of_a_segment_that_stayed_empty(sim: &Sim) -> Result<(), S
     })
 }
 
+/// The map's last segment took an entry on three disks. Two are lost, and one is put back to before
+/// it. So most of its servers have its fingerprint and no record.
+pub fn recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    forget_a_segments_last_entry(sim, 0)
+}
+
+/// The same, but the three that are left have had its earlier entries, and agree on a wrong end.
+pub fn recover_does_not_take_a_segments_end_from_a_disk_that_went_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    forget_a_segments_last_entry(sim, 2)
+}
+
+fn forget_a_segments_last_entry(sim: &Sim, earlier: usize) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        node.move_shard(id, MEMBERS.into()).await.expect("all is well");
+        let log = |node| scene.node(node).log(id).expect("it is there");
+        for _ in 0..earlier {
+            let (early, _) = append(log(MEMBERS[0]), "early".into()).await.expect("all is well");
+            log(MEMBERS[0]).trim(early + 1).await.expect("all is well");
+        }
+        sim.sleep(ms(3000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let before = scene.cluster.machine(MEMBERS[2]).copy_disk();
+        let (lost, _) = append(log(MEMBERS[0]), "trimmed".into()).await.expect("a majority runs");
+        log(MEMBERS[0]).trim(lost + 1).await.expect("a majority runs");
+        node.move_shard(id, SECOND_FIVE.into()).await.expect("a majority runs");
+        let (position, _) = append(log(SECOND_FIVE[0]), "kept".into()).await.expect("all run");
+        scene.cluster.machine(MEMBERS[2]).restore_disk(&before);
+        scene.lose_saved_maps();
+        scene.cluster.nodes.iter().for_each(|&node| scene.cluster.machine(node).lose_power());
+        MEMBERS[..2].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.cluster.release_all();
+        let caveats = scene.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.contains("may have moved"));
+        let log = scene.cluster.nodes.iter().find_map(|&node| scene.node(node).log(id));
+        let log = log.expect("it is there");
+        let end = log.barrier().await.expect("it is recovered");
+        assert!(is_told || end > position, "its entry has left {position}: {caveats:?}");
+    })
+}
+
 /// The rows are only in the log, on both sides of seals that no map has.
 pub fn recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map(
     sim: &Sim,

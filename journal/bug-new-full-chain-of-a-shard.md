@@ -26,3 +26,6 @@ Run, and broken: it trimmed [what the backup still needed](bug-new-backup-hole-a
 
 Read, and held: every replica needs a quorum's fresh word for a trim, a parent with an unreleased child counts for none, and one that begins to trim gives
 each other replica its full time.
+
+The trim during a split, by reading only, and it held. It allows no trim that the release would not: both follow the same step on a quorum of the child's stores, a replica
+still counts only for what its own store has flushed, and a backup's pins hold the log as before. It ends when the replica plays on or loads another store.

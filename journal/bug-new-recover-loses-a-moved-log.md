@@ -18,11 +18,12 @@ writer's first in the later segments: a higher number shows that the record got 
 
 Those records may be trimmed, or their writer may never have written again. But each server keeps the next segment's *fingerprint* for good, as those of e51ed8b do.
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
-the map names or that a server remembers, until it has that hash. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
+the map names or that a server's disk named at its last start, until it has that hash. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
 known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated.
 
 ## What is left
-A fingerprint tells nothing if one of those boots is forgotten: the server restarted after the last seal that any map has, and its machine has lost its memory since.
+A fingerprint tells nothing if one of those boots is forgotten: the server restarted after the last seal that any map has, its machine has lost its memory since, and
+it has started twice after that. The first such start writes over the old boots, and has them only in its memory.
 Nor if the log moved, and one of its new servers is lost. With a forgotten boot no fix is possible that is always right, since two histories leave the same disks:
 
 1. A segment's last record is "add 1". It was committed just before the seal. The stores flushed there, and the log was trimmed there. The next segment begins with
@@ -30,21 +31,26 @@ Nor if the log moved, and one of its new servers is lost. With a forgotten boot 
 2. The seal just cut the first record off, and its writer died. The stores flushed after the second, at the same position and with the same rows, and the log was trimmed up to it.
 
 The servers' tails and commit points are the same in both. The start of the next segment differs by one, but a boot has 64 random bits and a fingerprint 32, so either start
-fits that fingerprint with some boot. The first history needs the second record applied, and the other needs it left out. The stores' times and the trim points would tell
-many other pairs apart. That was not built: it needs every layer's header read outside the stack. Where nothing tells:
+fits that fingerprint with some boot. The first history needs the second record applied, and the other needs it left out. That shows only that no fix is right for every pair. **Two
+things are left to try**, and neither was:
+- Keep the unproven boots in the manifest. That changes its format, and cannot help a folder that e51ed8b has started on since.
+- Compare each store's time with those of the next segment's records, which would tell many other pairs apart. It needs every layer's header read outside the stack.
+
+Where nothing tells:
 - A bare log goes on from the likeliest end, which is what a majority holds. Its positions would be given out again otherwise, so that is no worse.
 - A shard of databases stops at that end, since a store that is further on would skip entries or apply them twice. It loses what no store had flushed.
 
-Either way the command says so. `recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of` shows the loss, and is expected to fail.
+Either way the command says so. `recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` shows the loss, and is expected to fail.
 
 ## Tests
 `recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of` failed
 without the fix on each of four seeds, and pass on 32. The bare log's case on real processes failed before, and passes.
 `recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map`
-failed on each of four seeds before writers' numbers were read. `recover_says_where_it_had_to_guess_a_position` holds the warning. It now restarts a server before the seal, since `recover` need no longer guess otherwise.
+failed on each of four seeds before writers' numbers were read. `recover_says_where_it_had_to_guess_a_position` holds the warning. It now restarts a server before the seal, and all twice after it, since `recover` need no longer guess otherwise.
 
 `recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of` was expected to fail until fingerprints were tried. `recover_places_a_segment_by_the_boots_that_its_servers_remember`
 and `recover_is_sure_of_a_segment_that_stayed_empty` each failed on four seeds without their parts of the fix. All three pass on 24.
+`recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of` was expected to fail until a start kept the boots that it could not prove intact.
 On ten real processes, from folders of e51ed8b and with the machine's memory lost, 92 of 96 acknowledged writes were gone before, and none is now.
 
 ## Cost

@@ -94,9 +94,9 @@ impl Loglets {
         self.copies.storage.fingerprint(loglet)
     }
 
-    /// This node's incarnations since its machine last lost its memory, newest first.
+    /// This node's earlier incarnations, as far as its disk named them at this start, newest first.
     pub fn earlier_incarnations(&self) -> Vec<Incarnation> {
-        let (now, boots) = (self.copies.storage.incarnation(), self.copies.storage.intact_since());
+        let (now, boots) = (self.copies.storage.incarnation(), self.copies.storage.earlier_boots());
         boots.into_iter().map(|boot| Incarnation { boot, ..now }).collect()
     }
 

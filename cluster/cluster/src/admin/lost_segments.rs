@@ -306,16 +306,21 @@ impl Node {
         recent: &[Segment],
     ) -> Option<Position> {
         let named = recent.iter().flat_map(|it| native::incarnations(&it.config));
-        let (mut known, mut fingerprints) = (BTreeSet::from_iter(named), BTreeSet::new());
-        for (node, memory) in self.memories(loglet, holders).await {
-            fingerprints.extend(memory.fingerprint);
-            let earlier = memory.earlier_incarnations.into_iter().take(EARLIER_INCARNATIONS_MAX);
-            known.extend(earlier.map(|it| (node, it)));
-        }
+        let memories = self.memories(loglet, holders).await;
+        let mut fingerprints = BTreeSet::from_iter(memories.iter().flat_map(|it| it.1.fingerprint));
+        // The likeliest boots come first, so that the others do not use up the guesses.
+        let mut tries = Vec::from_iter((0..=EARLIER_INCARNATIONS_MAX).map(|depth| {
+            let earlier = memories.iter().flat_map(|(node, memory)| {
+                memory.earlier_incarnations.iter().take(depth).map(|&it| (*node, it))
+            });
+            BTreeSet::from_iter(named.clone().chain(earlier))
+        }));
+        tries.dedup();
         let fingerprint = fingerprints.pop_first().filter(|_| fingerprints.is_empty())?;
         let groups = BTreeSet::from([servers.to_vec(), holders.to_vec()]);
         let search = move |servers: &Vec<NodeId>| {
-            let guesses = native::possible_configs(servers, &known).flat_map(|config| {
+            let configs = tries.iter().flat_map(|known| native::possible_configs(servers, known));
+            let guesses = configs.flat_map(|config| {
                 (starts.start().0..=starts.end().0).map(move |start| Segment {
                     number: loglet.segment,
                     start: Position(start),

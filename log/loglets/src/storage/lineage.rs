@@ -26,6 +26,9 @@ pub struct Lineage {
     pub intact_since: Vec<BootId>,
     /// The watermark as of the files that the manifest lists. It outlives the file that it names.
     watermark: Option<u64>,
+    /// The boots that the manifest named, newest first, whether or not the disk holds all of theirs.
+    #[serde(skip)]
+    pub earlier: Vec<BootId>,
 }
 
 impl Lineage {
@@ -37,19 +40,21 @@ impl Lineage {
         found: Option<Self>,
         mut files: impl Iterator<Item = Listed>,
     ) -> Self {
+        let named =
+            found.iter().flat_map(|last| [&last.boot].into_iter().chain(&last.intact_since));
+        let earlier = Vec::from_iter(named.copied().take(BOOTS_MAX));
         let proven = found.zip(watermark.get()).filter(|(last, value)| {
             last.watermark == Some(*value)
                 || files.any(|file| last.value_at_end_of(file).wrapping_sub(*value) <= file.end)
         });
         let (boot, intact_since) = if let Some((last, _)) = proven {
             host.mark("storage.proven_intact");
-            let earlier = [last.boot].into_iter().chain(last.intact_since).take(BOOTS_MAX);
-            (last.boot.successor(host.random()), earlier.collect())
+            (last.boot.successor(host.random()), earlier.clone())
         } else {
             watermark.set(host.random());
             (BootId(host.random()), Vec::new())
         };
-        Self { boot, intact_since, watermark: None }
+        Self { boot, intact_since, watermark: None, earlier }
     }
 
     /// What to set the watermark to when a commit has been synced at the end of `file`.

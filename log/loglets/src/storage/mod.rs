@@ -166,6 +166,11 @@ impl Storage {
         self.shared.state.lock().lineage.intact_since.clone()
     }
 
+    /// The earlier boots that this disk named when it was opened, newest first. That proves nothing.
+    pub fn earlier_boots(&self) -> Vec<BootId> {
+        self.shared.state.lock().lineage.earlier.clone()
+    }
+
     /// Queues `write` without waiting, so callers must shed load by [`Self::queued_bytes`].
     ///
     /// Writes become durable, and callbacks run, in the order of these calls. A callback runs on

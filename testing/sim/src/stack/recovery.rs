@@ -158,7 +158,7 @@ pub fn recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map(
     })
 }
 
-/// The end of a segment is trimmed away, and a restart hides what the next one's fingerprint covers.
+/// The end of a segment is trimmed away, and restarts hide what the next one's fingerprint covers.
 pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let node = scene.node(MEMBERS[0]);
@@ -175,6 +175,7 @@ pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), St
         log().trim(position).await.expect("a majority runs");
         sim.sleep(ms(3000)).await;
         scene.lose_saved_maps();
+        scene.forget_boots().await;
         let caveats = scene.lose_members_and_recover().await.caveats;
         assert!(caveats.iter().any(|it| it.contains("may have moved")), "{caveats:?}");
         assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
@@ -282,10 +283,17 @@ pub fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_o
 pub fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of(
     sim: &Sim,
 ) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::OnTheDisk)
+}
+
+/// The same, but the nodes start twice before `recover`, and the first start writes over that boot.
+pub fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
     trim_past_a_lost_seal(sim, Boots::Forgotten)
 }
 
-/// The same, but the shard's machines stay up, so that server still knows of its earlier boots.
+/// The shard's machines stay up, so that server still knows of its earlier boots.
 pub fn recover_places_a_segment_by_the_boots_that_its_servers_remember(
     sim: &Sim,
 ) -> Result<(), String> {
@@ -297,6 +305,7 @@ pub fn recover_places_a_segment_by_the_boots_that_its_servers_remember(
 enum Boots {
     OnTheMap,
     Remembered,
+    OnTheDisk,
     Forgotten,
 }
 
@@ -320,6 +329,9 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
+        if boots == Boots::Forgotten {
+            scene.forget_boots().await;
+        }
         if boots == Boots::Remembered {
             MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
             scene.cluster.release_all();
@@ -1034,6 +1046,12 @@ impl Scene {
     async fn restart_and_take_back(&self, node: NodeId) {
         self.cluster.machine(node).kill();
         self.cluster.sim.sleep(ms(10_000)).await;
+    }
+
+    /// A start after a loss of power leaves only its own boot on the disk.
+    async fn forget_boots(&self) {
+        self.lose_members();
+        self.cluster.sim.sleep(ms(3000)).await;
     }
 
     /// As if the nodes had run a build that saves none.

@@ -158,7 +158,7 @@ pub fn recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map(
     })
 }
 
-/// The end of a segment is trimmed away, and a restart hides what the next one's fingerprint covers.
+/// The end of a segment is trimmed away, and restarts hide what the next one's fingerprint covers.
 pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let node = scene.node(MEMBERS[0]);
@@ -175,6 +175,7 @@ pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), St
         log().trim(position).await.expect("a majority runs");
         sim.sleep(ms(3000)).await;
         scene.lose_saved_maps();
+        scene.forget_boots().await;
         let caveats = scene.lose_members_and_recover().await.caveats;
         assert!(caveats.iter().any(|it| it.contains("may have moved")), "{caveats:?}");
         assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
@@ -198,6 +199,52 @@ pub fn recover_is_sure_of_a_segment_that_stayed_empty(sim: &Sim) -> Result<(), S
         let caveats = scene.lose_members_and_recover().await.caveats;
         assert!(!caveats.iter().any(|it| it.contains("may have moved")), "{caveats:?}");
         assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
+/// The map's last segment took an entry on three disks. Two are lost, and one is put back to before
+/// it. So most of its servers have its fingerprint and no record.
+pub fn recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    forget_a_segments_last_entry(sim, 0)
+}
+
+/// The same, but the three that are left have had its earlier entries, and agree on a wrong end.
+pub fn recover_does_not_take_a_segments_end_from_a_disk_that_went_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    forget_a_segments_last_entry(sim, 2)
+}
+
+fn forget_a_segments_last_entry(sim: &Sim, earlier: usize) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        node.move_shard(id, MEMBERS.into()).await.expect("all is well");
+        let log = |node| scene.node(node).log(id).expect("it is there");
+        for _ in 0..earlier {
+            let (early, _) = append(log(MEMBERS[0]), "early".into()).await.expect("all is well");
+            log(MEMBERS[0]).trim(early + 1).await.expect("all is well");
+        }
+        sim.sleep(ms(3000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let before = scene.cluster.machine(MEMBERS[2]).copy_disk();
+        let (lost, _) = append(log(MEMBERS[0]), "trimmed".into()).await.expect("a majority runs");
+        log(MEMBERS[0]).trim(lost + 1).await.expect("a majority runs");
+        node.move_shard(id, SECOND_FIVE.into()).await.expect("a majority runs");
+        let (position, _) = append(log(SECOND_FIVE[0]), "kept".into()).await.expect("all run");
+        scene.cluster.machine(MEMBERS[2]).restore_disk(&before);
+        scene.lose_saved_maps();
+        scene.cluster.nodes.iter().for_each(|&node| scene.cluster.machine(node).lose_power());
+        MEMBERS[..2].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.cluster.release_all();
+        let caveats = scene.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.contains("may have moved"));
+        let log = scene.cluster.nodes.iter().find_map(|&node| scene.node(node).log(id));
+        let log = log.expect("it is there");
+        let end = log.barrier().await.expect("it is recovered");
+        assert!(is_told || end > position, "its entry has left {position}: {caveats:?}");
     })
 }
 
@@ -236,10 +283,17 @@ pub fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_o
 pub fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of(
     sim: &Sim,
 ) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::OnTheDisk)
+}
+
+/// The same, but the nodes start twice before `recover`, and the first start writes over that boot.
+pub fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
     trim_past_a_lost_seal(sim, Boots::Forgotten)
 }
 
-/// The same, but the shard's machines stay up, so that server still knows of its earlier boots.
+/// The shard's machines stay up, so that server still knows of its earlier boots.
 pub fn recover_places_a_segment_by_the_boots_that_its_servers_remember(
     sim: &Sim,
 ) -> Result<(), String> {
@@ -251,6 +305,7 @@ pub fn recover_places_a_segment_by_the_boots_that_its_servers_remember(
 enum Boots {
     OnTheMap,
     Remembered,
+    OnTheDisk,
     Forgotten,
 }
 
@@ -274,6 +329,9 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
+        if boots == Boots::Forgotten {
+            scene.forget_boots().await;
+        }
         if boots == Boots::Remembered {
             MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
             scene.cluster.release_all();
@@ -988,6 +1046,12 @@ impl Scene {
     async fn restart_and_take_back(&self, node: NodeId) {
         self.cluster.machine(node).kill();
         self.cluster.sim.sleep(ms(10_000)).await;
+    }
+
+    /// A start after a loss of power leaves only its own boot on the disk.
+    async fn forget_boots(&self) {
+        self.lose_members();
+        self.cluster.sim.sleep(ms(3000)).await;
     }
 
     /// As if the nodes had run a build that saves none.

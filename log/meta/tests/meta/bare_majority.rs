@@ -260,6 +260,35 @@ fn a_survey_does_not_wait_for_a_vote_that_hangs() {
     });
 }
 
+/// An open bug: see `journal/bug-new-election-waited-for-a-hung-disk.md`.
+#[test]
+#[should_panic = "the election waited"]
+fn an_election_among_disks_that_were_slow_does_not_wait_for_a_vote_that_hangs() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [hung, successor, slow, also_slow] = cluster.others(&[leader]);
+        cluster.sim.sleep(millis(1000)).await;
+        cluster.machine(hung).set_disk_hung(true);
+        cluster.sim.sleep(millis(2500)).await;
+        let to = NodeId(successor);
+        cluster.on(successor, async move |meta| meta.hand_over_leadership(to).await).await.unwrap();
+        for latency in [millis(1100)..millis(1200), millis(1)..millis(2)] {
+            for node in [slow, also_slow] {
+                cluster.machine(node).set_disk_latency(latency.clone());
+            }
+            cluster.sim.sleep(millis(1500)).await;
+        }
+        cluster.machine(successor).kill();
+        let began = cluster.sim.elapsed();
+        let outcome = cluster.put(leader, "k", "after").await;
+        let took = cluster.sim.elapsed() - began;
+        assert!(
+            outcome.is_ok() && took < millis(1000),
+            "the election waited {took:?}: {outcome:?}"
+        );
+    });
+}
+
 #[test]
 fn a_sealed_out_node_that_comes_back_empty_is_not_healthy_until_it_votes() {
     for_seeds(0..10, 3, async |cluster| {

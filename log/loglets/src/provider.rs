@@ -100,6 +100,12 @@ impl Loglets {
         boots.into_iter().map(|boot| Incarnation { boot, ..now }).collect()
     }
 
+    /// This incarnation, and the earlier ones of which its disk is proven to have lost nothing.
+    pub fn intact_incarnations(&self) -> Vec<Incarnation> {
+        let (now, boots) = (self.copies.storage.incarnation(), self.copies.storage.intact_since());
+        boots.into_iter().map(|boot| Incarnation { boot, ..now }).chain([now]).collect()
+    }
+
     /// Some records from the start of `range`, as one of `holders` has them, committed or not.
     pub async fn fetch(
         &self,

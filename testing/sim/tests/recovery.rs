@@ -32,6 +32,7 @@ stories!(
     recover_is_sure_of_a_segment_that_stayed_empty,
     recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back,
     recover_does_not_take_a_segments_end_from_a_disk_that_went_back,
+    recover_takes_a_segments_end_from_three_servers_that_are_intact,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -62,6 +63,15 @@ stories!(
 #[should_panic = "failed: of p"]
 fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of() {
     use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// The same bug, in the same file's "Three of five".
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted() {
+    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

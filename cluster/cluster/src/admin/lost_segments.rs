@@ -84,6 +84,8 @@ struct Memory {
     fingerprint: Option<u32>,
     has_had_records: bool,
     earlier_incarnations: Vec<Incarnation>,
+    /// Those of which its disk is proven to hold all that they acknowledged.
+    intact_since: Vec<Incarnation>,
 }
 
 impl Node {
@@ -95,6 +97,7 @@ impl Node {
                 fingerprint: loglets.fingerprint(loglet),
                 has_had_records: summaries.first().is_some_and(|it| it.0 == loglet.segment),
                 earlier_incarnations: loglets.earlier_incarnations(),
+                intact_since: loglets.intact_incarnations(),
             });
         })
     }
@@ -180,7 +183,7 @@ impl Node {
             let next = copies.range(live.number + 1..).next();
             let is_known = live.number == known.live().number;
             let mut end = match next {
-                Some(_) => self.find_end(log, &live, servers, copies).await,
+                Some(_) => self.find_end(log, &live, config, copies).await,
                 // No writer has appended any of it again.
                 None => End::at(most(held, |it| it.tail)),
             };
@@ -188,7 +191,7 @@ impl Node {
                 let id = LogletId { log, segment: live.number };
                 // One on an outside engine leaves a fingerprint and no records too.
                 let starts = live.start..=live.start;
-                end.is_certain = self.is_witnessed(log, &live, servers, held).await
+                end.is_certain = self.is_witnessed(log, &live, config, held).await
                     && (is_known
                         || self.find_start(id, starts, servers, servers, recent).await.is_some());
             }
@@ -240,15 +243,15 @@ impl Node {
         }
     }
 
-    /// Of a segment that others followed. `servers` are the last that the map knew of.
+    /// Of a segment that others followed. `mapped` is the last loglet that the map knew of.
     async fn find_end(
         &self,
         log: LogId,
         ended: &Segment,
-        servers: &[NodeId],
+        mapped: &LogletConfig,
         copies: &Copies,
     ) -> End {
-        let segment = ended.number;
+        let (segment, servers) = (ended.number, &mapped.servers);
         // Most likely it was empty, but all of its servers may be gone, or it was on an outside engine.
         let Some(held) = copies.get(&segment) else {
             return End { is_certain: false, ..End::at(Offset::ZERO) };
@@ -286,7 +289,7 @@ impl Node {
         let on_majority = tails.get(majority(servers.len().max(tails.len())) - 1);
         let is_certain = least == greatest
             && (greatest < tails[0]
-                || on_majority.is_some() && self.is_witnessed(log, ended, servers, held).await);
+                || on_majority.is_some() && self.is_witnessed(log, ended, mapped, held).await);
         End {
             least,
             likeliest: (*on_majority.unwrap_or(&tails[0])).clamp(least, greatest),
@@ -339,9 +342,10 @@ impl Node {
         &self,
         log: LogId,
         segment: &Segment,
-        servers: &[NodeId],
+        mapped: &LogletConfig,
         held: &Held,
     ) -> bool {
+        let (servers, recorded) = (&mapped.servers, native::incarnations(mapped));
         let mut witnesses = BTreeSet::from_iter(held.keys().copied());
         let memories = self.memories(LogletId { log, segment: segment.number }, servers).await;
         let is_empty = |it: &Memory| it.fingerprint.is_some() && !it.has_had_records;
@@ -352,7 +356,14 @@ impl Node {
             witnesses.extend(without(servers, &members));
         }
         let count = servers.len().max(held.len()).max(1);
-        witnesses.len() >= count.min(majority(count) + self.settings().loglets.rollbacks_tolerated)
+        // Only a holder counts, since one that served a later segment on another machine is intact too.
+        let intact = memories.iter().filter(|(node, memory)| {
+            held.contains_key(node)
+                && memory.intact_since.iter().any(|&it| recorded.contains(&(*node, it)))
+        });
+        let suspects = witnesses.len() - intact.count();
+        let extra = suspects.min(self.settings().loglets.rollbacks_tolerated);
+        witnesses.len() >= count.min(majority(count) + extra)
     }
 
     async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {

@@ -345,6 +345,53 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
     })
 }
 
+/// Their machines stayed up, which proves that none of the three disks went back.
+pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, false)
+}
+
+/// Any of the three may have gone back, though none has.
+pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, true)
+}
+
+/// One of the two had restarted, so no fingerprint can be matched. No disk goes back.
+fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        let servers = [&SECOND_FIVE[..3], &MEMBERS[1..3]].concat();
+        node.move_shard(SHARD, servers).await.expect("all is well");
+        let write = async |name| {
+            let served = stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("a majority runs").expect("a plain put");
+        };
+        write("early".into()).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        scene.cluster.machine(MEMBERS[2]).kill();
+        // Long enough for the seal that takes it back, and too short for a trim.
+        sim.sleep(ms(200)).await;
+        for name in partitions() {
+            write(name).await;
+        }
+        scene.lose_saved_maps();
+        if do_others_reboot {
+            scene.lose_members();
+        } else {
+            MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+            scene.cluster.release_all();
+        }
+        let caveats = scene.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
+        assert_eq!(is_told, do_others_reboot, "{caveats:?}");
+        scene.assert_rows().await;
+    })
+}
+
 /// All that is left of the parent is from before it split twice. The first child has split too.
 pub fn recover_finds_the_children_that_nothing_of_their_parent_tells_of(
     sim: &Sim,

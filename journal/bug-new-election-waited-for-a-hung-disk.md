@@ -31,3 +31,7 @@ By a helper who had no part in it.
   out of time there. That member now refuses the survey, as was meant. `a_survey_does_not_wait_for_a_vote_that_hangs` was seen to fail without that.
 - **One delay is as it was.** A disk hangs through one election, the new leader dies, and two of the other three disks were slow a moment ago. A write
   then failed after about 2 s, with this fix and without it. It seems that the candidate waits for the hung one's answer before it counts the slow.
+  `an_election_among_disks_that_were_slow_does_not_wait_for_a_vote_that_hangs` shows it, and is expected to fail. No fix was tried.
+
+A further helper read the refusal of a survey, and it held. `hear_of_restart` waits only for the stamp's lock, and changes nothing before it has that, so it is done whole or not at all.
+A member that refuses is not counted, just as one that is down.

@@ -19,12 +19,13 @@ writer's first in the later segments: a higher number shows that the record got 
 Those records may be trimmed, or their writer may never have written again. But each server keeps the next segment's *fingerprint* for good, as those of e51ed8b do.
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
 the map names or that a server's disk named at its last start, until it has that hash. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
-known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated.
+known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated, unless the servers
+are proven intact since the map's last segment.
 
 ## What is left
 A fingerprint tells nothing if one of those boots is forgotten: the server restarted after the last seal that any map has, its machine has lost its memory since, and
 it has started twice after that. The first such start writes over the old boots, and has them only in its memory.
-Nor if the log moved, and one of its new servers is lost. With a forgotten boot no fix is possible that is always right, since two histories leave the same disks:
+Nor if that server is lost, or the log moved and one of its new servers is. With a forgotten boot no fix is possible that is always right, since two histories leave the same disks:
 
 1. A segment's last record is "add 1". It was committed just before the seal. The stores flushed there, and the log was trimmed there. The next segment begins with
    another "add 1" of the same millisecond, which no store has flushed.
@@ -41,6 +42,12 @@ Where nothing tells:
 - A shard of databases stops at that end, since a store that is further on would skip entries or apply them twice. It loses what no store had flushed.
 
 Either way the command says so. `recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` shows the loss, and is expected to fail.
+
+### Three of five
+If only three servers are left and one has rebooted, their tails do not show the end either. Where no fingerprint tells, a shard then loses its later unflushed writes, even if no disk
+went back. `recover_takes_a_segments_end_from_three_servers_that_have_rebooted` shows that, and is expected to fail. A reboot leaves the same disk as a rollback, so to believe
+the three would now and then drop an entry from the middle of the log, and leave a state that the shard never had. A loss from the end, which is told of and whose records stay on
+the disks, was judged the lesser harm, though it takes one fault fewer. e51ed8b lost the same writes, as [above](#how-it-showed).
 
 ## Tests
 `recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of` failed
@@ -65,7 +72,17 @@ followed the seal was lost. The even seeds of the bare log's new test show it.
 Run, and mended: **one disk that went back made `recover` sure of a wrong end.** An entry was on three disks, of which two were lost and one put back. The three that were
 left agreed that the segment was empty, or shorter. So all later entries moved down, and nothing was said. `recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back`
 and `recover_does_not_take_a_segments_end_from_a_disk_that_went_back` failed on each of four seeds. The cost: with just three of five left, the end is now in doubt unless a
-writer or a fingerprint shows it.
+fingerprint shows it, or a writer shows that a record was cut off.
+
+Run by another helper against that fix, and half mended: **it lost writes where no disk had gone back.** A server restarted, the members missed the seal that took it back, and it and another
+lost their disks. The three that were left agreed, as had been enough before, but the shard stopped there, and said so. A seal asks no extra witness of servers that are proven intact, and now
+`recover` does not either. `recover_takes_a_segments_end_from_three_servers_that_are_intact` failed on each of four seeds with the extra witness always asked for. After a reboot
+[the loss is left](#three-of-five): with no extra witness, as before that fix, the same four seeds placed the segment. The same scene with the ended segment trimmed is in doubt by either rule.
+No other helper has attacked this last change.
+
+Only read, by that helper, and held: the boots that a disk named. They only add guesses, within the same limit, and no seal takes them for a proof. And the change to
+`recover_says_where_it_had_to_guess_a_position` is as strict: its assertions and seeds are the same, and it only adds the faults without which nothing is guessed any more.
+Its old scene is still run on a shard, where all rows and no warning are demanded, as `recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of`.
 
 Run, and a limit: a seal cut off all of a log's first segment, which was therefore dropped like a trimmed one. The guess was one entry too long, on 2 seeds of 8.
 

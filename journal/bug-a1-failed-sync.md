@@ -51,7 +51,7 @@ By a helper who had no hand in the fix.
   do the same. Nothing can tell such a block from a bad sector under an acknowledged commit, so the start is still refused. The error now names
   the file and the cure (`a_file_that_cannot_be_read_at_a_start_is_named_with_what_to_do`), as the runbook does.
   On Linux 6.18 such blocks can be read: `failed_sync_left_by_old_build` found none that could not, and healed, in four runs of four. So
-  no further fix could be tried there, and the script now says that it could not set its scene.
+  no further fix could be tried there, and the script says there that it could not set its scene. On Linux 7.3 it fails again, as expected.
 - **A simulation in CI now catches A1.** `disk-errors` (`errors_on_every_disk_at_once_lose_nothing`) fails syncs and reads on all disks
   at once. Of its 32 seeds, 9 failed when old files were recycled again, and 7 when the last commit was written again in place and not cut.
   With the fixes, 152 of 152 passed.

@@ -10,3 +10,7 @@ end with all five nodes up, so one seed in eight no longer served from a bare ma
 
 `testing/sim/tests/seeds.rs` now runs a third more seeds of each simulation, which gives each old scene as many as it had, on average.
 At 76c6a63b those seeds passed, and so did 200 more of each simulation but `wide`.
+
+## Checked
+By reading, by a helper who wrote neither. The scene is drawn evenly from four where it was from three, so 4/3 of the seeds is right. The range still begins at 0, so no seed was dropped,
+and no assertion of `seeds.rs` was removed since e51ed8b. A given seed may now draw another ending than it did.

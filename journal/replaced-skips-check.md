@@ -22,3 +22,5 @@ the MetaStore's leader. It now does so too.
 
 A second such helper closed that exception. A status is now asked of node after node, and a node that was once seen stuck is not excused, even if the skip has
 since cleared the status. At 76c6a63b it passed with both changes. So did the frozen `skips`, which won its race.
+
+A third helper read that change beside the frozen script. It can only excuse fewer nodes, and if no node gives a status the script ends with an error. Nothing else was found weaker.

@@ -37,4 +37,4 @@ a higher rate than the referee's 500 a second. It caught each of four planted fa
 At 76c6a63b both forms passed with both changes, and so did both of the old script, with its referee and the forging added. **The frozen script still gives no verdict.**
 
 A third helper read that load. It raises each register's floor by reads as well as writes, takes the floor before it asks, and reads everything back on every node, so it is sound.
-It is narrower than the referee's, with 3 partitions and 3 nodes against 1,000 and 200, and its rate falls while calls wait. So the old script with the forging is still run beside it.
+It is narrower than the referee's, with 3 partitions and 3 nodes against 1,000 and 200, and its rate falls while calls wait. So the old script with the forging was run beside it at 8e680c1c, and both forms of both passed.

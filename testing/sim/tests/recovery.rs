@@ -33,6 +33,8 @@ stories!(
     recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back,
     recover_does_not_take_a_segments_end_from_a_disk_that_went_back,
     recover_takes_a_segments_end_from_three_servers_that_are_intact,
+    recover_does_not_take_a_segments_end_from_a_newcomer_that_fell_behind,
+    recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,

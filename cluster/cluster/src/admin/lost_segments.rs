@@ -27,7 +27,7 @@ use stratum_net::{Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
 use crate::map::{Key, to_json};
-use crate::placement::{majority, union, without};
+use crate::placement::{COPIES, majority, union, without};
 use crate::{Node, Purpose};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -256,7 +256,7 @@ impl Node {
         let Some(held) = copies.get(&segment) else {
             return End { is_certain: false, ..End::at(Offset::ZERO) };
         };
-        if let Some(end) = told_end(held, servers) {
+        if let Some(end) = told_end(ended, held, servers) {
             return End::at(end);
         }
         let mut tails = Vec::from_iter(held.values().map(|it| it.tail));
@@ -363,7 +363,13 @@ impl Node {
         });
         let suspects = witnesses.len() - intact.count();
         let extra = suspects.min(self.settings().loglets.rollbacks_tolerated);
+        // One that is known to have gone back is no witness, however many are tolerated.
+        let rolled_back = memories.iter().filter(|(node, memory)| {
+            let is_older = |now: &Incarnation| native::has_gone_back(mapped, *node, *now);
+            witnesses.contains(node) && memory.intact_since.iter().any(is_older)
+        });
         witnesses.len() >= count.min(majority(count) + extra)
+            && witnesses.len() - rolled_back.count() >= majority(count)
     }
 
     async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {
@@ -439,11 +445,15 @@ fn on(held: &Held, before: &LogletConfig) -> LogletConfig {
     native::founding(servers.clone(), servers[0])
 }
 
-/// Where a segment ended, if all its holders that are not among `servers` copied it afterwards.
-/// One that served it would show that: no write is stored with the news of its own commit.
-fn told_end(held: &Held, servers: &[NodeId]) -> Option<Offset> {
+/// Where `ended` did, if all its holders that are not among `servers` copied it afterwards.
+/// One that served it shows that, since a write is stored before the news of its own commit. But not
+/// if it had fallen behind, so where the map does not say who served, there must be too many for that.
+fn told_end(ended: &Segment, held: &Held, servers: &[NodeId]) -> Option<Offset> {
     let end = held.values().map(|it| it.committed).max()?;
-    let mut newcomers = held.iter().filter(|(node, _)| !servers.contains(node)).peekable();
-    newcomers.peek()?;
-    newcomers.all(|(_, it)| (it.committed, it.tail) == (end, end)).then_some(end)
+    let newcomers = Vec::from_iter(held.iter().filter(|(node, _)| !servers.contains(node)));
+    let (is_mapped, count) =
+        (!native::incarnations(&ended.config).is_empty(), servers.len().max(COPIES));
+    let needed = if is_mapped || held.len() > count { 1 } else { majority(count) };
+    let is_whole = newcomers.iter().all(|(_, it)| (it.committed, it.tail) == (end, end));
+    (is_whole && newcomers.len() >= needed).then_some(end)
 }

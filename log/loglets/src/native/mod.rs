@@ -57,6 +57,11 @@ pub fn incarnations(config: &LogletConfig) -> Vec<(NodeId, Incarnation)> {
     Membership::of(config).map_or(Vec::new(), |it| it.members().collect())
 }
 
+/// Whether the disk that `node` has `now` is known to have gone back since `config` named it.
+pub fn has_gone_back(config: &LogletConfig, node: NodeId, now: Incarnation) -> bool {
+    Membership::of(config).is_some_and(|it| it.standing(node, now) == Standing::RolledBack)
+}
+
 /// Every loglet on `servers` that names none but the `known` incarnations. There may be very many.
 pub fn possible_configs(
     servers: &[NodeId],

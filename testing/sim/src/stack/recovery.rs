@@ -248,6 +248,62 @@ fn forget_a_segments_last_entry(sim: &Sim, earlier: usize) -> Result<(), String>
     })
 }
 
+/// It has caught up, so its copy looks like one that was made after the end. No disk of the log is lost.
+pub fn recover_does_not_take_a_segments_end_from_a_newcomer_that_fell_behind(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 11, async |scene| {
+        let (id, newcomer) = (scene.create_bare_log_on(SECOND_FIVE).await, THIRD_FIVE[0]);
+        let node = scene.node(MEMBERS[0]);
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        append(log(), "first".into()).await.expect("all is well");
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let servers = [&SECOND_FIVE[..4], &[newcomer]].concat();
+        node.move_shard(id, servers).await.expect("a majority runs");
+        sim.isolate(&newcomer.to_string());
+        sim.sleep(ms(3000)).await;
+        append(log(), "missed".into()).await.expect("a majority runs");
+        sim.heal_all();
+        sim.sleep(ms(3000)).await;
+        scene.kill(newcomer);
+        let before = append(log(), "before the seal".into()).await.expect("a majority runs");
+        node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
+        let after = append(log(), "after it".into()).await.expect("a majority runs");
+        scene.lose_saved_maps();
+        scene.lose_members_and_recover().await;
+        for (position, text) in [before, after] {
+            assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+        }
+    })
+}
+
+/// An entry was on three disks. One is lost, and the machines of the others see them go back.
+pub fn recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (id, node) = (scene.create_bare_log_on(SECOND_FIVE).await, scene.node(MEMBERS[0]));
+        let log = |node| scene.node(node).log(id).expect("it is there");
+        append_and_trim(log(SECOND_FIVE[0])).await;
+        sim.sleep(ms(3000)).await;
+        MEMBERS[3..].iter().chain(&SECOND_FIVE[3..]).for_each(|&node| scene.kill(node));
+        let machines = [1, 2].map(|at| scene.cluster.machine(SECOND_FIVE[at]));
+        let old = machines.map(|it| (it.copy_disk(), it));
+        append_and_trim(log(SECOND_FIVE[0])).await;
+        node.move_shard(id, THIRD_FIVE.into()).await.expect("a majority runs");
+        let (position, _) = append(log(THIRD_FIVE[0]), "kept".into()).await.expect("all run");
+        old.iter().for_each(|(disk, machine)| machine.restore_disk(disk));
+        scene.cluster.machine(SECOND_FIVE[0]).wipe();
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+        assert_eq!(sim.marked("storage.rollback_found"), 2);
+    })
+}
+
+async fn append_and_trim(log: VirtualLog) {
+    let (position, _) = append(log.clone(), "trimmed".into()).await.expect("a majority runs");
+    log.trim(position + 1).await.expect("a majority runs");
+}
+
 /// The rows are only in the log, on both sides of seals that no map has.
 pub fn recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map(
     sim: &Sim,
@@ -1087,6 +1143,29 @@ impl Scene {
         self.kill(dead);
         let version = meta.read(&chain_key(SHARD)).await.expect("it is up").version;
         meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+    }
+
+    /// The first of `servers` is its sequencer.
+    async fn create_bare_log_on(&self, servers: [NodeId; 5]) -> LogId {
+        let node = self.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        self.cluster.sim.sleep(ms(1000)).await;
+        node.move_shard(id, servers.into()).await.expect("all is well");
+        let change = Change { sequencer: Some(servers[0]), ..Change::because("a test says so") };
+        node.reconfigure(id, change).await.expect("all is well");
+        id
+    }
+
+    /// The log's last entry is still at `position`, unless `recover` says that it may have moved.
+    async fn recover_with_no_reboot_and_assert_kept(&self, id: LogId, position: Position) {
+        self.lose_saved_maps();
+        MEMBERS[..3].iter().for_each(|&node| self.cluster.machine(node).wipe());
+        self.cluster.release_all();
+        let caveats = self.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.starts_with(&format!("{id} has all")));
+        let log = self.cluster.nodes.iter().rev().find_map(|&node| self.node(node).log(id));
+        let end = log.expect("it is there").barrier().await.expect("it is recovered");
+        assert!(is_told || end > position, "its entry has left {position}: {caveats:?}");
     }
 
     /// Its logs have a segment with its new boot by the time that this returns.

@@ -94,10 +94,9 @@ impl Loglets {
         self.copies.storage.fingerprint(loglet)
     }
 
-    /// This node's earlier incarnations, as far as its disk named them at this start, newest first.
+    /// This node's earlier incarnations, as far as its disk remembers them, newest first.
     pub fn earlier_incarnations(&self) -> Vec<Incarnation> {
-        let (now, boots) = (self.copies.storage.incarnation(), self.copies.storage.earlier_boots());
-        boots.into_iter().map(|boot| Incarnation { boot, ..now }).collect()
+        self.copies.storage.earlier_incarnations()
     }
 
     /// This incarnation, and the earlier ones of which its disk is proven to have lost nothing.

@@ -28,6 +28,8 @@ stories!(
     recover_finds_the_children_that_nothing_of_their_parent_tells_of,
     recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of,
     recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of,
+    recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of,
+    recover_places_a_segment_however_often_its_servers_have_rebooted,
     recover_places_a_segment_by_the_boots_that_its_servers_remember,
     recover_is_sure_of_a_segment_that_stayed_empty,
     recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back,
@@ -61,8 +63,8 @@ stories!(
 /// said what it left out.
 #[test]
 #[should_panic = "failed: of p"]
-fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of() {
-    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of as story;
+fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
+    use stratum_sim::stack::recovery::recover_places_a_segment_whose_boots_an_old_build_has_forgotten as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

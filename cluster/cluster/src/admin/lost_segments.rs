@@ -37,8 +37,9 @@ const SEARCH_BYTES_MAX: usize = 64 << 20;
 const EMPTY_SEGMENTS_MAX: u64 = 10_000;
 /// A fingerprint has 32 bits, so each guess is a chance in four billion of a match by accident.
 const GUESSES_MAX: usize = 1 << 17;
-/// Of each server. The segment in question was open at the disaster, or not long before.
-const EARLIER_INCARNATIONS_MAX: usize = 3;
+/// Of each server: its last, and three that served. The segment in question was open at the disaster,
+/// or not long before.
+const EARLIER_INCARNATIONS_MAX: usize = 4;
 
 /// Each node's copy of one segment. None is empty.
 type Held = BTreeMap<NodeId, Summary>;

@@ -26,9 +26,6 @@ pub struct Lineage {
     pub intact_since: Vec<BootId>,
     /// The watermark as of the files that the manifest lists. It outlives the file that it names.
     watermark: Option<u64>,
-    /// The boots that the manifest named, newest first, whether or not the disk holds all of theirs.
-    #[serde(skip)]
-    pub earlier: Vec<BootId>,
 }
 
 impl Lineage {
@@ -40,21 +37,23 @@ impl Lineage {
         found: Option<Self>,
         mut files: impl Iterator<Item = Listed>,
     ) -> Self {
-        let named =
-            found.iter().flat_map(|last| [&last.boot].into_iter().chain(&last.intact_since));
-        let earlier = Vec::from_iter(named.copied().take(BOOTS_MAX));
         let proven = found.zip(watermark.get()).filter(|(last, value)| {
             last.watermark == Some(*value)
                 || files.any(|file| last.value_at_end_of(file).wrapping_sub(*value) <= file.end)
         });
         let (boot, intact_since) = if let Some((last, _)) = proven {
             host.mark("storage.proven_intact");
-            (last.boot.successor(host.random()), earlier.clone())
+            (last.boot.successor(host.random()), last.boots().collect())
         } else {
             watermark.set(host.random());
             (BootId(host.random()), Vec::new())
         };
-        Self { boot, intact_since, watermark: None, earlier }
+        Self { boot, intact_since, watermark: None }
+    }
+
+    /// This boot, and then those that it had proven intact.
+    pub fn boots(&self) -> impl Iterator<Item = BootId> {
+        [self.boot].into_iter().chain(self.intact_since.iter().copied()).take(BOOTS_MAX)
     }
 
     /// What to set the watermark to when a commit has been synced at the end of `file`.

@@ -8,8 +8,10 @@
 //! - `state`: what is known in memory.
 //! - `writer`, `reader` and `recovery`: the ways in, out and back.
 //! - `lineage`: how a restart proves that the disk did not go back.
+//! - `boots`: the earlier boots, proven or not, for `stratum recover` to guess from.
 //! - `upkeep`: preparing and freeing files and looking for damage, all off the commit path.
 
+mod boots;
 mod format;
 mod lineage;
 mod reader;
@@ -166,9 +168,9 @@ impl Storage {
         self.shared.state.lock().lineage.intact_since.clone()
     }
 
-    /// The earlier boots that this disk named when it was opened, newest first. That proves nothing.
-    pub fn earlier_boots(&self) -> Vec<BootId> {
-        self.shared.state.lock().lineage.earlier.clone()
+    /// Those in which this disk may have served a segment, newest first. That proves nothing.
+    pub fn earlier_incarnations(&self) -> Vec<Incarnation> {
+        self.shared.state.lock().earlier.clone()
     }
 
     /// Queues `write` without waiting, so callers must shed load by [`Self::queued_bytes`].

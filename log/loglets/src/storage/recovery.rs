@@ -19,6 +19,7 @@ use bytes::Bytes;
 use stratum_host::{Disk, File, Host};
 use stratum_types::{DataOwner, DiskId};
 
+use super::boots;
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
 use super::lineage::{Lineage, Reach};
 use super::state::{Files, LogFile, State};
@@ -102,6 +103,8 @@ impl Recovery {
             );
             disk_id = disk_id.after_rollback(self.host.random());
         }
+        let named = Vec::from_iter(manifest.iter().flat_map(Manifest::incarnations));
+        self.state.earlier = boots::remember(disk, &named, self.state.loglet_states.count());
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);

@@ -1,8 +1,14 @@
 //! Which restarts prove that nothing was lost.
 
+use std::path::Path;
+
+use stratum_loglets::storage::Settings;
 use stratum_types::BootId;
 
-use crate::rig::{Rig, with_seeds};
+use crate::model::{loglet, records};
+use crate::rig::{Rig, try_open, with_seeds};
+
+const BOOTS: &str = "log/boots";
 
 fn boot(rig: &Rig) -> BootId {
     rig.storage.incarnation().boot
@@ -93,5 +99,37 @@ fn a_machine_proves_nothing_of_a_boot_on_another() {
         }
         rig.restart_unchecked().await;
         assert_eq!(rig.storage.intact_since(), Vec::from_iter(goes_back.then_some(first)));
+    });
+}
+
+#[test]
+fn a_boot_that_served_is_remembered_through_any_reboots_and_proves_nothing() {
+    with_seeds(&[], async |mut rig| {
+        rig.write(records(loglet(0, 0), 0..1)).await;
+        let served = rig.storage.incarnation();
+        for _ in 0..20 {
+            rig.machine.lose_power();
+            let host = rig.machine.boot();
+            rig.machine.lose_power_after_disk_calls(rig.sim.below(40) as u32);
+            drop(try_open(&host, &Settings::tiny()).await);
+            rig.machine.lose_power();
+            rig.restart().await;
+            assert!(rig.storage.earlier_incarnations().iter().take(2).any(|&it| it == served));
+            assert_eq!(rig.storage.intact_since(), []);
+        }
+    });
+}
+
+#[test]
+fn storage_opens_though_its_boots_are_damaged_or_cannot_be_saved() {
+    with_seeds(&[], async |mut rig| {
+        rig.write(records(loglet(0, 0), 0..1)).await;
+        rig.machine.lose_power();
+        rig.restart().await;
+        let (last, size) = (rig.storage.incarnation(), rig.contents(Path::new(BOOTS)).len());
+        rig.machine.flip_bit(BOOTS, rig.sim.below(size as u64));
+        rig.host.disk().create_dir(Path::new("log/boots.draft")).unwrap();
+        rig.restart().await;
+        assert_eq!(rig.storage.earlier_incarnations(), [last]);
     });
 }

@@ -286,8 +286,23 @@ pub fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_
     trim_past_a_lost_seal(sim, Boots::OnTheDisk)
 }
 
-/// The same, but the nodes start twice before `recover`, and the first start writes over that boot.
+/// The same, but the nodes start twice before `recover`, and the first start drops that boot from
+/// the manifest.
 pub fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::BeforeReboots(1))
+}
+
+/// They start more often than boots are kept.
+pub fn recover_places_a_segment_however_often_its_servers_have_rebooted(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::BeforeReboots(20))
+}
+
+/// The first start was one of e51ed8b, which keeps no boots.
+pub fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten(
     sim: &Sim,
 ) -> Result<(), String> {
     trim_past_a_lost_seal(sim, Boots::Forgotten)
@@ -306,6 +321,8 @@ enum Boots {
     OnTheMap,
     Remembered,
     OnTheDisk,
+    /// Besides the reboot that they all have at last.
+    BeforeReboots(usize),
     Forgotten,
 }
 
@@ -329,6 +346,11 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
+        if let Boots::BeforeReboots(count) = boots {
+            for _ in 0..count {
+                scene.reboot_without_members().await;
+            }
+        }
         if boots == Boots::Forgotten {
             scene.forget_boots().await;
         }
@@ -1095,17 +1117,26 @@ impl Scene {
         self.cluster.sim.sleep(ms(10_000)).await;
     }
 
-    /// A start after a loss of power leaves only its own boot on the disk.
-    async fn forget_boots(&self) {
+    async fn reboot_without_members(&self) {
         self.lose_members();
         self.cluster.sim.sleep(ms(3000)).await;
     }
 
+    /// A start of e51ed8b after a loss of power leaves only its own boot on the disk.
+    async fn forget_boots(&self) {
+        self.reboot_without_members().await;
+        self.lose_everywhere("log/boots");
+    }
+
     /// As if the nodes had run a build that saves none.
     fn lose_saved_maps(&self) {
+        self.lose_everywhere("map");
+    }
+
+    fn lose_everywhere(&self, file: &str) {
         self.cluster.nodes.iter().for_each(|&it| self.kill(it));
         for &node in self.cluster.nodes.iter() {
-            self.replace_file(node, "map", &DiskCopy::default());
+            self.replace_file(node, file, &DiskCopy::default());
         }
     }
 

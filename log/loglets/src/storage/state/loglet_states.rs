@@ -128,6 +128,11 @@ impl LogletStates {
         used.map(|(&loglet, _)| (loglet.segment, self.summary(loglet))).collect()
     }
 
+    /// How many segments it has ever known of.
+    pub fn count(&self) -> u64 {
+        self.loglets.len() as u64
+    }
+
     pub fn trimmed(&self, loglet: LogletId) -> Offset {
         self.bounds(loglet.log).trimmed(loglet.segment)
     }

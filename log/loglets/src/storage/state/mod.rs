@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use stratum_host::{Instant, Watermark};
 use stratum_log::{LogletId, Offset, SegmentNumber};
+use stratum_types::Incarnation;
 
 pub use cache::{Batch, Cache};
 pub use files::{Files, LogFile};
@@ -33,6 +34,8 @@ pub struct State {
     pub unreadable: Index,
     pub files: Files,
     pub lineage: Lineage,
+    /// The incarnations that may have served a segment, newest first. They are only guesses.
+    pub earlier: Vec<Incarnation>,
     /// It is kept here so that it always agrees with `files`.
     pub watermark: Watermark,
     pub reach: Reach,

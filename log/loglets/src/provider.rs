@@ -99,10 +99,12 @@ impl Loglets {
         self.copies.storage.earlier_incarnations()
     }
 
-    /// This incarnation, and the earlier ones of which its disk is proven to have lost nothing.
-    pub fn intact_incarnations(&self) -> Vec<Incarnation> {
-        let (now, boots) = (self.copies.storage.incarnation(), self.copies.storage.intact_since());
-        boots.into_iter().map(|boot| Incarnation { boot, ..now }).chain([now]).collect()
+    /// This incarnation, and the earlier ones of which its disk is proven to have lost nothing of
+    /// `loglet`.
+    pub fn intact_incarnations(&self, loglet: LogletId) -> Vec<Incarnation> {
+        let (storage, now) = (&self.copies.storage, self.copies.storage.incarnation());
+        let boots = storage.intact_since().into_iter().chain(storage.outlasted(loglet));
+        boots.map(|boot| Incarnation { boot, ..now }).chain([now]).collect()
     }
 
     /// Some records from the start of `range`, as one of `holders` has them, committed or not.

@@ -85,7 +85,7 @@ struct Memory {
     fingerprint: Option<u32>,
     has_had_records: bool,
     earlier_incarnations: Vec<Incarnation>,
-    /// Those of which its disk is proven to hold all that they acknowledged.
+    /// Those of which its disk is proven to hold all that they acknowledged of that segment.
     intact_since: Vec<Incarnation>,
 }
 
@@ -98,7 +98,7 @@ impl Node {
                 fingerprint: loglets.fingerprint(loglet),
                 has_had_records: summaries.first().is_some_and(|it| it.0 == loglet.segment),
                 earlier_incarnations: loglets.earlier_incarnations(),
-                intact_since: loglets.intact_incarnations(),
+                intact_since: loglets.intact_incarnations(loglet),
             });
         })
     }

@@ -168,6 +168,12 @@ impl Storage {
         self.shared.state.lock().lineage.intact_since.clone()
     }
 
+    /// The earlier boots of which this disk is proven to hold all that went into `loglet`'s end,
+    /// since they had gone on to a later segment.
+    pub fn outlasted(&self, loglet: LogletId) -> Vec<BootId> {
+        self.shared.state.lock().inheritance.outlasted(loglet).to_vec()
+    }
+
     /// Those in which this disk may have served a segment, newest first. That proves nothing.
     pub fn earlier_incarnations(&self) -> Vec<Incarnation> {
         self.shared.state.lock().earlier.clone()

@@ -21,7 +21,7 @@ use stratum_types::{DataOwner, DiskId};
 
 use super::boots;
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
-use super::lineage::{Lineage, Reach};
+use super::lineage::{Inheritance, Lineage, Reach};
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
@@ -107,6 +107,10 @@ impl Recovery {
         self.state.earlier = boots::remember(disk, &named, self.state.loglet_states.count());
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
+        self.state.inheritance = Inheritance {
+            boots: found.iter().flat_map(Lineage::boots).collect(),
+            last_segments: self.state.loglet_states.last_segments(),
+        };
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);
         self.state.lineage = Lineage::begin(&self.host, &watermark, found, recovered);
         self.state.watermark = watermark;

@@ -1,8 +1,10 @@
 //! Which restarts prove that nothing was lost.
 
+use std::cell::Cell;
 use std::path::Path;
 
-use stratum_loglets::storage::Settings;
+use stratum_log::Offset;
+use stratum_loglets::storage::{Settings, Write};
 use stratum_types::BootId;
 
 use crate::model::{loglet, records};
@@ -132,4 +134,39 @@ fn storage_opens_though_its_boots_are_damaged_or_cannot_be_saved() {
         rig.restart().await;
         assert_eq!(rig.storage.earlier_incarnations(), [last]);
     });
+}
+
+/// The last record comes after the seal, as a repair does. A boot that has lost it may serve the next
+/// segment too.
+#[test]
+fn whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end() {
+    let proofs = Cell::new(0);
+    with_seeds(&[], async |mut rig| {
+        let (first, ended, mut copies) = (boot(&rig), loglet(0, 0), Vec::new());
+        let writes = [
+            records(ended, 0..30),
+            Write::Seal { loglet: ended },
+            records(ended, 30..31),
+            records(loglet(0, 1), 0..30),
+        ];
+        for write in writes {
+            rig.write(write).await;
+            copies.push(rig.machine.copy_disk());
+        }
+        for _ in 0..4 {
+            rig.machine.lose_power();
+            let (copy, share) = (rig.sim.pick(&copies), *rig.sim.pick(&[0.0, 0.5, 1.0]));
+            for (path, _) in rig.machine.files().iter().filter(|_| rig.sim.chance(share)) {
+                rig.machine.restore_file(copy, path);
+            }
+            rig.restart_unchecked().await;
+            rig.write(records(loglet(0, 1), 0..30)).await;
+            copies.push(rig.machine.copy_disk());
+            if rig.storage.outlasted(ended).contains(&first) {
+                assert_eq!(rig.storage.summary(ended).tail, Offset(31));
+                proofs.set(proofs.get() + 1);
+            }
+        }
+    });
+    assert!(proofs.get() > 0);
 }

@@ -371,18 +371,26 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
 pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, false)
+    lose_two_servers_after_a_lost_seal(sim, 0)
 }
 
-/// Any of the three may have gone back, though none has.
+/// Any of the three may have gone back. But on each, the boot that served the segment has also
+/// written to the next.
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, true)
+    lose_two_servers_after_a_lost_seal(sim, 1)
+}
+
+/// The disks no longer show which boot wrote to the next segment.
+pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, 2)
 }
 
 /// One of the two had restarted, so no fingerprint can be matched. No disk goes back.
-fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Result<(), String> {
+fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         let servers = [&SECOND_FIVE[..3], &MEMBERS[1..3]].concat();
@@ -401,7 +409,10 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Resu
             write(name).await;
         }
         scene.lose_saved_maps();
-        if do_others_reboot {
+        for _ in 1..reboots {
+            scene.reboot_without_members().await;
+        }
+        if reboots > 0 {
             scene.lose_members();
         } else {
             MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
@@ -409,7 +420,7 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Resu
         }
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
-        assert_eq!(is_told, do_others_reboot, "{caveats:?}");
+        assert_eq!(is_told, reboots > 1, "{caveats:?}");
         scene.assert_rows().await;
     })
 }

@@ -128,6 +128,14 @@ impl LogletStates {
         used.map(|(&loglet, _)| (loglet.segment, self.summary(loglet))).collect()
     }
 
+    /// Each log's last that has ever had a record.
+    pub fn last_segments(&self) -> BTreeMap<LogId, SegmentNumber> {
+        let mut last = BTreeMap::new();
+        let used = self.loglets.iter().filter(|(_, progress)| progress.tail > Offset::ZERO);
+        last.extend(used.map(|(loglet, _)| (loglet.log, loglet.segment)));
+        last
+    }
+
     /// How many segments it has ever known of.
     pub fn count(&self) -> u64 {
         self.loglets.len() as u64

@@ -342,8 +342,23 @@ pub fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_
     trim_past_a_lost_seal(sim, Boots::OnTheDisk)
 }
 
-/// The same, but the nodes start twice before `recover`, and the first start writes over that boot.
+/// The same, but the nodes start twice before `recover`, and the first start drops that boot from
+/// the manifest.
 pub fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::BeforeReboots(1))
+}
+
+/// They start more often than boots are kept.
+pub fn recover_places_a_segment_however_often_its_servers_have_rebooted(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::BeforeReboots(20))
+}
+
+/// The first start was one of e51ed8b, which keeps no boots.
+pub fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten(
     sim: &Sim,
 ) -> Result<(), String> {
     trim_past_a_lost_seal(sim, Boots::Forgotten)
@@ -362,6 +377,8 @@ enum Boots {
     OnTheMap,
     Remembered,
     OnTheDisk,
+    /// Besides the reboot that they all have at last.
+    BeforeReboots(usize),
     Forgotten,
 }
 
@@ -385,6 +402,11 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
+        if let Boots::BeforeReboots(count) = boots {
+            for _ in 0..count {
+                scene.reboot_without_members().await;
+            }
+        }
         if boots == Boots::Forgotten {
             scene.forget_boots().await;
         }
@@ -405,18 +427,26 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
 pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, false)
+    lose_two_servers_after_a_lost_seal(sim, 0)
 }
 
-/// Any of the three may have gone back, though none has.
+/// Any of the three may have gone back. But on each, the boot that served the segment has also
+/// written to the next.
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, true)
+    lose_two_servers_after_a_lost_seal(sim, 1)
+}
+
+/// The disks no longer show which boot wrote to the next segment.
+pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, 2)
 }
 
 /// One of the two had restarted, so no fingerprint can be matched. No disk goes back.
-fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Result<(), String> {
+fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         let servers = [&SECOND_FIVE[..3], &MEMBERS[1..3]].concat();
@@ -435,7 +465,10 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Resu
             write(name).await;
         }
         scene.lose_saved_maps();
-        if do_others_reboot {
+        for _ in 1..reboots {
+            scene.reboot_without_members().await;
+        }
+        if reboots > 0 {
             scene.lose_members();
         } else {
             MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
@@ -443,7 +476,7 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Resu
         }
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
-        assert_eq!(is_told, do_others_reboot, "{caveats:?}");
+        assert_eq!(is_told, reboots > 1, "{caveats:?}");
         scene.assert_rows().await;
     })
 }
@@ -1174,17 +1207,26 @@ impl Scene {
         self.cluster.sim.sleep(ms(10_000)).await;
     }
 
-    /// A start after a loss of power leaves only its own boot on the disk.
-    async fn forget_boots(&self) {
+    async fn reboot_without_members(&self) {
         self.lose_members();
         self.cluster.sim.sleep(ms(3000)).await;
     }
 
+    /// A start of e51ed8b after a loss of power leaves only its own boot on the disk.
+    async fn forget_boots(&self) {
+        self.reboot_without_members().await;
+        self.lose_everywhere("log/boots");
+    }
+
     /// As if the nodes had run a build that saves none.
     fn lose_saved_maps(&self) {
+        self.lose_everywhere("map");
+    }
+
+    fn lose_everywhere(&self, file: &str) {
         self.cluster.nodes.iter().for_each(|&it| self.kill(it));
         for &node in self.cluster.nodes.iter() {
-            self.replace_file(node, "map", &DiskCopy::default());
+            self.replace_file(node, file, &DiskCopy::default());
         }
     }
 

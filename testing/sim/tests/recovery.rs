@@ -37,6 +37,7 @@ stories!(
     recover_takes_a_segments_end_from_three_servers_that_are_intact,
     recover_does_not_take_a_segments_end_from_a_newcomer_that_fell_behind,
     recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back,
+    recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,

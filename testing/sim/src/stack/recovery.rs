@@ -299,6 +299,43 @@ pub fn recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_go
     })
 }
 
+/// A seal makes up its majority with one that has moved to another machine. That one returns with the
+/// disk that it left on the first, which is intact. The other two lose theirs.
+pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (id, node) = (scene.create_bare_log_on(SECOND_FIVE).await, scene.node(MEMBERS[0]));
+        let [sequencer, writer, mover, sealed, absent] = SECOND_FIVE;
+        let (log, machine) =
+            (|| scene.node(writer).log(id).expect("it is there"), scene.cluster.machine(mover));
+        append_and_trim(log()).await;
+        sim.sleep(ms(3000)).await;
+        let away = [&MEMBERS[3..], &[absent]].concat();
+        away.iter().chain(&[mover, sealed]).for_each(|&node| scene.kill(node));
+        let (disk, memory) = (machine.copy_disk(), machine.leave_machine());
+        log().append("repaired".into(), |_| {});
+        sim.sleep(ms(200)).await;
+        scene.cluster.machine(sequencer).kill();
+        scene.cluster.release_all();
+        // So the seal waits for it, and is another's.
+        scene.cluster.hold_down(sealed, ms(500));
+        MEMBERS.iter().for_each(|member| sim.cut(&sealed.to_string(), &member.to_string()));
+        away.iter().for_each(|&node| scene.kill(node));
+        sim.next_mark("native.tail_repaired").await;
+        scene.kill(sealed);
+        sim.heal_all();
+        sim.sleep(ms(3000)).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        log().trim(position).await.expect("a majority runs");
+        node.move_shard(id, THIRD_FIVE.into()).await.expect("a majority runs");
+        machine.return_to_machine(memory);
+        machine.restore_disk(&disk);
+        [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
 async fn append_and_trim(log: VirtualLog) {
     let (position, _) = append(log.clone(), "trimmed".into()).await.expect("a majority runs");
     log.trim(position + 1).await.expect("a majority runs");

@@ -2,6 +2,7 @@
 //! must outlast a slow node.
 
 use std::path::Path;
+use std::time::Duration;
 
 use stratum_access::{Grant, Right};
 use stratum_cluster::{AdminError, Node, Purpose, Recovered};
@@ -458,6 +459,99 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
         assert_eq!(is_told, boots == Boots::Forgotten, "{caveats:?}");
         scene.assert_rows().await;
     })
+}
+
+/// No fingerprint can be matched. On odd seeds the server that had restarted is lost, and on even ones
+/// its boot is forgotten.
+pub fn recover_places_a_segment_by_the_time_of_a_store(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        // So that no segment stays empty.
+        let writing = async {
+            for _ in 0..100 {
+                scene.write_ballast("early".into()).await;
+                sim.sleep(ms(300)).await;
+            }
+        };
+        let restarted = scene.not_the_sequencer();
+        // Between two writes, or it would copy the last record, and so show the end.
+        let restart = async {
+            sim.sleep(ms(150)).await;
+            scene.restart_and_take_back(restarted).await;
+        };
+        futures::join!(writing, restart);
+        let end = scene.write_last_rows_and_lose_maps(ms(1)).await;
+        if sim.seed().is_multiple_of(2) {
+            scene.forget_boots().await;
+        } else {
+            scene.cluster.machine(restarted).wipe();
+        }
+        assert_eq!(reached(&scene.lose_members_and_recover().await), end);
+    })
+}
+
+/// The segment that has the rows names a forgotten boot, but the empty one before it does not.
+pub fn recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        let sealed =
+            scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
+        sealed.expect("a majority runs");
+        sim.sleep(ms(500)).await;
+        scene.restart_and_take_back(scene.not_the_sequencer()).await;
+        sim.sleep(ms(10_000)).await;
+        let end = scene.write_last_rows_and_lose_maps(ms(1)).await;
+        scene.forget_boots().await;
+        assert_eq!(reached(&scene.lose_members_and_recover().await), end);
+    })
+}
+
+/// Seals cut records off, clocks differ, and disks are lost or go back.
+pub fn recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        scene.cluster.machine(*sim.pick(&SECOND_FIVE)).step_wall_clock(sim.below(900) as i64);
+        scene.restart_and_take_back(SECOND_FIVE[4]).await;
+        let (unlucky, mut copies) = (scene.cluster.machine(*sim.pick(&SECOND_FIVE)), Vec::new());
+        for _ in 0..=sim.below(2) {
+            let writes = (0..=sim.below(6)).map(async |_| {
+                for _ in 0..8 {
+                    scene.write_ballast("early".into()).await;
+                }
+            });
+            let seal = async {
+                sim.sleep(sim.between(ms(0)..ms(30))).await;
+                copies.push(unlucky.copy_disk());
+                scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await
+            };
+            futures::join!(futures::future::join_all(writes), seal).1.expect("a majority runs");
+        }
+        sim.sleep(sim.between(ms(0)..ms(15_000))).await;
+        let end = scene.write_last_rows_and_lose_maps(ms(500)).await;
+        let (goes_back, wipes) = (sim.chance(0.5), sim.below(3));
+        if goes_back {
+            unlucky.restore_disk(sim.pick(&copies));
+        }
+        (0..wipes).for_each(|_| scene.cluster.machine(*sim.pick(&SECOND_FIVE)).wipe());
+        if sim.chance(0.7) {
+            scene.forget_boots().await;
+        }
+        let recovered = scene.lose_members_and_recover().await;
+        let is_told = recovered.caveats.iter().any(|it| it.contains("s1 lacks its entries"));
+        // Three disks may have had the only copies of the last writes.
+        let may_be_short = is_told || goes_back && wipes == 2;
+        let reached = reached(&recovered);
+        assert!(reached == end || reached < end && may_be_short, "it is at {reached}, not {end}");
+    })
+}
+
+/// How far the store had played that the shard goes on from.
+fn reached(recovered: &Recovered) -> Position {
+    recovered.shards[&SHARD].expect("it has stores").1
 }
 
 /// Their machines stayed up, which proves that none of the three disks went back.
@@ -1179,6 +1273,37 @@ impl Scene {
             written.expect("nothing is wrong yet").expect("a plain put");
         }
         stage.sim.sleep(ms(12_000)).await;
+    }
+
+    async fn move_and_write_unknown_to_two_members(&self) {
+        self.node(MEMBERS[0]).move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        MEMBERS[3..].iter().for_each(|&node| self.kill(node));
+        self.write_ballast("early".into()).await;
+    }
+
+    /// Of the second five, and not the one that takes the writes.
+    fn not_the_sequencer(&self) -> NodeId {
+        let log = self.node(SECOND_FIVE[0]).log(SHARD).expect("it is open");
+        SECOND_FIVE[if log.chain().live().config.sequencer == Some(SECOND_FIVE[4]) { 3 } else { 4 }]
+    }
+
+    /// Returns where the shard's log ends.
+    async fn write_last_rows_and_lose_maps(&self, pause_max: Duration) -> Position {
+        let sim = &self.cluster.sim;
+        for name in partitions() {
+            sim.sleep(sim.between(ms(0)..pause_max)).await;
+            self.write_ballast(name).await;
+        }
+        let log = self.node(SECOND_FIVE[0]).log(SHARD).expect("it is open");
+        let end = log.barrier().await.expect("its servers run");
+        self.lose_saved_maps();
+        end
+    }
+
+    async fn write_ballast(&self, partition: String) {
+        let served = self.system.stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+        let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(partition)).await;
+        written.expect("a majority runs").expect("a plain put");
     }
 
     /// Two members miss `change`, and are then the only ones to keep their disks.

@@ -45,6 +45,6 @@ A snapshot is finished up to one round later. `backup wait` lists each shard onc
   [Mended](bug-new-moments-after-a-rollback.md), by a rule that replaces the one above.
 - **Run, and held.** Twelve `backup wait`s under writes and across four splits took 3 to 7 s, and `verify` passed each moment. With 120,000
   more segments in a folder, one took 4 s. No bucket of that size was tried.
-- **Read.** Refused deletes show in the log and in `stratum_backup_failures`, but not in status. That stays: a bucket may refuse them on
+- **Read.** Refused deletes show in the log and in `stratum_backup_failures_total`, but not in status. That stays: a bucket may refuse them on
   purpose, and no restore is harmed. But if one keeps the note of a split that `recover` has undone, later moments may be refused,
   and `backup wait` does not look at those notes.

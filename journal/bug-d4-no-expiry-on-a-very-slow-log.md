@@ -29,5 +29,4 @@ By another. The change was not broken, but [an uneven log](bug-new-no-expiry-on-
   in the middle is no outage any more, but is excused, and is a stall if commits are quick. A replica that is behind may now hold back its
   renewals for 20 s, but sends its clients away as soon as before.
 
-## Attacked
-Together with [its sibling](bug-new-no-expiry-on-an-uneven-log.md#attacked), with no finding.
+It was attacked again together with [its sibling](bug-new-no-expiry-on-an-uneven-log.md#attacked), with no finding.

@@ -45,7 +45,7 @@ while they are built. The same holds [wherever a row is used](bug-new-flipped-bi
 
 ## Attacked
 The first fix was read by a helper who did not write it, who found the fork's lost key and wrote the second.
-With that, `testing/promises/flipped_bit.py` and the chaos scenario `flipped-bits` passed on real processes. No other helper has attacked it.
+With that, `testing/promises/flipped_bit.py` and the chaos scenario `flipped-bits` passed on real processes.
 
 Another helper attacked the second for false alarms, and found none: empty keys and values, a key of 3 MB, a value of 270 MB, two million deletions, long shared prefixes,
 150 random batches, and a compaction of them all. By reading, a failed read of the draft counts as a failing disk and not as damage, and a failed read of a

@@ -6,7 +6,7 @@ One row for each line of the customer's list "Suspected, or seen with no script"
 | --- | --- | --- |
 | The inputs in "What is left", and the known limits with no row | The inputs were measured again, on quiet cores too, and those that scaled up were mended. Most still take more than a client's budget. The known limits are [sorted below](#the-known-limits). | [costly inputs](costly-inputs.md#what-is-left), [evicted calls](bug-new-evicted-calls-piled-up.md) |
 | A large ZooKeeper multi gets `BadArguments` | Shown, and mended. | [long writes and multis](bug-e2-long-writes-and-multis.md) |
-| A flipped bit in a replica's memory is served | Shown, and mended, but for a bit that flips while its row is written to a file. | [the flipped bit](bug-new-flipped-bit-in-memory.md) |
+| A flipped bit in a replica's memory is served | Shown, and mended, but for a bit that flips while no checksum covers its row, as in a compaction. | [the flipped bit](bug-new-flipped-bit-in-memory.md), [in a flush](bug-new-flipped-bit-in-a-flush.md) |
 | With all five disks filled from outside, reads are refused | Shown. **It is open**, and no fix was tried. | [full disks](bug-new-all-disks-full-no-reads.md) |
 | A MetaStore member that is killed before it has the others' tokens has no proof | Shown, and mended. | [voided proofs](bug-d7-proofs-voided.md) |
 | An untrimmed bare log gains an open file every 4 s; healing holds every file twice | The first was shown, and mended. The second is still so, with far fewer files. | [open files](bug-new-untrimmed-log-open-files.md) |
@@ -55,13 +55,15 @@ Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
 | entries | what they are |
 | --- | --- |
 | The first node of a grown cluster on a wrong folder | **A bug** that loses data, with a [known issue](../README.md#known-issues): `grown_first_node_loses_its_whole_machine`. |
+| An old MetaStore can serve again | **A bug** that loses data, with two known issues and a test for each. |
 | A replica stops when its store cannot be flushed | **A bug** where that takes a shard's reads down, with a known issue: `all_disks_full_no_reads`. |
 | Floods to many logs or shards hold others up | **A bug** where that lasts seconds, with a known issue: `long_writes_to_many_shards`. What is left of [the floods to bare logs](bug-new-floods-to-many-logs.md) is under a second, and has none. |
-| A paused node is noticed later in an overload; a table client turns slowly | By design: [the price](bug-d1-collapse-after-a-cut.md) of an overload that ends. That [a few slow peers](bug-new-few-slow-peers-pass-for-an-overload.md) should pass for one is not. |
+| A paused node is noticed later in an overload; a table client turns slowly | By design: [the price](bug-d1-collapse-after-a-cut.md) of an overload that ends. That [a few slow peers](bug-new-few-slow-peers-pass-for-an-overload.md) passed for one was not, and is mended. |
 | A client makes a node grow past its budget; deleted rows, timers, a connection's fixed cost and some work are in no budget or share | **Short of promise 7, and not by choice.** They cost time and memory, and no data. Those that were [measured](costly-inputs.md#what-is-left) mostly held others for under a second. They have no known issue and no failing test. |
 | A thousand nodes on one machine; a store that takes over an hour to copy; a log of thousands of segments; the size of a bare log's entry; dense node IDs | Limits of size, by design or as measured. The log and the entry are refused beforehand. |
 | A row that is read twice; a log server's open files; 1.25 times `store_memory_mib`; a client over its budget is not read; a refusal 1.5 s later | Costs, by design, and bounded. |
 | Wall clocks that were ahead; a fencing lock is kept; a refusal for want of space is about that try; a parent's old rows after `recover` | By design. The other choice would take time back, let an old holder write, claim what no node knows, or delete a last copy. |
+| A sequencer that loses large packets; no expiry while commits take over 5 s | What the fixes of [D3](bug-d3-sequencer-loses-large-packets.md#cost) and [D4](bug-d4-no-expiry-on-a-very-slow-log.md#cost) leave. They have no known issue and no failing test. |
 | A stack overflow in apply ends the node; a hung disk is found only by using it; a slow node is never replaced | By design: the first cannot be caught, and the others cannot be told from a sound node. |
 | Tables share the disks; the controller evens out only replicas; an early table stays on the home shard; a log server waits for its shard's split; backups are whole copies | Features that were not built. None loses data or gives a wrong answer. |
 | No real upgrade in `make test`; no backups in the whole-stack simulation; no test against Amazon's S3 | Gaps in the tests, and no known bug. |

@@ -294,7 +294,7 @@ fn accounted_for(map: &Map) -> Vec<LogId> {
 }
 
 /// Either half's record may lack it.
-fn unfinished_split_of(map: &Map, parent: LogId) -> Option<SplitPlan> {
+pub(super) fn unfinished_split_of(map: &Map, parent: LogId) -> Option<SplitPlan> {
     map.shards.values().filter_map(|it| it.lineage.split.clone()).find(|it| it.parent == parent)
 }
 

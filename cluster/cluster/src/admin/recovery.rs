@@ -27,6 +27,7 @@ use stratum_meta::RecoverySurvey;
 use stratum_stack::Slice;
 use stratum_types::{LogId, NodeId, Position};
 
+use super::lost_splits::unfinished_split_of;
 use super::orders::{Done, Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
 use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
@@ -232,6 +233,11 @@ impl Node {
             let mut forking = self.replicas_of(plan.parent).await?;
             forking.retain(|node| replicas.contains(node));
             self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &forking)).await?;
+        }
+        // A store that was adopted may have no child beside it, and would not get past the fork.
+        let splitting = unfinished_split_of(&self.map(), shard);
+        if let Some(plan) = splitting {
+            self.add_replicas(plan.fork.child, &replicas).await?;
         }
         // A replica that comes to a fork stands there until the child is on the map.
         let mut playing =

@@ -832,6 +832,24 @@ pub fn recover_finishes_a_split_that_no_map_knows_of(sim: &Sim) -> Result<(), St
     })
 }
 
+/// The saved maps have the split as unfinished. Two members still have the stores that the shard had
+/// just left, and can play from there to the fork.
+pub fn recover_does_not_wait_for_a_stray_store_that_stands_at_a_fork(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let node = scene.node(MEMBERS[0]);
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        node.split_shard(SHARD).await.expect("a majority runs");
+        scene.lose_members_and_recover().await;
+        sim.sleep(ms(20_000)).await;
+        assert!(!scene.node(MEMBERS[0]).is_splitting(SHARD));
+        scene.assert_rows().await;
+    })
+}
+
 /// One node is left. Its store of the child is from after the fork, and all else from before.
 pub fn a_parent_takes_no_write_that_its_unfinished_child_would_lack(
     sim: &Sim,

@@ -18,34 +18,65 @@ writer's first in the later segments: a higher number shows that the record got 
 
 Those records may be trimmed, or their writer may never have written again. But each server keeps the next segment's *fingerprint* for good, as those of e51ed8b do.
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
-the map names or that a server's disk named at its last start, until it has that hash. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
+the map names or that a server's disk remembers, until it has that hash. If that segment has no record, its fingerprint is tried too. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
 known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated, unless the servers
 are proven intact since the map's last segment.
 
+### Boots that are kept
+The manifest names only the boots that are proven intact, so a start after a reboot dropped the others, and a second start knew nothing of them. Now a start first saves them in
+`log/boots`, 16 at most. It adds them only if the disk has heard of a new segment since the last save. None opens while the MetaStore is down, so no number of starts pushes out
+the boot that matters. They are only guesses: no seal reads them. A file that is damaged is replaced, and one that cannot be read or written costs a warning.
+
+### A store's time
+Suppose that each seal kept every record that its servers hold. If enough servers are left, no segment can be longer than that. It names the record that a store would apply next.
+Had a seal cut anything off, that record would lie at an earlier position, the store would have applied it, and the store's time would be at least that record's. So if the record's
+time is later, nothing was cut off, and the end is certain. This needs no boot.
+
+The record must be known to be committed, and must reach the time layer in any case. So one that is costly, or has a header of a layer that `recover` does not know, shows nothing.
+Nor does a store that is condemned, or has skipped an entry.
+
 ## What is left
-A fingerprint tells nothing if one of those boots is forgotten: the server restarted after the last seal that any map has, its machine has lost its memory since, and
-it has started twice after that. The first such start writes over the old boots, and has them only in its memory.
-Nor if that server is lost, or the log moved and one of its new servers is. With a forgotten boot no fix is possible that is always right, since two histories leave the same disks:
+A fingerprint tells nothing if one of its boots is unknown: the server restarted after the last seal that any map has, and it is lost, or e51ed8b has started on it since its machine's reboot,
+or it has served in several boots since. Nor if the log moved, and those who hold the segment are not exactly its servers: one is lost or was down, or later ones have copied it.
+A store's time then tells nothing either, if:
+- The seal did cut a record off, or the log moved, or it is a bare log.
+- Each store's next record is trimmed, or has no later time.
+- A segment in between has no record. It may have been on etcd, which leaves the same fingerprint and no record on the servers. With three entries there, a store that is three
+  entries short of a record would take that record for its next, by its later time, and skip those three.
+
+So it takes no lost log server and no reboot: several changes that no node has saved can be enough. In another helper's random scenes with no such fault, 34 of 400 ended with
+the warning, and 14 of those lost rows. That was before empty segments' fingerprints were tried.
+
+With an unknown boot no fix is possible that is always right, since two histories leave the same disks:
 
 1. A segment's last record is "add 1". It was committed just before the seal. The stores flushed there, and the log was trimmed there. The next segment begins with
    another "add 1" of the same millisecond, which no store has flushed.
 2. The seal just cut the first record off, and its writer died. The stores flushed after the second, at the same position and with the same rows, and the log was trimmed up to it.
 
 The servers' tails and commit points are the same in both. The start of the next segment differs by one, but a boot has 64 random bits and a fingerprint 32, so either start
-fits that fingerprint with some boot. The first history needs the second record applied, and the other needs it left out. That shows only that no fix is right for every pair. **Two
-things are left to try**, and neither was:
-- Keep the unproven boots in the manifest. That changes its format, and cannot help a folder that e51ed8b has started on since.
-- Compare each store's time with those of the next segment's records, which would tell many other pairs apart. It needs every layer's header read outside the stack.
+fits that fingerprint with some boot. The first history needs the second record applied, and the other needs it left out.
+
+That shows only that no fix is right for every pair. Two wider rules were turned down:
+- To believe a store whatever its time. That was built and run: on 9 of 100 seeds the shard went on from a position one too high, and nothing was said.
+- To take the trim point for the best store's position. That was not built. The stores that had flushed so far may be the lost ones, and a store that is one entry behind would skip that entry.
 
 Where nothing tells:
 - A bare log goes on from the likeliest end, which is what a majority holds. Its positions would be given out again otherwise, so that is no worse.
 - A shard of databases stops at that end, since a store that is further on would skip entries or apply them twice. It loses what no store had flushed.
 
-Either way the command says so. `recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` shows the loss, and is expected to fail.
+Either way the command says so. `recover_places_a_segment_whose_boots_an_old_build_has_forgotten` shows the loss, and is expected to fail.
 
 ### Three of five
-If only three servers are left and one has rebooted, their tails do not show the end either. Where no fingerprint tells, a shard then loses its later unflushed writes, even if no disk
-went back. `recover_takes_a_segments_end_from_three_servers_that_have_rebooted` shows that, and is expected to fail. A reboot leaves the same disk as a rollback, so to believe
+If only three servers are left, each must be proven to hold all that it acknowledged, and a reboot ends the machine's proof. The stores cannot help: none need have flushed
+since the seal, and a time never shows that a segment was no longer than its tails. But the disk can. A segment has its end before the next takes a record. So if the manifest's boot is the one
+that served the segment, and the disk had a record of a later segment before this start, it is no copy from before that end. `recover` believes such a server, and a seal does not ask.
+That the segment is sealed would not do, since records are repaired after a seal.
+
+That is known only at the first start, which replaces the manifest. After a second, or one of e51ed8b, the three are not believed. Where no fingerprint tells, a shard then loses its later
+unflushed writes, even if no disk went back. `recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice` shows that, and is expected to fail. To save that proof in a file
+was not tried: it would have to be tied to log files that may be put back without it, and it cannot help after a start of e51ed8b.
+
+A reboot leaves the same disk as a rollback, so to believe
 the three would now and then drop an entry from the middle of the log, and leave a state that the shard never had. A loss from the end, which is told of and whose records stay on
 the disks, was judged the lesser harm, though it takes one fault fewer. e51ed8b lost the same writes, as [above](#how-it-showed).
 
@@ -60,10 +91,28 @@ and `recover_is_sure_of_a_segment_that_stayed_empty` each failed on four seeds w
 `recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of` was expected to fail until a start kept the boots that it could not prove intact.
 On ten real processes, from folders of e51ed8b and with the machine's memory lost, 92 of 96 acknowledged writes were gone before, and none is now.
 
+`recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` and `recover_takes_a_segments_end_from_three_servers_that_have_rebooted` were expected to fail
+until boots were kept and the manifest's boot was believed. Their faults and seeds are the same. They demanded the warning besides the rows, and now demand that there is none.
+`recover_says_where_it_had_to_guess_a_position` now also removes `log/boots`, as if e51ed8b had started, since nothing would be guessed otherwise.
+`recover_places_a_segment_however_often_its_servers_have_rebooted` has 21 starts. The storage's own tests are `a_boot_that_served_is_remembered_through_any_reboots_and_proves_nothing`,
+`storage_opens_though_its_boots_are_damaged_or_cannot_be_saved` and `whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end`.
+`recover_places_a_segment_by_the_time_of_a_store` and `recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one` failed without their parts of the fix.
+`recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot` seals under writes, with a wrong clock and with disks that are lost or go back. It passes on 100 seeds, of which a store placed 18.
+
+On ten real processes, from folders of e51ed8b, with 106 rows and one run each. None is lost now:
+
+| after the disaster | rows lost before |
+| --- | --- |
+| two starts, each with the machine's memory lost | 96 |
+| the same, and the first start is of e51ed8b | 6 |
+| the server that had restarted is lost | 96 |
+| three of five servers are left, and have lost that memory | 100 |
+
 ## Cost
-Two new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found.
+Three new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found.
 A fingerprint may be matched by accident: with five known boots that is one chance in 27 million for each end that is tried, and it is never over one in 16,000 for a search.
 `POST /v1/recover` has a new field, `caveats`.
+A start writes one more small file, with two syncs, if the last boot heard of a new segment. e51ed8b ignores that file. Where an end is in doubt, every node opens its store of that shard once more.
 
 ## Attacked
 Run, and mended: **the log had not moved at all, and the members had only missed a seal.** The chain was extended only after a move, so all that

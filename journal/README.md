@@ -243,6 +243,10 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
 - [`recover` left out a child whose elder was lost](bug-new-recover-loses-a-younger-child.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
+- [`recover` took a server that had lagged for one that was told a segment's end](bug-new-recover-believed-a-laggard.md)
+- [`recover` took disks that were known to have gone back for witnesses](bug-new-recover-believed-known-rollbacks.md)
+- [`recover` believed an intact server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md)
+- [`recover` waited for a stray store that stood at a fork](bug-new-recover-waited-at-a-fork.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)

@@ -20,7 +20,7 @@ Those records may be trimmed, or their writer may never have written again. But 
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
 the map names or that a server's disk remembers, until it has that hash. If that segment has no record, its fingerprint is tried too. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
 known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated, unless the servers
-are proven intact since the map's last segment.
+are proven intact since the map's last segment, and [have gone on to a later one](bug-new-recover-missed-a-repair-elsewhere.md#fix).
 
 ### Boots that are kept
 The manifest names only the boots that are proven intact, so a start after a reboot dropped the others, and a second start knew nothing of them. Now a start first saves them in

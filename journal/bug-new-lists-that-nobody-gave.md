@@ -15,3 +15,7 @@ Each took an empty list in the node's answer for a fact.
 
 ## Cost
 None. The answers over HTTP are as they were.
+
+## Attacked
+By another. **`layer list` was broken, and is [mended](bug-new-layer-list-from-a-cut-off-replica.md):** a replica that was cut off still spoke for its shard.
+`node list` at that node printed the map that it had, with 0. No member had changed in that run. By reading, it does not say how old its map is.

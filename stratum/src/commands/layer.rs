@@ -62,12 +62,12 @@ impl Args {
     }
 }
 
-/// Only a replica that plays can tell what is off.
+/// Only a replica that serves can tell what is off. One that is cut off may have missed a switch.
 fn list(shards: Vec<Shard>) -> anyhow::Result<()> {
     let statuses = shards.into_iter().map(|shard| shard.status);
-    let (silent, known): (Vec<_>, Vec<_>) = statuses.partition(|it| it.replicas.is_empty());
+    let (silent, known): (Vec<_>, Vec<_>) = statuses.partition(|it| it.down.is_some());
     known.iter().for_each(|it| println!("{}: off: {}", it.id, listed(&it.layers_off)));
     let ids = listed(silent.iter().map(|it| it.id));
-    ensure!(silent.is_empty(), "no replica of {ids} says what is off there; see `stratum status`");
+    ensure!(silent.is_empty(), "no replica of {ids} can tell what is off; see `stratum status`");
     Ok(())
 }

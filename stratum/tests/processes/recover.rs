@@ -148,6 +148,18 @@ fn a_list_that_no_node_can_give_is_an_error() {
     assert!(is_refused(&cluster, "node", "has no map"));
 }
 
+/// To the one that is left, the others may as well be running, and switching layers.
+#[test]
+fn a_replica_without_a_majority_does_not_say_which_layers_are_off() {
+    let mut cluster = start(3, &[]);
+    printed(&cluster, &["layer", "disable", "lease"]);
+    N[2..=3].iter().for_each(|&node| cluster.kill(node));
+    assert!(comes_true(|| {
+        let list = stratum(&cluster, &["layer", "list"]).output().unwrap();
+        !list.status.success() && String::from_utf8_lossy(&list.stderr).contains("no replica of s1")
+    }));
+}
+
 /// The two that are left missed a row, some seals and a trim. One of the three comes back after
 /// all, with a store that is ahead of the recovered log, and must not bring the row back.
 #[test]

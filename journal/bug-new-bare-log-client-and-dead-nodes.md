@@ -15,3 +15,7 @@ A refused connection is followed by the shortest pause, as in e51ed8b.
 
 ## Cost
 While all of its nodes are dead, a client again dials about a hundred times a second. No node has work from that.
+
+## Attacked
+By another, with `stratum log append` of this build and of e51ed8b. It passed 200 nodes that refuse in 2 s. **It [did not pass 60 that cannot be
+reached](bug-new-bare-log-client-and-unreachable-nodes.md), which is mended.** That file has what is left.

@@ -185,8 +185,9 @@ fn causes(status: &Status) -> impl Iterator<Item = &(dyn Error + 'static)> {
 }
 
 fn found_nobody(status: &Status) -> bool {
+    use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
     let mut errors = causes(status).filter_map(|cause| cause.downcast_ref::<io::Error>());
-    errors.any(|error| error.kind() == ErrorKind::ConnectionRefused)
+    errors.any(|it| matches!(it.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable))
 }
 
 /// Such as "connection refused", where the status itself only says "transport error".
@@ -226,6 +227,19 @@ mod tests {
                 }
                 Ok(Response::new(()))
             }
+        };
+        log.call(ask).await.unwrap();
+    }
+
+    /// A machine that is switched off refuses nothing. Its neighbours say that it cannot be reached.
+    #[tokio::test]
+    async fn a_long_run_of_unreachable_nodes_is_passed_in_time() {
+        let mut log = Log::new("events", vec!["127.0.0.1:1".into(); 200]);
+        log.patience = Duration::from_secs(30);
+        let mut dead = [ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable].repeat(100);
+        let ask = |_, _| {
+            let failure = dead.pop().map(|kind| Status::from_error(io::Error::from(kind).into()));
+            std::future::ready(failure.map_or(Ok(Response::new(())), Err))
         };
         log.call(ask).await.unwrap();
     }

@@ -15,3 +15,7 @@ of one client's watchers may be taking turns at it.
 
 ## Cost
 That client must read its keys again.
+
+## Attacked
+By another, with `etcdctl watch` on one process, a budget of 16 MiB, and revisions of 3 to 30 MB. Those of 3 and 6 MB arrived, and from 14 MB on the
+watch was cancelled after 10 s. **With 9 and 12 MB it [still heard nothing](bug-new-watch-page-charged-twice.md). That is mended.**

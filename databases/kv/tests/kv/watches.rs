@@ -257,6 +257,28 @@ fn a_watcher_whose_client_has_no_room_for_a_revision_is_told_so() {
     });
 }
 
+/// Its client would resume at the same revision, and be evicted again, for ever.
+#[test]
+fn a_revision_that_just_fits_its_clients_budget_is_not_charged_twice() {
+    simulate(async |rig| {
+        let budget = Budget::new(MemoryLimits { client_bytes: 16 << 20, ..Default::default() });
+        for n in 0..10 {
+            rig.frontend.put(put(vec![n], vec![0; 1 << 20])).await.unwrap();
+        }
+        let create =
+            pb::WatchCreate { key: ZERO, range_end: ZERO, prev_kv: true, ..Default::default() };
+        let account = budget.open_account("client");
+        let permit = Permit::UNLIMITED.charging(account.clone());
+        let mut responses =
+            rig.frontend.clone().watch_within(permit, creating([create].into_iter()), false);
+        assert!(next(&mut responses).await.created);
+        rig.frontend.delete(delete_everything()).await.unwrap();
+        assert_eq!(next(&mut responses).await.events.len(), 10);
+        let _frame_until_it_is_sent = account.hold(10 << 20);
+        assert!(!account.is_evicted());
+    });
+}
+
 /// Each would take its client 20 ms or more to read the history.
 #[test]
 fn watchers_of_few_keys_do_not_each_read_what_happened_to_the_others() {

@@ -154,10 +154,14 @@ impl Watcher {
 impl Stream {
     async fn respond(&mut self) -> Result<pb::WatchResponse, Status> {
         loop {
-            if let Some(response) = self.outbox.pop_front() {
+            let response = self.outbox.pop_front();
+            // What is handed out is charged again as it is sent, and twice a page may not fit.
+            if self.outbox.is_empty() {
+                self.page_charge.set(0);
+            }
+            if let Some(response) = response {
                 return Ok(response);
             }
-            self.page_charge.set(0);
             self.work += TURN_BYTES;
             if self.work >= YIELD_BYTES {
                 self.work = 0;

@@ -202,10 +202,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
+- [The client of bare logs did not get past many machines that were off](bug-new-bare-log-client-and-unreachable-nodes.md)
 - [The Rust client kept calls on nodes that it had lost](bug-new-calls-stay-on-lost-nodes.md)
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
 - [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
+- [Open: a large etcd deletion is outrun by fast writers, and crawls over long keys](bug-new-deletion-outrun-by-writers.md)
 - [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md)
@@ -236,6 +238,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
+- [`layer list` took the word of a replica that was cut off](bug-new-layer-list-from-a-cut-off-replica.md)
+- [An etcd watcher was evicted for ever at a revision that only just fitted](bug-new-watch-page-charged-twice.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` found no MetaStore when the map was large](bug-new-recover-large-map.md)

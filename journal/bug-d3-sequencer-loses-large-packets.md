@@ -16,7 +16,7 @@ answers surveys with the hint that it would rather not be the sequencer. So the 
 `lose_large_packets`, which no seed draws.
 
 ## Cost
-None: no message and no rule of seals has changed. The shard is still down for over 10 s. The bad node stays a replica, and writes
+None: no message and no rule of seals has changed. The shard is still down for over 10 s, as `wrong_mtu_stalls_shard` shows. The bad node stays a replica, and writes
 through it go on failing. After 30 s without a timeout it may be picked at a later failover, which costs that stall again.
 
 ## Attacked

@@ -20,6 +20,8 @@ The dead watch, of 4 s, now ends after 97 to 153 s. It was not run on real proce
 ## Cost
 After a spell in which reports or claims took over 2 s, a leader that is up but stuck is replaced after up to 20 s, where 8.3 s was the most. One that
 is down is replaced as soon as before. Nothing expires while one commit takes over 5 s, which is an outage.
+`slow_commits_stop_expiry` shows that on real processes, with syncs of 5.5 s on every disk. In one run of 200 s, writes over HTTP all timed out though the log went on
+committing. After about two minutes a seal began that did not finish, and reads were refused too.
 
 ## Attacked
 By another. The change was not broken, but [an uneven log](bug-new-no-expiry-on-an-uneven-log.md) still stopped expiry.

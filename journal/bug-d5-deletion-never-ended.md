@@ -14,3 +14,7 @@ In the second format, a step that has seen the end of the range finishes.
 
 ## Cost
 A step differs between the formats. Writers who add more than a step's 2,000 keys between every two steps could still keep it going.
+
+## Attacked
+By another, on five processes. It held with 4 transactions of 125 new keys in flight, at 11,000 puts a second.
+**It [broke](bug-new-deletion-outrun-by-writers.md) with 128 in flight, as the cost above allows, and with long keys. That is still open.**

@@ -14,3 +14,10 @@ To make or write a node there fails with `Unimplemented`, in the second format. 
 
 ## Cost
 A copy of a ZooKeeper's tree must leave its quotas out.
+
+## Attacked
+By another, on five processes. It held.
+- Run: `create`, `create2`, containers, TTL, ephemeral and sequential nodes, a multi, paths with `//` and `/./`, deleting `/zookeeper/quota`, and
+  `zkCli.sh setquota`, from a new cluster's first second on. All failed.
+- Run: a quota that was set on e51ed8b, and a rolling upgrade. New ones were refused as soon as it ended. `setquota` and `delquota -N`, which write
+  the old one, fail. Plain `delquota` removes it. Until then it stays, and is still not enforced.

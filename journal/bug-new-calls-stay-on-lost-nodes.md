@@ -17,3 +17,9 @@ Half took over 5 s, and the slowest 8.3 s.
 
 ## Cost
 In an overload, contacts get more calls to forward. `collapse_after_client_cut` was not run again as part of this fix.
+
+## Attacked
+By another. It held.
+- Run, on 20 processes with a table of 16 shards, and 2,500 gets and adds in 26 s. After 5 s all packets to the table ports of 14 nodes were dropped, and in a second run
+  those of all but the client's one seed. No call failed, the slowest took 1.3 s, and each add counted once. It was not checked whether any call needed its fifth attempt.
+- Read: a write that is refused as overloaded does not count towards the five, so it is not sent to a contact for that.

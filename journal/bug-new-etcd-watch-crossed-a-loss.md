@@ -19,3 +19,11 @@ their keys again. The history itself is swept by the next compaction, as usual, 
 ## Cost
 After such a recovery every etcd client lists its keys again, and past revisions cannot be read. The totals have one more field, which is
 written only by a recovery, so no entry replays differently. e51ed8b cannot read the key-value store after one: it stops, and says to upgrade.
+
+## Attacked
+By another. It held.
+- Run, on five processes: two recoveries in a row, with the two survivors never restarted. A client at each node kept resuming its watch after a lost
+  revision, asking for progress, and reading at that revision, from before `recover` until after it. The first time, a node came back with the
+  lost writes in its store. Every watch that was answered was told of a compaction at the leap. None got an event or progress, and no read was answered.
+- Read: a watcher that is open across the leap falls behind at the gap, and meets the same check. The serving path's watch of this store still
+  goes by `compacted`, but its cursors have the era. `Compact` at a lost revision succeeds, and changes nothing that a client can read.

@@ -15,3 +15,10 @@ The connection is closed after that minute. Its session lives on, and the client
 
 ## Cost
 A timer for each read that leaves the thread.
+
+## Attacked
+By another. It held.
+- Run, on one process, so that no peer did better, with every read of the store's files hanging: `getData`, `getACL`, `exists` with a watch, `getChildren`,
+  `getAllChildrenNumber`, `setWatches`, and two sessions of one client that restored recursive watches. Pings were answered, and each connection was closed
+  after 45 or 60 s. Once the disk worked, each session resumed and got its answer.
+- Read: the wait for a client's one turn at a large copy has no limit of its own, but its holder's read has. So several of one client's sessions may wait a minute each, in turn.

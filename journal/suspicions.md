@@ -63,7 +63,7 @@ Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
 | A thousand nodes on one machine; a store that takes over an hour to copy; a log of thousands of segments; the size of a bare log's entry; dense node IDs | Limits of size, by design or as measured. The log and the entry are refused beforehand. |
 | A row that is read twice; a log server's open files; 1.25 times `store_memory_mib`; a client over its budget is not read; a refusal 1.5 s later | Costs, by design, and bounded. |
 | Wall clocks that were ahead; a fencing lock is kept; a refusal for want of space is about that try; a parent's old rows after `recover` | By design. The other choice would take time back, let an old holder write, claim what no node knows, or delete a last copy. |
-| A sequencer that loses large packets; no expiry while commits take over 5 s | What the fixes of [D3](bug-d3-sequencer-loses-large-packets.md#cost) and [D4](bug-d4-no-expiry-on-a-very-slow-log.md#cost) leave. They have no known issue and no failing test. |
+| A sequencer that loses large packets; no expiry while commits take over 5 s | What the fixes of [D3](bug-d3-sequencer-loses-large-packets.md#cost) and [D4](bug-d4-no-expiry-on-a-very-slow-log.md#cost) leave. **Bugs**, with known issues: `wrong_mtu_stalls_shard` and `slow_commits_stop_expiry`. |
 | A stack overflow in apply ends the node; a hung disk is found only by using it; a slow node is never replaced | By design: the first cannot be caught, and the others cannot be told from a sound node. |
 | Tables share the disks; the controller evens out only replicas; an early table stays on the home shard; a log server waits for its shard's split; backups are whole copies | Features that were not built. None loses data or gives a wrong answer. |
 | No real upgrade in `make test`; no backups in the whole-stack simulation; no test against Amazon's S3 | Gaps in the tests, and no known bug. |

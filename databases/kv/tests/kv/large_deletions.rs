@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
-use stratum_kv::pb;
+use futures::future::{join_all, try_join_all};
+use stratum_kv::pb::{self, request_op::Request};
 
-use crate::limits::put_many;
+use crate::limits::{all_of, put_many};
 use crate::watches::{next, revisions, watch};
 use crate::{Rig, delete_everything, everything, put, simulate};
 
@@ -97,5 +97,45 @@ fn it_ends_though_new_keys_keep_coming_after_its_last() {
             deleted = rig.frontend.delete(delete_everything()) => drop(deleted.unwrap()),
         }
         assert!(rig.sim.elapsed() - began < Duration::from_secs(1));
+    });
+}
+
+/// An open bug: see `journal/bug-new-deletion-outrun-by-writers.md`.
+#[test]
+#[should_panic = "the writers keep it going"]
+fn it_ends_though_more_new_keys_come_between_two_steps_than_a_step_passes() {
+    simulate(async |rig| {
+        put_many(&rig, 3000, 0).await;
+        // A step comes about every 10 ms, and two are enough for the old keys.
+        let producing = async {
+            for round in 0..30 {
+                let txns = (0..32).map(|txn| {
+                    let new_key = |n| Request::Put(put(format!("z{round:02}-{txn}-{n}"), ""));
+                    rig.frontend.txn(all_of((0..125).map(new_key)))
+                });
+                try_join_all(txns).await.unwrap();
+                rig.sim.sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            deleted = rig.frontend.delete(delete_everything()) => drop(deleted.unwrap()),
+            () = producing => panic!("the writers keep it going"),
+        }
+    });
+}
+
+/// An open bug: see `journal/bug-new-deletion-outrun-by-writers.md`.
+#[test]
+#[should_panic = "it records one key in each step"]
+fn it_ends_soon_though_its_keys_are_long() {
+    simulate(async |rig| {
+        let long_key = |n| Request::Put(put(format!("{n:<5000}"), ""));
+        for first in (0..2100).step_by(100) {
+            rig.frontend.txn(all_of((first..first + 100).map(long_key))).await.unwrap();
+        }
+        let deleting = rig.frontend.delete(delete_everything());
+        let deleted = rig.sim.host().timeout(Duration::from_secs(1), deleting).await;
+        deleted.expect("it records one key in each step").unwrap();
     });
 }

@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stratum_client::{Client, Error, Settings};
+use stratum_client::{Client, Dialer, Error, Settings};
 use stratum_layers::sessions;
-use stratum_table_api::Stub;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
+use stratum_table_api::{Link, Stub};
 use stratum_types::NodeId;
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, NO_REPLICA, TABLE, partition_on};
 use crate::raw::{Pipeline, add, blob, code, get, numbered, open_session, put, scan, write};
+use crate::relay::Passage;
 
 /// However fast the machine is, the frontend can serve only one call in four, since no more are
 /// read.
@@ -60,6 +62,24 @@ async fn a_burst_is_not_shed_however_long_it_waits() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
+}
+
+/// The replies to the surge would take five minutes, however fast the machine is.
+#[tokio::test]
+async fn a_slow_clients_new_calls_do_not_wait_for_the_replies_to_those_that_timed_out() {
+    let cluster = Cluster::start().await;
+    let mut stub = cluster.stub(1).await;
+    stub.write(write([put("p", "large", blob(30_000)), put("p", "small", blob(1))])).await.unwrap();
+    cluster.node(1).relay.set(Passage::SlowOut);
+    let (second, minute) = (Duration::from_secs(1), Duration::from_secs(60));
+    let link = Link::new(&cluster.node(1).relay.address, Dialer::default(), minute);
+    let read = |sort| link.call(&Request::Get(get("p", sort)), Instant::now() + second);
+    let until_served = async || while !matches!(read("small").await, Ok(Response::Get(_))) {};
+    until_served().await;
+
+    let surge = FuturesUnordered::from_iter((0..35_000).map(|_| read("large")));
+    surge.count().await;
+    tokio::time::timeout(minute, until_served()).await.expect("no new call was served");
 }
 
 #[tokio::test]

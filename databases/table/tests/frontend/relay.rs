@@ -1,6 +1,7 @@
 //! Stands in front of a frontend, so that a test can make its node fall silent or die.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -11,12 +12,26 @@ use tokio::task::JoinSet;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Passage {
     Open,
+    /// Calls get in, and replies come at 3.3 MB/s at most, as to a client that is starved of CPU.
+    SlowOut,
     /// Calls get in, and replies wait.
     InOnly,
     /// Everything waits, as for a paused process.
     Silent,
     /// Connections are closed, as by a dead one.
     Closed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    In,
+    Out,
+}
+
+impl Passage {
+    fn lets_through(self, way: Way) -> bool {
+        matches!((self, way), (Self::Open | Self::SlowOut, _) | (Self::InOnly, Way::In))
+    }
 }
 
 pub struct Relay {
@@ -82,8 +97,8 @@ async fn relay(
         _ = async { closing.wait_for(|&now| now == Passage::Closed).await.is_ok() } => Ok(()),
         Ok(()) = target.changed() => Ok(()),
         Ok(()) = forgotten.changed() => std::future::pending().await,
-        ended = copy(from_client, to_frontend, passage.clone(), &[Passage::Open, Passage::InOnly]) => ended,
-        ended = copy(from_frontend, to_client, passage, &[Passage::Open]) => ended,
+        ended = copy(from_client, to_frontend, passage.clone(), Way::In) => ended,
+        ended = copy(from_frontend, to_client, passage, Way::Out) => ended,
     }
 }
 
@@ -91,11 +106,14 @@ async fn copy(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
     mut passage: watch::Receiver<Passage>,
-    passable: &[Passage],
+    way: Way,
 ) -> io::Result<()> {
     let mut buffer = Vec::with_capacity(64 << 10);
     while from.read_buf(&mut buffer).await? > 0 {
-        let _ = passage.wait_for(|now| passable.contains(now)).await;
+        let _ = passage.wait_for(|now| now.lets_through(way)).await;
+        if way == Way::Out && *passage.borrow() == Passage::SlowOut {
+            tokio::time::sleep(Duration::from_nanos(300) * buffer.len() as u32).await;
+        }
         to.write_all(&buffer).await?;
         buffer.clear();
     }

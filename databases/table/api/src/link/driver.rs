@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -99,11 +100,15 @@ impl<D: Dial> Driver<D> {
     }
 
     fn hand_out(&self, batch: Batch) -> Result<(), Broken> {
-        let replies = batch.map(|reply| shallow::Reply::decode(reply?));
+        let decode = |reply: Bytes| Ok((reply.len(), shallow::Reply::decode(reply)?));
+        let replies = batch.map(|reply| reply.and_then(decode));
         let replies = replies.collect::<Result<Vec<_>, _>>()?;
         let mut calls = self.shared.calls.lock();
-        for reply in replies {
-            calls.answer(reply.tag, reply.response.ok_or("a reply was of an unknown kind")?);
+        for (bytes, reply) in replies {
+            calls.answer(reply.tag, reply.response.ok_or("a reply was of an unknown kind")?, bytes);
+        }
+        if calls.is_clogged() {
+            return Err("replies came too late for seconds; send less at once".into());
         }
         Ok(())
     }

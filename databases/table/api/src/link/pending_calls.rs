@@ -22,6 +22,10 @@ const BACKLOG_BYTES_MIN: usize = 4 << 20;
 const BACKLOG_WAIT_MIN: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(1);
 const CALLS_MAX: usize = 1 << 18;
+/// A stream is clogged once it has brought only replies to lost calls for so long, and so much of
+/// them. What gathers in a pause passes sooner, and the late failures of an outage are smaller.
+const CLOGGED_TIME_MIN: Duration = Duration::from_secs(3);
+const CLOGGED_BYTES_MIN: usize = 4 << 20;
 /// A call that asks for nothing, which a frontend refuses at once. No real call has its tag.
 const PING: u64 = 0;
 
@@ -38,6 +42,7 @@ pub(super) struct PendingCalls {
     last_wait: Duration,
     shed: Lately,
     wrote: Lately,
+    unwanted: Option<Unwanted>,
     /// How many streams have ended. An old one must not take calls from its successor.
     stream: u64,
     sender: Option<Waker>,
@@ -57,6 +62,13 @@ impl Lately {
         }
         self.last_seen.is_some_and(|then| now - then < LATELY)
     }
+}
+
+/// Replies to lost calls that have come in a row.
+struct Unwanted {
+    first: Instant,
+    last: Instant,
+    bytes: usize,
 }
 
 struct Unsent {
@@ -130,7 +142,8 @@ impl PendingCalls {
         Poll::Ready(batch.take())
     }
 
-    pub fn answer(&mut self, tag: u64, response: Response) {
+    /// Takes a reply of so many `bytes`.
+    pub fn answer(&mut self, tag: u64, response: Response, bytes: usize) {
         match &response {
             Response::Write(_) => self.wrote.has_happened = true,
             Response::Failure(it) if it.code() == Code::Overloaded => self.shed.has_happened = true,
@@ -138,7 +151,23 @@ impl PendingCalls {
         }
         if let Some(call) = self.calls.remove(&tag) {
             let _ = call.reply_to.send(Ok(response));
+            self.unwanted = None;
+        } else if tag == self.last_tag {
+            // The stream has caught up.
+            self.unwanted = None;
+        } else if tag != PING {
+            let now = Instant::now();
+            let run = self.unwanted.get_or_insert(Unwanted { first: now, last: now, bytes: 0 });
+            (run.last, run.bytes) = (now, run.bytes + bytes);
         }
+    }
+
+    /// Whether the stream is better ended. A node cannot know that a call is lost, and serves a
+    /// burst however long that takes. So a slow reader may be owed gigabytes, ahead of any new call.
+    pub fn is_clogged(&self) -> bool {
+        self.unwanted.as_ref().is_some_and(|run| {
+            run.last - run.first >= CLOGGED_TIME_MIN && run.bytes >= CLOGGED_BYTES_MIN
+        })
     }
 
     /// Loses the overdue calls, and the hasty ones if the node is quiet. One that is still queued
@@ -163,7 +192,7 @@ impl PendingCalls {
             let _ = call.reply_to.send(Err(lost));
         }
         self.unsent.clear();
-        (self.unsent_bytes, self.last_wait) = (0, Duration::ZERO);
+        (self.unsent_bytes, self.last_wait, self.unwanted) = (0, Duration::ZERO, None);
         self.stream += 1;
         self.wake_sender();
     }
@@ -212,6 +241,40 @@ mod tests {
         }
     }
 
+    /// Loses 100 calls, and then takes a reply of `bytes` after each `gap`, for the first `count`.
+    async fn take_late_replies(count: u64, bytes: usize, gap: Duration) -> PendingCalls {
+        let mut calls = PendingCalls::default();
+        (0..100).for_each(|_| drop(add_get(&mut calls)));
+        calls.expire(Instant::now(), false);
+        for tag in 1..=count {
+            tokio::time::advance(gap).await;
+            calls.answer(PING, Response::Failure(Code::Invalid.because("empty")), 10);
+            calls.answer(tag, Response::Get(Default::default()), bytes);
+        }
+        calls
+    }
+
+    fn add_get(calls: &mut PendingCalls) -> oneshot::Receiver<Result<Response, Lost>> {
+        calls.add(&Request::Get(Default::default()), Patience::until(Instant::now()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_is_clogged_only_while_many_bytes_that_nobody_awaits_keep_coming() {
+        let (slow, quick) = (Duration::from_millis(100), Duration::from_millis(1));
+        let mut calls = take_late_replies(50, 1 << 20, slow).await;
+        assert!(calls.is_clogged());
+        let _reply = add_get(&mut calls);
+        calls.answer(101, Response::Get(Default::default()), 10);
+        assert!(!calls.is_clogged(), "it has brought an awaited reply");
+
+        let mut calls = take_late_replies(50, 1 << 20, slow).await;
+        calls.end_stream("clogged".into());
+        assert!(!calls.is_clogged(), "it is a new stream");
+        assert!(!take_late_replies(100, 1 << 20, slow).await.is_clogged(), "nothing is left");
+        assert!(!take_late_replies(50, 100, slow).await.is_clogged(), "they are small");
+        assert!(!take_late_replies(50, 1 << 20, quick).await.is_clogged(), "they pass quickly");
+    }
+
     #[test]
     fn a_write_waits_on_only_while_the_node_both_writes_and_sheds() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
@@ -222,7 +285,7 @@ mod tests {
         for replies in [vec![wrote.clone()], vec![shed.clone()], vec![wrote, shed]] {
             let (mut calls, does_both) = (PendingCalls::default(), replies.len() == 2);
             let _reply = calls.add(&Request::Write(Default::default()), patience);
-            replies.into_iter().for_each(|reply| calls.answer(u64::MAX, reply));
+            replies.into_iter().for_each(|reply| calls.answer(u64::MAX, reply, 0));
             calls.expire(start + second, false);
             assert_eq!(calls.is_settled(), !does_both);
             calls.expire(start + 3 * second, false);

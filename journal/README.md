@@ -245,6 +245,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
+- [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
 - [A restore that was given again revived a revoked right](bug-new-restore-revives-a-right.md)
 - [A store that was tried again answered before its audit](bug-new-retried-store-answered-unaudited.md)

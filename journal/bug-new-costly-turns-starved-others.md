@@ -20,7 +20,7 @@ and its bystander waited 0.6 and 1.3 s, against 0.7 s. No format or protocol cha
 
 ## What is left
 That bystander is served if any node takes its write. **A single small write, through one node, to the flood's own shards still took up to 3 s**: the worst was 1.2 to 3.0 s in
-four runs before this fix, and 2.0 and 3.0 s after it. That was not traced, and not measured on a quiet machine. A client whose own entries are long still competes by shard.
+four runs before this fix, and 2.0 and 3.0 s after it. That was [traced later](bug-new-long-writes-on-many-shards.md#traced), and not measured on a quiet machine. A client whose own entries are long still competes by shard.
 
 ## Attacked
 **Broken, and mended: [a client escaped the rest by connecting anew](bug-new-costly-rest-escaped.md).**

@@ -29,5 +29,25 @@ A write whose index entries come to 32 MB is rejected again, which is in the kno
 On four shards a bystander waited 2.3 s, probably when two nodes sent at the same moment. `long_writes_to_many_shards` shows it.
 Only agreement between the nodes would prevent that, or lower allowances, which would reject 10,000 small rows again. Neither was tried.
 
+## Traced
+The script was run with every apply batch and every costly entry timed, on four cores of a machine whose load average was about 80. No seal or failover had a part in it.
+**A small write waits while its own shard applies and stores a long entry.** Alone on its node, one took 0.6 to 1.3 s there. These make it longer:
+- **Storing such an entry takes as long as applying it, and the pace counts only the applying.** So most of a rest passes while the entry is still being stored, and the node
+  counts as free meanwhile. One shard began its next long entry 0.1 s after it had stored the last.
+- **A node has two or three long entries under way at once**, for that reason and because two nodes send within the same moment. Each then took 3 s, and at worst 4.9 s.
+- **The next batch can wait for room in the write buffer**, which such entries fill. That took 0.7 to 4.7 s, in four runs of ten.
+
+Two changes were tried, and neither is in the code. The builds took turns:
+
+| | the bystander's longest wait, in s | an entry's mean time, in s | the flood's writes that were acknowledged |
+| --- | --- | --- | --- |
+| as it is | 2.9, 4.8, 3.4 | 1.4, 1.5, 1.5 | 8, 11, 12 |
+| the node stays busy until the entry is stored, and the rest counts that time and begins then | 2.7, 2.5, 1.1 | 1.0, 1.0, 0.8 | 8, 7, 12 |
+| also, it is busy until the last of several entries ends, and its waiting sender rests after another node's | 1.2, 3.0, 1.4 | 0.8, 0.9, 0.8 | 9, 11, 10 |
+
+They help, and do not mend it: the script still failed in three runs of six, since entries still overlapped. They would also turn any slow write to
+the store into a rest of up to 1.5 s, during which other costly commands run out of time, and no session was left to test that. Whoever goes on should begin with
+the first change. To end the wait, the nodes must agree on turns across shards, or a long write must be stored in steps.
+
 ## Attacked
 **Broken, and mended: [the flood won nearly every turn](bug-new-costly-turns-starved-others.md).** Single writes to the flood's own shards still took up to 3 s, as that entry says.

@@ -1,0 +1,39 @@
+# A starved client's new calls waited behind replies that nobody awaited
+
+## How it showed
+[On a starved machine](bug-tests-on-a-busy-machine.md#what-still-fails-on-a-starved-machine), `overload_is_shed_and_costs_no_session_no_failover_and_no_answer`
+failed 8 times in 9. Its client had about a tenth of a core. Ten seconds after its surge had ended, its new calls still waited for over 20 s.
+
+## Cause
+A get is some tens of bytes, and its reply there is 30 KB, so in a moment a client can ask for more than it reads in minutes. A node serves a burst
+however long that takes, and needs eight late arrivals to tell overload from one. It comes to each only when the client has read the replies to the
+one before. No call carries a deadline, so the node went on answering calls that the client had given up on, and the client kept the stream, since it was not silent.
+
+## Fix
+The Rust client ends a stream that has brought only replies to lost calls, for 3 s and 4 MB in a row. The node then drops what it owed, as it does for any
+client that leaves. Calls that were still waiting are lost as on any broken stream: a write that was sent is in doubt, and goes again with the same ID.
+
+The node is as it was. Refusing old calls there would break the promise that a burst sheds nothing, and only the client knows whether it still waits.
+
+## Tests
+`a_slow_clients_new_calls_do_not_wait_for_the_replies_to_those_that_timed_out` lets replies through at a fixed pace, at which the surge's would take five minutes.
+Without the fix no new call was served in its minute. With it the test takes about 4 s.
+`a_stream_is_clogged_only_while_many_bytes_that_nobody_awaits_keep_coming` has the cases in which a stream must be kept.
+
+The last load of `overload_is_shed…` was run again on three real nodes, with `stratum bench` stopped and continued to hold it to a share of a core. The two builds took turns, on a busy machine.
+These are of its last phase, which has 200 calls:
+
+| share of a core | build | calls that failed | the reads' longest stall, in s |
+| --- | --- | --- | --- |
+| a tenth | before | 0, 0 | 13.1, 12.4 |
+| | after | 0, 0 | 0.7, 0.8 |
+| a twenty-fifth | before | 200, 200, 200 | 18.5, 18.0, 24.7 |
+| | after | 0, 0, 0 | 5.8, 1.5, 1.7 |
+
+## Cost
+Such a client connects anew, at most once in 3 s for each stream, and sends again the calls that were waiting there. An awaited reply costs no look at the clock.
+Throughput was not measured. No format or protocol changed.
+
+## What is left
+Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
+A stream is kept while it brings any awaited reply, so there a new call can wait for as long as the most patient ones do.

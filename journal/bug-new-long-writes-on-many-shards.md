@@ -30,14 +30,15 @@ On four shards a bystander waited 2.3 s, probably when two nodes sent at the sam
 Only agreement between the nodes would prevent that, or lower allowances, which would reject 10,000 small rows again. Neither was tried.
 
 ## Traced
-The script was run with every apply batch and every costly entry timed, on four cores of a machine whose load average was about 80. No seal or failover had a part in it.
+The script was run with every apply batch and every costly entry timed, on four cores of a machine whose load average was about 80.
 **A small write waits while its own shard applies and stores a long entry.** Alone on its node, one took 0.6 to 1.3 s there. These make it longer:
 - **Storing such an entry takes as long as applying it, and the pace counts only the applying.** So most of a rest passes while the entry is still being stored, and the node
   counts as free meanwhile. One shard began its next long entry 0.1 s after it had stored the last.
 - **A node has two or three long entries under way at once**, for that reason and because two nodes send within the same moment. Each then took 3 s, and at worst 4.9 s.
 - **The next batch can wait for room in the write buffer**, which such entries fill. That took 0.7 to 4.7 s, in four runs of ten.
+- **Sequencers were sealed out as silent**, up to six times in a run, on those starved cores. The first run had no such seal, and failed too. What they add was not measured.
 
-Two changes were tried, and neither is in the code. The builds took turns:
+Two changes were tried, and neither is in the code. The three took turns:
 
 | | the bystander's longest wait, in s | an entry's mean time, in s | the flood's writes that were acknowledged |
 | --- | --- | --- | --- |

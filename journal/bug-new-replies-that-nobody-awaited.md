@@ -31,9 +31,16 @@ These are of its last phase, which has 200 calls:
 | | after | 0, 0, 0 | 5.8, 1.5, 1.7 |
 
 ## Cost
-Such a client connects anew, at most once in 3 s for each stream, and sends again the calls that were waiting there. An awaited reply costs no look at the clock.
+Such a client connects anew, at most once in 3 s for each stream, and sends again the calls that were waiting there.
+**Writes that were waiting behind the surge are then in doubt**, though they might have been answered later. One that then runs out of time ends as "outcome unknown". An awaited reply costs no look at the clock.
 Throughput was not measured. No format or protocol changed.
+
+## Attacked
+By a helper who did not write it. 800 adds with IDs, across four ended streams, were each applied once, and none was wrongly said not to have arrived. A slow stream whose calls are all
+awaited was kept. Of 8,000 writes that were sent with no retries, 6,000 were lost in doubt. **The fix is partial:** with one call in 200 of a surge waiting for a minute, no new call was served in that minute.
 
 ## What is left
 Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
-A stream is kept while it brings any awaited reply, so there a new call can wait for as long as the most patient ones do.
+A stream is kept while it brings any awaited reply, so there a new call can wait for as long as the most patient ones do. That is a known issue, and
+`a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` is expected to fail. To end a stream that is only *mostly* unwanted would
+lose calls that are being served, and was not tried.

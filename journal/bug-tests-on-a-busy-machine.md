@@ -55,7 +55,7 @@ The tests on real processes were run again and again at 76c6a63b, on about two c
 One failure was [a bug](bug-new-full-disk-not-named.md). These others were not mended, and each passed in other runs:
 - **`bench::overload_is_shed…`** failed in all 8 whole runs, in which its client got about a tenth of a core. The node takes that client's surge for one burst,
   and goes on sending replies whose calls have timed out. New calls wait behind those for over 20 s. With a third of a core the client recovered 12 times of 12.
-  [That has since been mended](bug-new-replies-that-nobody-awaited.md).
+  [That has since been mended, in part](bug-new-replies-that-nobody-awaited.md).
 - `chaos::power_loss`, `chaos::switches` and `filling_sits_out_a_pause…` ran out of time once each, at a load average of 500, with writes to the disk taking seconds.
 - The storm of seals had an append refused once, when a node heard from no majority for a second. `a_huge_batch_gets_each_reply_once…` had a write shed once.
 - Two commands did not finish a TLS handshake within their second, which takes 35 ms of CPU. One was in `a_node_joins_a_cluster_with_tls…`,

@@ -82,6 +82,31 @@ async fn a_slow_clients_new_calls_do_not_wait_for_the_replies_to_those_that_time
     tokio::time::timeout(minute, until_served()).await.expect("no new call was served");
 }
 
+/// A known issue. The surge's first message is served whole once it is begun, which takes over a
+/// minute at this pace, and never brings 4 MB in a row that nobody awaits.
+#[tokio::test]
+#[should_panic(expected = "no new call was served")]
+async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting() {
+    let cluster = Cluster::start().await;
+    let mut stub = cluster.stub(1).await;
+    stub.write(write([put("p", "large", blob(30_000)), put("p", "small", blob(1))])).await.unwrap();
+    cluster.node(1).relay.set(Passage::SlowOut);
+    let (second, hour) = (Duration::from_secs(1), Duration::from_hours(1));
+    let link = Link::new(&cluster.node(1).relay.address, Dialer::default(), hour);
+    let read = |sort, wait| link.call(&Request::Get(get("p", sort)), Instant::now() + wait);
+    // On a busy machine a whole message may be shed.
+    loop {
+        let first = read("large", hour);
+        (1..10_000).for_each(|n| drop(read("large", if n % 50 == 0 { hour } else { second })));
+        if matches!(first.await, Ok(Response::Get(_))) {
+            break;
+        }
+    }
+
+    let served = async { while !matches!(read("small", second).await, Ok(Response::Get(_))) {} };
+    tokio::time::timeout(10 * second, served).await.expect("no new call was served");
+}
+
 #[tokio::test]
 async fn a_small_read_overtakes_large_rows_and_scans() {
     let cluster = Cluster::start().await;

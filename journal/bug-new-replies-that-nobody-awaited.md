@@ -36,7 +36,7 @@ Such a client connects anew, at most once in 3 s for each stream, and sends agai
 Throughput was not measured. No format or protocol changed.
 
 ## Attacked
-By a helper who did not write it. 800 adds with IDs, across four ended streams, were each applied once, and none was wrongly said not to have arrived. A slow stream whose calls are all
+By a helper who did not write it. 800 adds with IDs, across four ended streams, were each applied once. None was ever said not to have arrived, so that answer was not tested. A slow stream whose calls are all
 awaited was kept. Of 8,000 writes that were sent with no retries, 6,000 were lost in doubt. **The fix is partial:** with one call in 200 of a surge waiting for a minute, no new call was served in that minute.
 
 ## What is left

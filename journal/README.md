@@ -93,7 +93,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
-- [The suspicions of the last round](suspicions.md)
+- [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
@@ -202,10 +202,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
+- [The client of bare logs did not get past many machines that were off](bug-new-bare-log-client-and-unreachable-nodes.md)
 - [The Rust client kept calls on nodes that it had lost](bug-new-calls-stay-on-lost-nodes.md)
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
 - [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
+- [Open: a large etcd deletion is outrun by fast writers, and crawls over long keys](bug-new-deletion-outrun-by-writers.md)
 - [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md)
@@ -234,8 +236,11 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One service's flood stopped all that share its name or address](bug-new-overdrawn-client-starved.md)
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
+- [Ranges among long keys halt the home shard (open)](bug-new-ranges-among-long-keys.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
+- [`layer list` took the word of a replica that was cut off](bug-new-layer-list-from-a-cut-off-replica.md)
+- [An etcd watcher was evicted for ever at a revision that only just fitted](bug-new-watch-page-charged-twice.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` found no MetaStore when the map was large](bug-new-recover-large-map.md)
@@ -249,6 +254,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` waited for a stray store that stood at a fork](bug-new-recover-waited-at-a-fork.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
+- [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
 - [A restore that was given again revived a revoked right](bug-new-restore-revives-a-right.md)
 - [A store that was tried again answered before its audit](bug-new-retried-store-answered-unaudited.md)

@@ -199,6 +199,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
 - [A backup had a hole after a restart of all](bug-new-backup-hole-after-a-restart.md)
 - [A backup had a hole after a long outage of its log](bug-new-backup-hole-after-an-outage.md)
+- [A backup had a hole after a long pause of all replicas](bug-new-backup-hole-after-a-pause.md)
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
@@ -216,6 +217,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`init` and `restore` gave up on slow members](bug-new-founding-gives-up-on-a-slow-disk.md)
 - [A founding took another's success for its own](bug-new-founding-took-anothers-success.md)
 - [A store that was tried again still had four ways past its audit](bug-new-four-ways-past-the-audit.md)
+- [A store that was tried again took its own pause for the wait for others](bug-new-pause-passed-for-an-audit.md)
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [A shard with a full chain could not be trimmed](bug-new-full-chain-of-a-shard.md)
 - [Status stopped saying that a server's disk was full](bug-new-full-disk-not-named.md)
@@ -242,6 +244,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out the entries of a log whose move no node had saved](bug-new-recover-loses-a-moved-log.md)
 - [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
 - [`recover` left out a child whose elder was lost](bug-new-recover-loses-a-younger-child.md)
+- [`recover` did not end beside an adopted store and an unfinished split](bug-new-recover-stuck-at-a-fork.md)
+- [`recover` failed if a split was only planned](bug-new-recover-misses-a-planned-child.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)

@@ -21,3 +21,8 @@ To keep one entry for good would need no note. But the log of an idle shard woul
 ## Cost
 Each replica writes one small file when a shard that is backed up falls idle, so at most once a shipment. It stays when the shard leaves the node, and e51ed8b ignores it.
 A new request, which a node of e51ed8b fails. A new leader may wait 5 s for a silent replica's note.
+
+## Attacked
+Run in the simulator, and held: 600 seeds of 14 random steps, among them restarts of all in any order, an emptied or absent replica, idle spells, new leaders and outages of the log, with a shipment
+every 1, 3 or 6 s, and a slow archive in half. No write's moment was refused. Only read: the notes do not move with a shard. So one that moves to all new nodes between its first
+write and the next shipment, as it may while the archive is down, can still get a hole.

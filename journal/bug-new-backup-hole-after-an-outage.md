@@ -16,3 +16,7 @@ That time stands still while the log is down, unless the disks are short of room
 
 ## Cost
 A shard that is down for a full chain, and whose backup pins all of the log, is trimmed only once the backup is stopped (by reading).
+
+## Attacked
+Run in the simulator. It held in [600 random runs](bug-new-backup-hole-after-a-restart.md#attacked) with outages of up to 70 s, where a pin is honoured for 20 s.
+It was broken by [a pause of all replicas](bug-new-backup-hole-after-a-pause.md), which is mended.

@@ -22,3 +22,7 @@ answered without it, though two sound stores were at hand.
 
 ## Cost
 A last store serves 30 s after the log is back, and no sooner. Switching the layer off does not spare a shard that audit.
+
+## Attacked
+The first fix was run in the simulator, and broken: [a paused replica never saw the outage](bug-new-pause-passed-for-an-audit.md). That is mended. The other three were only read, with no finding.
+Also only read: `recover` does not ask whether the store that it goes on from awaits an audit.

@@ -26,3 +26,7 @@ Two runs of all the models' tests gave the same counts. These earlier searches b
 
 ## Cost
 None to the system.
+
+## Attacked
+Run, and held: `taking_back` on 1, 3, 5 and 7 cores had 439,265 states each time, and both of its weakenings were caught each time.
+Read: who answers a whole round no longer hangs on the numbers. The larger searches were not run again.

@@ -27,3 +27,8 @@ A `recover` that is cut short just then may leave a store that no shard uses.
 
 ## Attacked
 The first fix was, in the last session: the second fault above was found by reading, and then run.
+
+The final fix was run in the simulator, and held on 120 seeds: random trees of two to five splits, each child lost or not, the parent old or empty, with or without an earlier recovery,
+up to two `recover`s cut short, and sometimes a second disaster. Every row of a surviving child was there, and every old row of a lost child that has no surviving ancestor.
+Only read: a lost child of a *surviving* child comes back empty, though the first parent's old store has its old rows. And once a new child stands in for a lost one, a later
+`recover` does not go back to that one's stores if they turn up.

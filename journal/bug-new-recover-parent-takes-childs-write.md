@@ -20,3 +20,8 @@ part of the skip.
 
 ## Cost
 The child's rows are refused from the parent's recovery until its own, which follows. No entry is applied differently, and e51ed8b reads the store.
+
+## Attacked
+Run in the simulator, and held: both tests on 48 seeds each, with one to three `recover`s cut short first, and the parent's node losing power between them.
+Run, and broken: two other states of an unfinished split. `recover` [never ended beside an adopted store](bug-new-recover-stuck-at-a-fork.md), and
+[failed if the split was only planned](bug-new-recover-misses-a-planned-child.md). Both are mended. Nothing was run on real processes.

@@ -11,8 +11,9 @@ if they had long been ready. So one shard that was down kept spares from the rep
 The hour starts over while the shard is down, and only the newcomers that the move still waits for are shunned.
 
 ## Tests
-`a_stuck_move_blames_only_the_newcomers_that_it_awaited_while_its_shard_served` tests the rule alone, and was not seen to fail: the old code has no such
-function. A simulation of the whole hour took minutes and ran into the simulator's time limit, so it was not kept.
+`a_stuck_move_blames_only_the_newcomers_that_it_awaited_while_its_shard_served` tests the rule alone, since the old code has no such
+function. It failed with each of three parts taken out of that rule: that a shard that is down blames nobody, that its hour starts over, and that only those awaited are blamed.
+No test shows that the mover says whom it awaits. A simulation of the whole hour took minutes and ran into the simulator's time limit, so it was not kept.
 
 ## Cost
 None.

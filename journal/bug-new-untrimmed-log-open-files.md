@@ -16,3 +16,7 @@ of the data up to a gigabyte, and then by one for each 32 MiB.
 ## Cost
 Such a node's next two files take up to a 16th more room than its data. Healing still opens each file a second time, and files that
 e51ed8b made stay small until they are trimmed.
+
+## Attacked
+Run in the simulator, and held. The test's log had 120 files, 136 with a restart every 400 s, and 281 with one every 40 s: sizes begin small again at each start. No record was lost.
+After a trim of all of its 3.7 MB, the files that were left kept 0.43 MB, and did not shrink under light traffic.

@@ -18,3 +18,7 @@ Of two views of one membership, the one in which nothing is changing wins (`Dire
 ## What is left
 Nodes of e51ed8b fail `/healthz` in that state, though they serve, until they are upgraded or one of the two is back. This build cannot change what they
 make of it. Not to narrow beside them would have each reboot wait for the dead.
+
+## Attacked
+Run twice on nine real processes, and held. Two members and the four nodes that are no members were upgraded, and two other members killed. Those four, which may poll the member of e51ed8b,
+were restarted three times each, and the two members once. In the second run the four were restarted four more times while the old member led. Every upgraded node became healthy each time.

@@ -21,3 +21,8 @@ The model was mended, and with the same bounds it finds a counterexample each ti
 
 ## Cost
 One more entry for such a change.
+
+## Attacked
+Run in the simulator, and held: an operator's change from four members to five, three to four, two to three, and each back, on 300 seeds each. The leader is parted from some members just after it begins the
+change, and tries a write. Its side then dies, and its disk goes back. Of 1,003 writes that were acknowledged, none was then read as missing.
+Read: one function writes memberships, and every change of voters that it is given is a joint one. Beside a leader of e51ed8b nothing was run.

@@ -4,7 +4,6 @@ use std::io;
 use std::time::Duration;
 
 use crate::dial::dial_at;
-use crate::handshake::HANDSHAKE_TIME_MAX;
 use crate::strand::Strand;
 use crate::{Lane, Peers};
 
@@ -15,22 +14,31 @@ pub(crate) const DUPLICATE_ID: &str =
 /// A peer may take a moment to notice that the first process has died.
 const DOUBT: Duration = Duration::from_secs(3);
 /// A process that is only starved or paused should not lose its place.
-const SILENCE_MAX: Duration = Duration::from_secs(15);
+const SILENT_TICKS_MAX: u32 = 30;
+const TICK: Duration = Duration::from_millis(500);
 
 impl Peers {
     /// Whether a process with this node's ID, other than this one, answers at `address`.
     pub async fn has_duplicate_at(&self, address: &str) -> bool {
-        let mut silence = Duration::ZERO;
-        while silence < SILENCE_MAX {
-            let began = self.host().now();
-            match dial_at(self, self.me(), address, Strand::first_of(Lane::Control)).await {
-                Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
-                dialled => return dialled.is_err_and(|error| is_about_duplicate(&error)),
+        let asking = async {
+            loop {
+                match dial_at(self, self.me(), address, Strand::first_of(Lane::Control)).await {
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
+                    dialled => return dialled.is_err_and(|error| is_about_duplicate(&error)),
+                }
             }
-            // If a dial took longer than it may, this process was paused, and not the other.
-            silence += HANDSHAKE_TIME_MAX.min(self.host().now() - began);
+        };
+        // In ticks, so that this process does not take its own pauses for the other's silence.
+        let waiting = async {
+            for _ in 0..SILENT_TICKS_MAX {
+                self.host().sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            is_there = asking => is_there,
+            () = waiting => false,
         }
-        false
     }
 
     /// Returns the reason, once others keep turning this node away as a second one of its ID.

@@ -499,6 +499,25 @@ fn a_long_outage_of_the_log_leaves_no_hole() {
     });
 }
 
+/// All machines stand still for longer than a pin is honoured, with entries flushed and not shipped.
+#[test]
+fn a_long_pause_of_all_leaves_no_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.schedule.ship_every = 10 * SECOND;
+        rig.vault =
+            Vault::new(Arc::new(SlowArchive(rig.archive.clone(), sim.clone())), BackupId(7));
+        (1..=3).for_each(|node| rig.assign(node));
+        rig.write_for(1, 8).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).pause());
+        sim.sleep(3 * CATCH_UP_MAX).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).resume());
+        rig.write_for(1, 25).await;
+        rig.check_restore(rig.rung[40]).await;
+    });
+}
+
 /// The stores have flushed more than was shipped, so the log is trimmed as far as the backup lets it.
 #[test]
 fn a_busy_shard_loses_no_moment_to_a_restart_of_all() {

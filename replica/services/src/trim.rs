@@ -193,8 +193,14 @@ impl Trim {
             self.take_sample(&mut samples);
             // Nobody can catch up on a log that is down, or ship it. And it takes no more room.
             let (now, is_down) = (host.now(), log.check().is_err());
-            if (was_down || is_down) && !self.context.quota().is_any_short() {
-                claimants.values_mut().for_each(|it| it.goal_due = it.goal_due + (now - looked));
+            // If this look is very late, this replica was paused, and so may all have been.
+            let counted_max = match was_down || is_down {
+                true => Duration::ZERO,
+                false => self.settings.flush_every + REPORT_WAIT,
+            };
+            if !self.context.quota().is_any_short() {
+                let uncounted = (now - looked).saturating_sub(counted_max);
+                claimants.values_mut().for_each(|it| it.goal_due = it.goal_due + uncounted);
             }
             (looked, was_down) = (now, is_down);
             // A log may be down for want of a trim, and then its dead leader is never replaced.
@@ -204,8 +210,8 @@ impl Trim {
                 continue;
             }
             let safe = self.survey(&mut claimants).await;
-            let point =
-                safe.min(self.still_needed(&claimants, safe, self.affordable_from(&samples)));
+            let affordable = self.affordable_from(&samples);
+            let point = safe.min(self.still_needed(&claimants, safe, affordable, looked));
             if point > log.trimmed() && log.trim(point).await.is_ok() {
                 host.mark("trim.trimmed");
             }
@@ -280,10 +286,11 @@ impl Trim {
         claimants: &BTreeMap<NodeId, Claimant>,
         safe: Position,
         affordable: Position,
+        looked: Instant,
     ) -> Position {
         let now = self.context.host().now();
         let is_awaited = |claimant: &&Claimant| {
-            now - claimant.heard < self.settings.absence_max && now < claimant.goal_due
+            now - claimant.heard < self.settings.absence_max && looked < claimant.goal_due
         };
         let needs = claimants.values().filter(is_awaited).map(|claimant| {
             if claimant.flushed >= Some(safe) {

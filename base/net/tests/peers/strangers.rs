@@ -109,3 +109,22 @@ fn a_duplicate_does_not_take_its_own_pause_for_the_silence_of_the_first() {
         assert!(finding.await.unwrap());
     });
 }
+
+#[test]
+fn a_duplicate_that_is_paused_in_dial_after_dial_still_finds_the_first() {
+    pair(async |sim, _n1, _n2| {
+        let duplicate = Node::start(sim.machine("x").boot(), "ours", N1, "x:7000").await;
+        let (found, finding) = tokio::sync::oneshot::channel();
+        let peers = duplicate.peers.clone();
+        let ask = async move { _ = found.send(peers.has_duplicate_at("n1:7000").await) };
+        sim.delay("n1", "x", ms(10));
+        duplicate.peers.host().spawn(ask).detach();
+        for _ in 0..5 {
+            sim.sleep(ms(5)).await;
+            sim.machine("x").pause();
+            sim.sleep(ms(6000)).await;
+            sim.machine("x").resume();
+        }
+        assert!(finding.await.unwrap());
+    });
+}

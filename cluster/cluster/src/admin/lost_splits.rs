@@ -5,12 +5,13 @@
 //! child back on the map, and then recovers it like any shard that is down. If the parent has
 //! lost the split too, the child's own store says what it was given, and the map says whose that was.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::{Fork, Split};
-use stratum_log::{Chain, MetaStore, Offset};
+use stratum_log::{Chain, MetaStore, Offset, Versioned};
 use stratum_loglets::native;
 use stratum_net::{CallError, Handler, Message, Request};
 use stratum_stack::{LayerTxn, Replica, Slice, StoredState};
@@ -21,7 +22,7 @@ use super::recovery::{Findings, GAP};
 use super::strays::OPEN_WAIT;
 use super::{AdminError, unavailable};
 use crate::Node;
-use crate::map::{Key, Map, ShardRecord, SplitPlan};
+use crate::map::{Key, Map, ShardRecord, SplitPlan, to_json};
 use crate::placement::union;
 use crate::split::{child_start, start_of_log_at};
 
@@ -106,6 +107,27 @@ impl Node {
                 answer => answer.map_err(unavailable)?,
             };
         join_all(nodes.iter().map(ask)).await
+    }
+
+    /// Gives a record to each child that `registers` have only the plan for, and returns those. Such
+    /// a child may have served, so its parent's nodes must not start it on the chain that was planned.
+    pub(super) fn add_planned_children(
+        &self,
+        registers: &mut BTreeMap<String, Versioned>,
+    ) -> Vec<LogId> {
+        let (map, mut children) = (self.map_of(registers), Vec::new());
+        for (&shard, record) in &map.shards {
+            let Some(plan) = &record.lineage.split else { continue };
+            let child = plan.fork.child;
+            if !map.shards.contains_key(&child) && map.chains.contains_key(&child) {
+                let record = record.child_record(shard, child, Some(plan.clone()));
+                let version = registers[&Key::Shard(shard).to_string()].version;
+                let register = Versioned { version, value: to_json(&record) };
+                registers.insert(Key::Shard(child).to_string(), register);
+                children.push(child);
+            }
+        }
+        children
     }
 
     /// Puts on the map the children that only the furthest store of `parent` knows of, and adds
@@ -294,7 +316,7 @@ fn accounted_for(map: &Map) -> Vec<LogId> {
 }
 
 /// Either half's record may lack it.
-fn unfinished_split_of(map: &Map, parent: LogId) -> Option<SplitPlan> {
+pub(super) fn unfinished_split_of(map: &Map, parent: LogId) -> Option<SplitPlan> {
     map.shards.values().filter_map(|it| it.lineage.split.clone()).find(|it| it.parent == parent)
 }
 

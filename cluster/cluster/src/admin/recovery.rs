@@ -27,6 +27,7 @@ use stratum_meta::RecoverySurvey;
 use stratum_stack::Slice;
 use stratum_types::{LogId, NodeId, Position};
 
+use super::lost_splits::unfinished_split_of;
 use super::orders::{Done, Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
 use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
@@ -93,7 +94,7 @@ impl Node {
         let mut caveats = Vec::new();
         if meta_store_down.is_some() {
             gaps.extend(self.find_further_losses(&gaps).await);
-            caveats = self.rebuild_meta_store(&gaps).await?;
+            caveats = self.rebuild_meta_store(&mut gaps).await?;
         }
         // No replica could play such a shard out, and skipping its entry loses far less.
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
@@ -188,16 +189,17 @@ impl Node {
     /// Returns the caveats.
     async fn rebuild_meta_store(
         &self,
-        gaps: &BTreeMap<LogId, u64>,
+        gaps: &mut BTreeMap<LogId, u64>,
     ) -> Result<Vec<String>, AdminError> {
         let recovery_survey = self.survey_all_nodes().await;
         // No shard of such a map has been assessed.
         let mut registers = recovery_survey.registers();
         self.check_seeds(&self.map_of(&registers)).map_err(unavailable)?;
+        gaps.extend(self.add_planned_children(&mut registers).into_iter().map(|it| (it, GAP)));
         let caveats = self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await;
         // A repeat would not find them again.
         caveats.iter().for_each(|caveat| tracing::error!("{caveat}"));
-        for (&shard, &gap) in gaps {
+        for (&shard, &gap) in &*gaps {
             if let Some(register) = registers.get_mut(&Key::Chain(shard).to_string()) {
                 register.value = doubted(register, gap)?.encode();
             }
@@ -232,6 +234,11 @@ impl Node {
             let mut forking = self.replicas_of(plan.parent).await?;
             forking.retain(|node| replicas.contains(node));
             self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &forking)).await?;
+        }
+        // A store that was adopted would stand at the fork for good, with no child beside it.
+        let splitting = unfinished_split_of(&self.map(), shard);
+        if let Some(plan) = splitting {
+            self.add_replicas(plan.fork.child, &replicas).await?;
         }
         // A replica that comes to a fork stands there until the child is on the map.
         let mut playing =

@@ -10,6 +10,7 @@ mod local_digests;
 mod whole;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
 const DIGEST_CHECK: Duration = Duration::from_millis(20);
 const AUDIT_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const AUDIT_RETRY_PAUSE_MAX: Duration = Duration::from_secs(8);
+const WAIT_TICK: Duration = Duration::from_millis(500);
 const COVERS: &str = "it would not notice a replica that diverges in what that layer writes";
 
 #[derive(Clone, Copy, Debug)]
@@ -218,12 +220,12 @@ impl Checksum {
 
     /// Passes a store that was tried again, once another replica has the same. The others may be
     /// about to try theirs, so it passes on its own word only if none has had a digest for a while.
-    async fn examine_retried(&self) -> Result<(), String> {
+    async fn examine_retried(&self, waited: &Mutex<Duration>) -> Result<(), String> {
         let (context, host) = (&self.digests.context, self.digests.context.host());
-        let (mut began, mut pause, mut is_disputed) = (host.now(), AUDIT_RETRY_PAUSE, false);
+        let (mut pause, mut is_disputed) = (AUDIT_RETRY_PAUSE, false);
         self.digests.state.lock().may_be_unreadable = true;
         while context.log().members().replicas != [context.me()] {
-            let has_waited = host.now() - began >= LONE_PATIENCE;
+            let has_waited = *waited.lock() >= LONE_PATIENCE;
             if let Some(position) = self.begin_audit().await {
                 comparison::hurry(context, position);
                 let mut digests = comparison::gather(context, Question::Whole(position)).await;
@@ -239,13 +241,24 @@ impl Checksum {
                 }
             } else {
                 // While the log is down, so may the others be, and they cannot try their stores.
-                began = host.now();
+                *waited.lock() = Duration::ZERO;
             }
             host.sleep(pause).await;
             pause = (pause * 2).min(AUDIT_RETRY_PAUSE_MAX);
         }
         self.digests.state.lock().may_be_unreadable = false;
         Ok(())
+    }
+
+    /// Counts in ticks, since a replica that was paused cannot know what the others could do meanwhile.
+    async fn keep_counting(&self, waited: &Mutex<Duration>) -> Infallible {
+        let context = &self.digests.context;
+        loop {
+            context.host().sleep(WAIT_TICK).await;
+            if context.log().check().is_ok() {
+                *waited.lock() += WAIT_TICK;
+            }
+        }
     }
 }
 
@@ -319,7 +332,12 @@ impl Checksum {
     async fn examine(self: Arc<Self>) -> Result<(), String> {
         let (context, store) = (&self.digests.context, self.digests.state.lock().store);
         if context.is_unaudited() {
-            return self.examine_retried().await;
+            let waited = Mutex::default();
+            return tokio::select! {
+                biased;
+                verdict = self.examine_retried(&waited) => verdict,
+                never = self.keep_counting(&waited) => match never {},
+            };
         }
         let check_store = || match self.digests.state.lock().store == store {
             true => Ok(()),

@@ -690,6 +690,46 @@ fn recover_both_halves(sim: &Sim, holder: NodeId) -> Result<(), String> {
     })
 }
 
+/// Two members miss the end of a split, and still have their stores from before the shard moved.
+pub fn recover_takes_an_adopted_store_across_an_unfinished_split(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_shards_to(SECOND_FIVE).await;
+        scene.split_and_write_without_two_after("split.prepared").await;
+        scene.lose_members_and_recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Two members have the plan of a split, and no record of its child. The rows are only in the logs.
+pub fn recover_finds_the_unflushed_rows_of_a_child_that_was_only_planned(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_shards_to(SECOND_FIVE).await;
+        scene.split_and_write_without_two_after("split.planned").await;
+        scene.lose_saved_maps();
+        assert_eq!(scene.lose_members_and_recover().await.caveats, [""; 0]);
+        scene.assert_rows().await;
+    })
+}
+
+/// The same map, but all that is left of the parent is from before the fork.
+pub fn recover_finishes_a_split_that_was_only_planned(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let disk = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+        let splitting = scene.split_until_forked(SECOND_FIVE[1]);
+        let child = futures::join!(splitting, scene.kill_two_after("split.planned")).0.shard();
+        scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&disk);
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.lose_saved_maps();
+        // The second fork starts another history, at the same position.
+        scene.system.digests.lock().retain(|key, _| key.0 != child);
+        scene.lose_members_and_recover().await;
+        scene.assert_rows().await;
+    })
+}
+
 /// It may be the newest copy, or be left from a replica that was replaced for that very fault.
 pub fn recover_names_a_stray_store_that_cannot_be_opened(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
@@ -1042,11 +1082,15 @@ fn partitions() -> impl Iterator<Item = String> {
 }
 
 impl Scene {
-    async fn fill_shards_on(&self, nodes: [NodeId; 5]) {
-        let stage = &self.system.stage;
-        for &shard in stage.shards.iter() {
+    async fn move_shards_to(&self, nodes: [NodeId; 5]) {
+        for &shard in self.system.stage.shards.iter() {
             self.node(MEMBERS[0]).move_shard(shard, nodes.into()).await.expect("all is well");
         }
+    }
+
+    async fn fill_shards_on(&self, nodes: [NodeId; 5]) {
+        let stage = &self.system.stage;
+        self.move_shards_to(nodes).await;
         let served = stage.served::<Table>(nodes[0]).expect("it is up");
         for name in partitions() {
             let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
@@ -1107,6 +1151,25 @@ impl Scene {
         for &node in self.cluster.nodes.iter() {
             self.replace_file(node, "map", &DiskCopy::default());
         }
+    }
+
+    async fn split_and_write_without_two_after(&self, mark: &'static str) {
+        let node = self.node(MEMBERS[0]);
+        let (split, ()) = futures::join!(node.split_shard(SHARD), self.kill_two_after(mark));
+        split.expect("a majority runs");
+        let served = self.system.stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+        for name in partitions() {
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("a majority runs").expect("a plain put");
+        }
+    }
+
+    /// Those members that [`lose_members`](Self::lose_members) spares.
+    async fn kill_two_after(&self, mark: &'static str) {
+        while self.cluster.sim.marked(mark) == 0 {
+            self.cluster.sim.sleep(ms(1) / 100).await;
+        }
+        MEMBERS[3..].iter().for_each(|&node| self.kill(node));
     }
 
     /// Returns the child's replica on one node, as soon as that has forked. The split is left there.

@@ -279,6 +279,32 @@ fn a_revision_that_just_fits_its_clients_budget_is_not_charged_twice() {
     });
 }
 
+/// A client that reads slowly has several fragments on their way at once.
+#[test]
+fn a_fragment_that_is_on_its_way_is_not_charged_twice() {
+    simulate(async |rig| {
+        let budget = Budget::new(MemoryLimits { client_bytes: 16 << 20, ..Default::default() });
+        for n in 0..11 {
+            rig.frontend.put(put(vec![n], vec![0; 1 << 20])).await.unwrap();
+        }
+        let create =
+            pb::WatchCreate { key: ZERO, range_end: ZERO, prev_kv: true, ..Default::default() };
+        let creates = creating([pb::WatchCreate { fragment: true, ..create }].into_iter());
+        let account = budget.open_account("client");
+        let permit = Permit::UNLIMITED.charging(account.clone());
+        let mut responses = rig.frontend.clone().watch_within(permit, creates, false);
+        assert!(next(&mut responses).await.created);
+        rig.frontend.delete(delete_everything()).await.unwrap();
+        let (mut events, mut frames) = (0, Vec::new());
+        while events < 11 {
+            let count = next(&mut responses).await.events.len();
+            frames.push(account.hold(count << 20));
+            events += count;
+        }
+        assert!(frames.len() > 1 && !account.is_evicted());
+    });
+}
+
 /// Each would take its client 20 ms or more to read the history.
 #[test]
 fn watchers_of_few_keys_do_not_each_read_what_happened_to_the_others() {

@@ -24,7 +24,7 @@ use stratum_serving::hub::{Mail, Mailbox};
 use tonic::Status;
 
 pub(super) use self::hub::{Hub, Rules};
-use self::page::Page;
+use self::page::{Page, bytes_of};
 use super::{Frontend, Streaming, no_leader};
 use crate::history::{Deletion, Revision, Span, Totals};
 use crate::machine::Event;
@@ -154,14 +154,13 @@ impl Watcher {
 impl Stream {
     async fn respond(&mut self) -> Result<pb::WatchResponse, Status> {
         loop {
-            let response = self.outbox.pop_front();
-            // What is handed out is charged again as it is sent, and twice a page may not fit.
-            if self.outbox.is_empty() {
-                self.page_charge.set(0);
-            }
-            if let Some(response) = response {
+            if let Some(response) = self.outbox.pop_front() {
+                // What is handed out is charged again as it is sent, and twice a page may not fit.
+                let left = self.page_charge.bytes().saturating_sub(bytes_of(&response.events));
+                self.page_charge.set(left);
                 return Ok(response);
             }
+            self.page_charge.set(0);
             self.work += TURN_BYTES;
             if self.work >= YIELD_BYTES {
                 self.work = 0;

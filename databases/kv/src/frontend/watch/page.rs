@@ -96,9 +96,8 @@ impl Page {
         Ok(page)
     }
 
-    /// What it takes in memory.
     pub fn bytes(&self) -> usize {
-        self.events.iter().map(|event| size_of_val(event) + event.encoded_len()).sum()
+        bytes_of(&self.events)
     }
 
     /// The events, in one part unless the client can put fragments together.
@@ -116,4 +115,9 @@ impl Page {
         }
         parts
     }
+}
+
+/// What they take in memory.
+pub fn bytes_of(events: &[pb::Event]) -> usize {
+    events.iter().map(|event| size_of_val(event) + event.encoded_len()).sum()
 }

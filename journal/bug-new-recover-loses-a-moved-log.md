@@ -27,23 +27,9 @@ The manifest names only the boots that are proven intact, so a start after a reb
 `log/boots`, 16 at most. It adds them only if the disk has heard of a new segment since the last save. None opens while the MetaStore is down, so no number of starts pushes out
 the boot that matters. They are only guesses: no seal reads them. A file that is damaged is replaced, and one that cannot be read or written costs a warning.
 
-### A store's time
-Suppose that each seal kept every record that its servers hold. If enough servers are left, no segment can be longer than that. It names the record that a store would apply next.
-Had a seal cut anything off, that record would lie at an earlier position, the store would have applied it, and the store's time would be at least that record's. So if the record's
-time is later, nothing was cut off, and the end is certain. This needs no boot.
-
-The record must be known to be committed, and must reach the time layer in any case. So one that is costly, or has a header of a layer that `recover` does not know, shows nothing.
-Nor does a store that is condemned, or has skipped an entry.
-
 ## What is left
 A fingerprint tells nothing if one of its boots is unknown: the server restarted after the last seal that any map has, and it is lost, or e51ed8b has started on it since its machine's reboot,
 or it has served in several boots since. Nor if the log moved, and those who hold the segment are not exactly its servers: one is lost or was down, or later ones have copied it.
-A store's time then tells nothing either, if:
-- The seal did cut a record off, or the log moved, or it is a bare log.
-- Each store's next record is trimmed, or has no later time.
-- A segment in between has no record. It may have been on etcd, which leaves the same fingerprint and no record on the servers. With three entries there, a store that is three
-  entries short of a record would take that record for its next, by its later time, and skip those three.
-
 So it takes no lost log server and no reboot: several changes that no node has saved can be enough. In another helper's random scenes with no such fault, 34 of 400 ended with
 the warning, and 14 of those lost rows. That was before empty segments' fingerprints were tried.
 
@@ -56,15 +42,33 @@ With an unknown boot no fix is possible that is always right, since two historie
 The servers' tails and commit points are the same in both. The start of the next segment differs by one, but a boot has 64 random bits and a fingerprint 32, so either start
 fits that fingerprint with some boot. The first history needs the second record applied, and the other needs it left out.
 
-That shows only that no fix is right for every pair. Two wider rules were turned down:
-- To believe a store whatever its time. That was built and run: on 9 of 100 seeds the shard went on from a position one too high, and nothing was said.
-- To take the trim point for the best store's position. That was not built. The stores that had flushed so far may be the lost ones, and a store that is one entry behind would skip that entry.
+That shows only that no fix is right for every pair. [A store's time](#a-stores-time) tells many others apart.
 
 Where nothing tells:
 - A bare log goes on from the likeliest end, which is what a majority holds. Its positions would be given out again otherwise, so that is no worse.
 - A shard of databases stops at that end, since a store that is further on would skip entries or apply them twice. It loses what no store had flushed.
 
 Either way the command says so. `recover_places_a_segment_whose_boots_an_old_build_has_forgotten` shows the loss, and is expected to fail.
+
+### A store's time
+**This is a fix that is left to try.** It was built, in 06ccba1e, and taken out again only because it needs a new request between nodes, and the round's last session was to begin no change of protocol.
+No other request gives a store's time.
+
+Suppose that each seal kept every record that its servers hold. If enough servers are left, no segment can be longer than that. It names the record that a store would apply next.
+Had a seal cut anything off, that record would lie at an earlier position, the store would have applied it, and the store's time would be at least that record's. So if the record's
+time is later, nothing was cut off, and the end is certain. This needs no boot, and took about 170 lines. The record must be known to be committed, and must reach the time layer in any case,
+as a costly one need not. The store must not be condemned, or have skipped an entry.
+
+With it, `recover_places_a_segment_by_the_time_of_a_store` passed. That is now expected to fail. It also mended the last two cases [on real processes](#tests).
+It placed 18 of 100 seeds of `recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot`, and 7 of another helper's 900 random scenes, and none wrongly. It cannot help if:
+- The seal did cut a record off, or the log moved, or it is a bare log.
+- Each store's next record is trimmed, or has no later time.
+- A segment in between has no record. It may have been on etcd, which leaves the same fingerprint and no record on the servers. With three entries there, a store that is three
+  entries short of a record would take that record for its next, by its later time, and skip those three.
+
+Two wider rules were turned down:
+- To believe a store whatever its time. That was built and run: on 9 of 100 seeds the shard went on from a position one too high.
+- To take the trim point for the best store's position. That was not built. The stores that had flushed so far may be the lost ones, and a store that is one entry behind would skip that entry.
 
 ### Three of five
 If only three servers are left, each must be proven to hold all that it acknowledged, and a reboot ends the machine's proof. The stores cannot help: none need have flushed
@@ -96,23 +100,23 @@ until boots were kept and the manifest's boot was believed. Their faults and see
 `recover_says_where_it_had_to_guess_a_position` now also removes `log/boots`, as if e51ed8b had started, since nothing would be guessed otherwise.
 `recover_places_a_segment_however_often_its_servers_have_rebooted` has 21 starts. The storage's own tests are `a_boot_that_served_is_remembered_through_any_reboots_and_proves_nothing`,
 `storage_opens_though_its_boots_are_damaged_or_cannot_be_saved` and `whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end`.
-`recover_places_a_segment_by_the_time_of_a_store` and `recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one` failed without their parts of the fix.
-`recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot` seals under writes, with a wrong clock and with disks that are lost or go back. It passes on 100 seeds, of which a store placed 18.
+`recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one` failed on each of eight seeds without its part of the fix.
+`recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot` seals under writes, with a wrong clock and with disks that are lost or go back.
 
-On ten real processes, from folders of e51ed8b, with 106 rows and one run each. None is lost now:
+On ten real processes, from folders of e51ed8b, with one run each. How many of 106 rows are lost depends on when the stores last flushed:
 
-| after the disaster | rows lost before |
-| --- | --- |
-| two starts, each with the machine's memory lost | 96 |
-| the same, and the first start is of e51ed8b | 6 |
-| the server that had restarted is lost | 96 |
-| three of five servers are left, and have lost that memory | 100 |
+| after the disaster | lost before boots were kept | now | with a store's time |
+| --- | --- | --- | --- |
+| two starts, each with the machine's memory lost | 96 | @two | 0 |
+| three of five servers are left, and have lost that memory | 100 | @three | 0 |
+| two such starts, and the first is of e51ed8b | 6 | @old | 0 |
+| the server that had restarted is lost | 96 | @lost | 0 |
 
 ## Cost
-Three new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found.
+Two new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found.
 A fingerprint may be matched by accident: with five known boots that is one chance in 27 million for each end that is tried, and it is never over one in 16,000 for a search.
 `POST /v1/recover` has a new field, `caveats`.
-A start writes one more small file, with two syncs, if the last boot heard of a new segment. e51ed8b ignores that file. Where an end is in doubt, every node opens its store of that shard once more.
+A start writes one more small file, with two syncs, if the last boot heard of a new segment. e51ed8b ignores that file.
 
 ## Attacked
 Run, and mended: **the log had not moved at all, and the members had only missed a seal.** The chain was extended only after a move, so all that

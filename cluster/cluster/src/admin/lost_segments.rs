@@ -1,13 +1,12 @@
 //! Segments that the map does not account for.
 //!
 //! If no node has saved a seal, the rebuilt chain ends before it, and the later entries would be left
-//! out. Log files number their segments, but do not say where each ended. Four things show it:
+//! out. Log files number their segments, but do not say where each ended. Three things show it:
 //! - A server that joined later was told, and filled its copy up to just there.
 //! - A writer appends again whatever a seal cut off, before anything else. So its first record in
 //!   a later segment says which of its last ones had got in.
 //! - The next segment's fingerprint covers where that began. It covers its servers' incarnations
 //!   too, so it tells only if those are still known.
-//! - A [store's time](super::store_times) may show that the seal cut nothing off.
 //!
 //! Where none does, a bare log goes on from the likeliest end, since its positions would be given
 //! out again otherwise. A shard of databases stops there: a store that is further on would skip
@@ -27,7 +26,6 @@ use stratum_loglets::storage::Summary;
 use stratum_net::{Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
-use super::store_times::stamp_of;
 use crate::map::{Key, to_json};
 use crate::placement::{COPIES, majority, union, without};
 use crate::{Node, Purpose};
@@ -211,12 +209,6 @@ impl Node {
                 }
                 end = start.map_or(end, |start| End::at(live.offset(start)));
             }
-            if !end.is_certain
-                && !may_guess
-                && self.was_kept_whole(log, &live, config, copies).await
-            {
-                end = End::at(most(held, |it| it.tail));
-            }
             // An outside engine has entries that no node does.
             let is_near = |&(&number, _): &(&SegmentNumber, _)| {
                 number - live.number <= EMPTY_SEGMENTS_MAX && !servers.is_empty()
@@ -311,41 +303,6 @@ impl Node {
             greatest,
             is_certain,
         }
-    }
-
-    /// Whether a store [shows](super::store_times) that `ended` kept all that its servers hold.
-    async fn was_kept_whole(
-        &self,
-        log: LogId,
-        ended: &Segment,
-        mapped: &LogletConfig,
-        copies: &Copies,
-    ) -> bool {
-        let (stores, mut segment) = (self.store_times(log).await, ended.clone());
-        // One with no records may have been on an outside engine, and of any length.
-        while let Some(held) = copies.get(&segment.number) {
-            let committed = segment.start..segment.position(most(held, |it| it.committed));
-            for &(position, time) in stores.iter().filter(|it| committed.contains(&it.0)) {
-                let (id, next) =
-                    (LogletId { log, segment: segment.number }, segment.offset(position));
-                let holders = held.keys().copied().collect();
-                let records = self.loglets().fetch(id, holders, next..next + 1).await;
-                let stamp = records.ok().and_then(|it| stamp_of(&it[0].payload));
-                if segment.number > ended.number && stamp > Some(time) {
-                    self.host().mark("recover.placed_by_a_store");
-                    return true;
-                }
-            }
-            // Else it may be longer than they show. One that joined later may have only a part.
-            let has_stayed = held.keys().all(|node| mapped.servers.contains(node));
-            if !has_stayed || !self.is_witnessed(log, &segment, mapped, held).await {
-                break;
-            }
-            let start = segment.position(most(held, |it| it.tail));
-            let (number, config) = (segment.number + 1, on(held, mapped));
-            segment = Segment { number, start, config, reason: String::new() };
-        }
-        false
     }
 
     /// Which of `starts` gives a native loglet the fingerprint that its `holders` have. It is on them,

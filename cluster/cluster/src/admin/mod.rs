@@ -15,7 +15,6 @@ mod recovery;
 mod room;
 mod skipping;
 mod status;
-mod store_times;
 mod strays;
 mod switching;
 mod verification;
@@ -67,7 +66,6 @@ impl Node {
             self.serve_orphan_lists(),
             self.serve_segment_lists(),
             self.serve_fingerprints(),
-            self.serve_store_times(),
         ]
     }
 

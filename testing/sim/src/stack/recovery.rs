@@ -486,7 +486,9 @@ pub fn recover_places_a_segment_by_the_time_of_a_store(sim: &Sim) -> Result<(), 
         } else {
             scene.cluster.machine(restarted).wipe();
         }
-        assert_eq!(reached(&scene.lose_members_and_recover().await), end);
+        let reached = reached(&scene.lose_members_and_recover().await);
+        assert!(reached >= end, "its last writes are lost");
+        assert_eq!(reached, end);
     })
 }
 

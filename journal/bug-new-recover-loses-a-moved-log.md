@@ -107,10 +107,10 @@ On ten real processes, from folders of e51ed8b, with one run each. How many of 1
 
 | after the disaster | lost before boots were kept | now | with a store's time |
 | --- | --- | --- | --- |
-| two starts, each with the machine's memory lost | 96 | @two | 0 |
-| three of five servers are left, and have lost that memory | 100 | @three | 0 |
-| two such starts, and the first is of e51ed8b | 6 | @old | 0 |
-| the server that had restarted is lost | 96 | @lost | 0 |
+| two starts, each with the machine's memory lost | 96 | 0 | 0 |
+| three of five servers are left, and have lost that memory | 100 | 0 | 0 |
+| two such starts, and the first is of e51ed8b | 6 | 22 | 0 |
+| the server that had restarted is lost | 96 | 96 | 0 |
 
 ## Cost
 Two new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found.

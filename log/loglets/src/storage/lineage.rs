@@ -7,9 +7,12 @@
 //! A disk that fails that test may only have been on another machine. So a second watermark, the
 //! [`Reach`], holds how far the files had come. A disk that is short of that did go back.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stratum_host::{Disk, Host, Watermark};
-use stratum_types::{BootId, DiskId};
+use stratum_log::{LogletId, SegmentNumber};
+use stratum_types::{BootId, DiskId, LogId};
 
 use super::format::{Address, FileNumber, Listed};
 use super::state::Files;
@@ -26,9 +29,6 @@ pub struct Lineage {
     pub intact_since: Vec<BootId>,
     /// The watermark as of the files that the manifest lists. It outlives the file that it names.
     watermark: Option<u64>,
-    /// The boots that the manifest named, newest first, whether or not the disk holds all of theirs.
-    #[serde(skip)]
-    pub earlier: Vec<BootId>,
 }
 
 impl Lineage {
@@ -40,21 +40,23 @@ impl Lineage {
         found: Option<Self>,
         mut files: impl Iterator<Item = Listed>,
     ) -> Self {
-        let named =
-            found.iter().flat_map(|last| [&last.boot].into_iter().chain(&last.intact_since));
-        let earlier = Vec::from_iter(named.copied().take(BOOTS_MAX));
         let proven = found.zip(watermark.get()).filter(|(last, value)| {
             last.watermark == Some(*value)
                 || files.any(|file| last.value_at_end_of(file).wrapping_sub(*value) <= file.end)
         });
         let (boot, intact_since) = if let Some((last, _)) = proven {
             host.mark("storage.proven_intact");
-            (last.boot.successor(host.random()), earlier.clone())
+            (last.boot.successor(host.random()), last.boots().collect())
         } else {
             watermark.set(host.random());
             (BootId(host.random()), Vec::new())
         };
-        Self { boot, intact_since, watermark: None, earlier }
+        Self { boot, intact_since, watermark: None }
+    }
+
+    /// This boot, and then those that it had proven intact.
+    pub fn boots(&self) -> impl Iterator<Item = BootId> {
+        [self.boot].into_iter().chain(self.intact_since.iter().copied()).take(BOOTS_MAX)
     }
 
     /// What to set the watermark to when a commit has been synced at the end of `file`.
@@ -65,6 +67,25 @@ impl Lineage {
     /// For a manifest that lists the files as they are now.
     pub fn as_of(&self, watermark: &Watermark) -> Self {
         Self { watermark: watermark.get(), ..self.clone() }
+    }
+}
+
+/// What a disk shows by itself of the boots that last had it, though it may be an older copy.
+///
+/// They wrote all that is on it, in order. A segment has its end before the next takes a record. So
+/// if the disk has such a record, it has all that they had acknowledged when that end was chosen.
+/// A seal would not show that, since records are repaired after it.
+#[derive(Default)]
+pub struct Inheritance {
+    pub boots: Vec<BootId>,
+    /// Each log's last that had a record, before this boot wrote any.
+    pub last_segments: BTreeMap<LogId, SegmentNumber>,
+}
+
+impl Inheritance {
+    pub fn outlasted(&self, loglet: LogletId) -> &[BootId] {
+        let has_later = self.last_segments.get(&loglet.log) > Some(&loglet.segment);
+        if has_later { &self.boots } else { &[] }
     }
 }
 

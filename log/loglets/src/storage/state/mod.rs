@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use stratum_host::{Instant, Watermark};
 use stratum_log::{LogletId, Offset, SegmentNumber};
+use stratum_types::Incarnation;
 
 pub use cache::{Batch, Cache};
 pub use files::{Files, LogFile};
@@ -21,7 +22,7 @@ pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
 use super::format::{Chunk, FileNumber};
-use super::lineage::{Lineage, Reach};
+use super::lineage::{Inheritance, Lineage, Reach};
 
 /// `loglet_states`, `index` and `files` tell only of what is durable.
 #[derive(Default)]
@@ -33,6 +34,9 @@ pub struct State {
     pub unreadable: Index,
     pub files: Files,
     pub lineage: Lineage,
+    pub inheritance: Inheritance,
+    /// The incarnations that may have served a segment, newest first. They are only guesses.
+    pub earlier: Vec<Incarnation>,
     /// It is kept here so that it always agrees with `files`.
     pub watermark: Watermark,
     pub reach: Reach,

@@ -28,11 +28,19 @@ stories!(
     recover_finds_the_children_that_nothing_of_their_parent_tells_of,
     recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of,
     recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_no_map_knows_of,
+    recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of,
+    recover_places_a_segment_however_often_its_servers_have_rebooted,
     recover_places_a_segment_by_the_boots_that_its_servers_remember,
+    recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot,
+    recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one,
     recover_is_sure_of_a_segment_that_stayed_empty,
     recover_does_not_take_a_segment_for_empty_on_a_disk_that_went_back,
     recover_does_not_take_a_segments_end_from_a_disk_that_went_back,
     recover_takes_a_segments_end_from_three_servers_that_are_intact,
+    recover_does_not_take_a_segments_end_from_a_newcomer_that_fell_behind,
+    recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back,
+    recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere,
+    recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -64,8 +72,8 @@ stories!(
 /// said what it left out.
 #[test]
 #[should_panic = "failed: of p"]
-fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of() {
-    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of as story;
+fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
+    use stratum_sim::stack::recovery::recover_places_a_segment_whose_boots_an_old_build_has_forgotten as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
@@ -73,8 +81,17 @@ fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no
 /// The same bug, in the same file's "Three of five".
 #[test]
 #[should_panic = "failed: of p"]
-fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted() {
-    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted as story;
+fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice() {
+    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// The same bug, where the same file's "A store's time" would mend it.
+#[test]
+#[should_panic = "its last writes are lost"]
+fn recover_places_a_segment_by_the_time_of_a_store() {
+    use stratum_sim::stack::recovery::recover_places_a_segment_by_the_time_of_a_store as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

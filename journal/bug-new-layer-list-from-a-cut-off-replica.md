@@ -16,3 +16,7 @@ A shard that the node finds to be down is named in the error, and not listed.
 ## Cost
 While a shard is down, only `stratum status` shows what its replicas last knew. The list is still no linearizable read: it can be old for
 the moment that a node takes to notice a cut.
+
+## Attacked
+By another, on five processes, and it held. The list was right 200 times of 200 on a healthy cluster, 60 of 60 amid seals, and 60 of 60 with two nodes dead. During a split it failed once in 60,
+for the new shard, as it did before the fix. At a node that had been cut off for 7 s, while the others switched a layer, it failed for every shard. The first seconds of a cut were not tried.

@@ -12,7 +12,11 @@ The rebuilt map has a record for such a child. It is then treated like any shard
 
 ## Tests
 `recover_finishes_a_split_that_was_only_planned` failed without the fix on 10 seeds of 24, one of them among the four that CI runs, and passes on 32.
-`recover_finds_the_unflushed_rows_of_a_child_that_was_only_planned` guards the case where the child had served, and passes on 32. Nobody else has attacked the fix.
+`recover_finds_the_unflushed_rows_of_a_child_that_was_only_planned` guards the case where the child had served, and passes on 32.
 
 ## Cost
 None.
+
+## Attacked
+By another, in the simulator. It held in [344 runs](bug-new-recover-stuck-at-a-fork.md#attacked), in a quarter of which the two members were killed as the split was planned, or up to 20 ms later.
+None of them put the parent back to before the fork.

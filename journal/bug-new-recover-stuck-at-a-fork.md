@@ -11,7 +11,11 @@ end, and still had their old stores of the shard. `recover` had not ended after 
 Before the parent is played out, its running replicas become the child's too. The controller takes the extra ones off again.
 
 ## Tests
-`recover_takes_an_adopted_store_across_an_unfinished_split` failed without the fix on each of six seeds, and passes on 32. Nobody else has attacked it.
+`recover_takes_an_adopted_store_across_an_unfinished_split` failed without the fix on each of six seeds, and passes on 32.
 
 ## Cost
 None.
+
+## Attacked
+By another, in the simulator, and it held in 344 runs of 15 variants. The two members were killed as the split was planned, prepared, forked or released. The variants mixed a first or a second split, saved maps or none,
+rows flushed or not, two of the shard's nodes emptied, and a first `recover` that was cut short, with or without a restart of all. Each `recover` ended with no caveat, and every row was there, also 30 s later.

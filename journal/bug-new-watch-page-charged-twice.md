@@ -9,10 +9,17 @@ A page stayed charged until the stream was asked for its next answer, and its fr
 overflowed it. etcd's client resumes in silence, at the same revision. With the default budget that takes a client which holds much else.
 
 ## Fix
-A page's charge ends when its last part is handed out.
+The charge for each part of a page ends when that part is handed out.
 
 ## Test
 `a_revision_that_just_fits_its_clients_budget_is_not_charged_twice`, seen to fail without the fix. On the real process, 9 and 12 MB now arrive.
 
 ## Cost
 A page is in no budget while it is encoded.
+
+## Attacked
+By another, on one process with a budget of 16 MiB. Revisions of 7 to 12.2 MB arrived, and from 12.3 MB on the watch was cancelled with its reason. 800 streams that never read a revision of 4 MB
+added about 20 MB to the process, as before the fix.
+
+**It broke for a watcher that takes fragments.** The whole page stayed charged until its last part, beside the parts on their way. At 12 to 12.2 MB, 6 connections of 12 were evicted.
+That is mended: 16 of 16 now get the revision, and `a_fragment_that_is_on_its_way_is_not_charged_twice` was seen to fail before. Nobody else has attacked that change.

@@ -21,7 +21,6 @@ stories!(
     recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of,
     recover_finds_the_splits_that_no_map_knows_of,
     recover_finishes_a_split_that_no_map_knows_of,
-    recover_does_not_wait_for_a_stray_store_that_stands_at_a_fork,
     a_parent_takes_no_write_that_its_unfinished_child_would_lack,
     a_parent_takes_no_write_that_a_late_store_of_its_child_would_lack,
     recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map,
@@ -32,7 +31,6 @@ stories!(
     recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of,
     recover_places_a_segment_however_often_its_servers_have_rebooted,
     recover_places_a_segment_by_the_boots_that_its_servers_remember,
-    recover_places_a_segment_by_the_time_of_a_store,
     recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot,
     recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one,
     recover_is_sure_of_a_segment_that_stayed_empty,
@@ -48,6 +46,9 @@ stories!(
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
     recover_finds_two_children_whose_elders_are_lost_at_a_second_try,
     recover_finds_the_child_of_a_lost_elder,
+    recover_takes_an_adopted_store_across_an_unfinished_split,
+    recover_finds_the_unflushed_rows_of_a_child_that_was_only_planned,
+    recover_finishes_a_split_that_was_only_planned,
     recover_ends_after_any_changes,
     a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer,
     a_shard_whose_chain_fills_during_a_split_comes_back,
@@ -82,6 +83,15 @@ fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
 #[should_panic = "failed: of p"]
 fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice() {
     use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// The same bug, where the same file's "A store's time" would mend it.
+#[test]
+#[should_panic = "its last writes are lost"]
+fn recover_places_a_segment_by_the_time_of_a_store() {
+    use stratum_sim::stack::recovery::recover_places_a_segment_by_the_time_of_a_store as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

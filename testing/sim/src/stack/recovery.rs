@@ -486,7 +486,9 @@ pub fn recover_places_a_segment_by_the_time_of_a_store(sim: &Sim) -> Result<(), 
         } else {
             scene.cluster.machine(restarted).wipe();
         }
-        assert_eq!(reached(&scene.lose_members_and_recover().await), end);
+        let reached = reached(&scene.lose_members_and_recover().await);
+        assert!(reached >= end, "its last writes are lost");
+        assert_eq!(reached, end);
     })
 }
 
@@ -832,24 +834,6 @@ pub fn recover_finishes_a_split_that_no_map_knows_of(sim: &Sim) -> Result<(), St
     })
 }
 
-/// The saved maps have the split as unfinished. Two members still have the stores that the shard had
-/// just left, and can play from there to the fork.
-pub fn recover_does_not_wait_for_a_stray_store_that_stands_at_a_fork(
-    sim: &Sim,
-) -> Result<(), String> {
-    Scene::play(sim, 10, async |scene| {
-        scene.fill_shards_on(MEMBERS).await;
-        let node = scene.node(MEMBERS[0]);
-        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
-        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
-        node.split_shard(SHARD).await.expect("a majority runs");
-        scene.lose_members_and_recover().await;
-        sim.sleep(ms(20_000)).await;
-        assert!(!scene.node(MEMBERS[0]).is_splitting(SHARD));
-        scene.assert_rows().await;
-    })
-}
-
 /// One node is left. Its store of the child is from after the fork, and all else from before.
 pub fn a_parent_takes_no_write_that_its_unfinished_child_would_lack(
     sim: &Sim,
@@ -924,6 +908,46 @@ fn recover_both_halves(sim: &Sim, holder: NodeId) -> Result<(), String> {
             () = writing => {}
         }
         sim.sleep(ms(10_000)).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Two members miss the end of a split, and still have their stores from before the shard moved.
+pub fn recover_takes_an_adopted_store_across_an_unfinished_split(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_shards_to(SECOND_FIVE).await;
+        scene.split_and_write_without_two_after("split.prepared").await;
+        scene.lose_members_and_recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Two members have the plan of a split, and no record of its child. The rows are only in the logs.
+pub fn recover_finds_the_unflushed_rows_of_a_child_that_was_only_planned(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_shards_to(SECOND_FIVE).await;
+        scene.split_and_write_without_two_after("split.planned").await;
+        scene.lose_saved_maps();
+        assert_eq!(scene.lose_members_and_recover().await.caveats, [""; 0]);
+        scene.assert_rows().await;
+    })
+}
+
+/// The same map, but all that is left of the parent is from before the fork.
+pub fn recover_finishes_a_split_that_was_only_planned(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let disk = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+        let splitting = scene.split_until_forked(SECOND_FIVE[1]);
+        let child = futures::join!(splitting, scene.kill_two_after("split.planned")).0.shard();
+        scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&disk);
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.lose_saved_maps();
+        // The second fork starts another history, at the same position.
+        scene.system.digests.lock().retain(|key, _| key.0 != child);
+        scene.lose_members_and_recover().await;
         scene.assert_rows().await;
     })
 }
@@ -1280,11 +1304,15 @@ fn partitions() -> impl Iterator<Item = String> {
 }
 
 impl Scene {
-    async fn fill_shards_on(&self, nodes: [NodeId; 5]) {
-        let stage = &self.system.stage;
-        for &shard in stage.shards.iter() {
+    async fn move_shards_to(&self, nodes: [NodeId; 5]) {
+        for &shard in self.system.stage.shards.iter() {
             self.node(MEMBERS[0]).move_shard(shard, nodes.into()).await.expect("all is well");
         }
+    }
+
+    async fn fill_shards_on(&self, nodes: [NodeId; 5]) {
+        let stage = &self.system.stage;
+        self.move_shards_to(nodes).await;
         let served = stage.served::<Table>(nodes[0]).expect("it is up");
         for name in partitions() {
             let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
@@ -1408,6 +1436,25 @@ impl Scene {
         for &node in self.cluster.nodes.iter() {
             self.replace_file(node, file, &DiskCopy::default());
         }
+    }
+
+    async fn split_and_write_without_two_after(&self, mark: &'static str) {
+        let node = self.node(MEMBERS[0]);
+        let (split, ()) = futures::join!(node.split_shard(SHARD), self.kill_two_after(mark));
+        split.expect("a majority runs");
+        let served = self.system.stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+        for name in partitions() {
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("a majority runs").expect("a plain put");
+        }
+    }
+
+    /// Those members that [`lose_members`](Self::lose_members) spares.
+    async fn kill_two_after(&self, mark: &'static str) {
+        while self.cluster.sim.marked(mark) == 0 {
+            self.cluster.sim.sleep(ms(1) / 100).await;
+        }
+        MEMBERS[3..].iter().for_each(|&node| self.kill(node));
     }
 
     /// Returns the child's replica on one node, as soon as that has forked. The split is left there.

@@ -131,7 +131,19 @@ Run by another helper against that fix, and half mended: **it lost writes where 
 lost their disks. The three that were left agreed, as had been enough before, but the shard stopped there, and said so. A seal asks no extra witness of servers that are proven intact, and now
 `recover` does not either. `recover_takes_a_segments_end_from_three_servers_that_are_intact` failed on each of four seeds with the extra witness always asked for. After a reboot
 [the loss is left](#three-of-five): with no extra witness, as before that fix, the same four seeds placed the segment. The same scene with the ended segment trimmed is in doubt by either rule.
-No other helper has attacked this last change.
+
+Run by a third helper, and mended: that last change [believed a server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md). The rules before it believed
+[a newcomer that had lagged](bug-new-recover-believed-a-laggard.md) and [disks that were known to have gone back](bug-new-recover-believed-known-rollbacks.md). Each made `recover` sure of a wrong end,
+and each was found by reading. A log that grew from three servers to five, and then lost three of them, ended with the warning. By reading, two intact servers can count as a majority there.
+No scene was found that shows it.
+
+Run by that helper, and held: temporary random scenes of appends, seals, moves, trims, cuts, kills, reboots and second starts, with up to two lost disks and one that went back. No entry was
+at another position, and no acknowledged write was missing, unless `recover` said so or three disks were lost or old. That was on 1,500 seeds of a bare log before those three fixes, so these scenes did not find them.
+With the fixes, the kept boots and the manifest's boot, it was on 1,200 of a bare log, on 1,400 of a shard with a digest at every position, and on 1,600 with splits, where any warning excused a loss. Five
+of the last [did not end](bug-new-recover-stuck-at-a-fork.md), and do now. All of those runs had a store's time as well, and only the last 1,200 of shards had the fingerprints of empty segments.
+
+Run on ten real processes, twice, and held, though also with a store's time and without the three fixes: folders of e51ed8b, in which `log/boots` was cut short, empty, a folder, or another node's beside a
+torn draft. e51ed8b and this build both started on them, and all 106 rows were found. Only read, and held: a copy of a disk that has the manifest's boot and a later record has that boot's part of the end.
 
 Only read, by that helper, and held: the boots that a disk named. They only add guesses, within the same limit, and no seal takes them for a proof. And the change to
 `recover_says_where_it_had_to_guess_a_position` is as strict: its assertions and seeds are the same, and it only adds the faults without which nothing is guessed any more.

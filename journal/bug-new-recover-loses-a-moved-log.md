@@ -140,7 +140,7 @@ No scene was found that shows it.
 Run by that helper, and held: temporary random scenes of appends, seals, moves, trims, cuts, kills, reboots and second starts, with up to two lost disks and one that went back. No entry was
 at another position, and no acknowledged write was missing, unless `recover` said so or three disks were lost or old. That was on 1,500 seeds of a bare log before those three fixes, so these scenes did not find them.
 With the fixes, the kept boots and the manifest's boot, it was on 1,200 of a bare log, on 1,400 of a shard with a digest at every position, and on 1,600 with splits, where any warning excused a loss. Five
-of the last [did not end](bug-new-recover-stuck-at-a-fork.md), and do now. All of those runs had a store's time as well, and only the last 1,200 of shards had the fingerprints of empty segments.
+of the last [did not end](bug-new-recover-stuck-at-a-fork.md), and do now. The runs with the fixes had a store's time as well. Of the shards' runs, only the last 1,200 had the fingerprints of empty segments.
 
 Run on ten real processes, twice, and held, though also with a store's time and without the three fixes: folders of e51ed8b, in which `log/boots` was cut short, empty, a folder, or another node's beside a
 torn draft. e51ed8b and this build both started on them, and all 106 rows were found. Only read, and held: a copy of a disk that has the manifest's boot and a later record has that boot's part of the end.

@@ -19,4 +19,4 @@ is sought by tails, writers and fingerprints, as after a plain seal.
 An end that one or two true newcomers showed may now be in doubt, if one of the segment's own servers is lost as well. The command then says so.
 
 ## Attacked
-By nobody but its author, who ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. They had not found the bug itself in 1,500 seeds.
+Only read by another, and held: if a majority of the servers are newcomers that agree, one of them has every committed record. Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. They had not found the bug itself in 1,500 seeds.

@@ -84,6 +84,16 @@ A reboot leaves the same disk as a rollback, so to believe
 the three would now and then drop an entry from the middle of the log, and leave a state that the shard never had. A loss from the end, which is told of and whose records stay on
 the disks, was judged the lesser harm, though it takes one fault fewer. e51ed8b lost the same writes, as [above](#how-it-showed).
 
+### Sure of a wrong end
+Two cases are open in which `recover` drops an entry, moves the later ones down, and says nothing. In each, no map knows of a seal, and all three copies of the last entry before it are gone.
+A server copies the newest segment first, so the others can have a later entry and still lack that one. They are intact, and are believed.
+
+- **The log grew from three servers to five**, unknown to any map, so two count as a majority. `recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew` is expected to fail.
+- **One of the three copies was [a repair on another machine](bug-new-recover-missed-a-repair-elsewhere.md).** `recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it` is expected to fail.
+
+They showed on 9 and 29 of 32 seeds, on bare logs, in the round's last minutes, and **no fix was tried**. One is left to try for each: to count five servers for any segment that no map has, and to drop the second case of that repair's fix.
+Either would cost a shard its unflushed writes, with a warning, after fewer faults than these: a log of three that has lost one disk, or three of five that have restarted twice.
+
 ## Tests
 `recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of` failed
 without the fix on each of four seeds, and pass on 32. The bare log's case on real processes failed before, and passes.
@@ -135,7 +145,7 @@ lost their disks. The three that were left agreed, as had been enough before, bu
 Run by a third helper, and mended: that last change [believed a server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md). The rules before it believed
 [a newcomer that had lagged](bug-new-recover-believed-a-laggard.md) and [disks that were known to have gone back](bug-new-recover-believed-known-rollbacks.md). Each made `recover` sure of a wrong end,
 and each was found by reading. A log that grew from three servers to five, and then lost three of them, ended with the warning. By reading, two intact servers can count as a majority there.
-No scene was found that shows it.
+A fourth helper [has shown that](#sure-of-a-wrong-end).
 
 Run by that helper, and held: temporary random scenes of appends, seals, moves, trims, cuts, kills, reboots and second starts, with up to two lost disks and one that went back. No entry was
 at another position, and no acknowledged write was missing, unless `recover` said so or three disks were lost or old. That was on 1,500 seeds of a bare log before those three fixes, so these scenes did not find them.
@@ -148,6 +158,13 @@ torn draft. e51ed8b and this build both started on them, and all 106 rows were f
 Only read, by that helper, and held: the boots that a disk named. They only add guesses, within the same limit, and no seal takes them for a proof. And the change to
 `recover_says_where_it_had_to_guess_a_position` is as strict: its assertions and seeds are the same, and it only adds the faults without which nothing is guessed any more.
 Its old scene is still run on a shard, where all rows and no warning are demanded, as `recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of`.
+
+Read by a fourth helper, who wrote none of it: the three tests that changed with the kept boots are as strict. `recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` and
+`recover_takes_a_segments_end_from_three_servers_that_have_rebooted` have the same faults, waits and seeds, still demand every row, and now fail on a warning of lost entries. The warning is still demanded by their two harder
+siblings, which are expected to fail. `recover_says_where_it_had_to_guess_a_position` has the same assertions and seeds, and only more faults: the lost file, and the kill that precedes its removal.
+
+Run by that helper, on four seeds, and not looked into: two of five servers were lost while the other three had copied only part of the last segment, and one of those had gone back. `recover` ended, but all five then
+awaited a record that none had, and the log was not healthy within the scene's limit. That scene was not kept.
 
 Run, and a limit: a seal cut off all of a log's first segment, which was therefore dropped like a trimmed one. The guess was one entry too long, on 2 seeds of 8.
 

@@ -11,7 +11,7 @@ kept, and any boot may take a repair.
 
 ## Fix
 A server that has restarted is believed in two cases. The boot that the map names was its last, and had records of a later segment, so it was still running when the end was chosen. Or it
-is intact and has records of a later segment, and the ended one is not trimmed away: then it has heard of the end, and has copied what it lacked.
+is intact and has records of a later segment, and the ended one is not trimmed away: then it has heard of the end, and is taken to have copied what it lacked.
 
 ## Tests
 `recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere` failed without the fix on each of eight seeds, and passes on 32.
@@ -20,5 +20,5 @@ is intact and has records of a later segment, and the ended one is not trimmed a
 [Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) are no longer believed if one of them has nothing of a later segment. Nor if one has restarted twice, and the ended segment is trimmed.
 
 ## Attacked
-By nobody but its author, who ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. The second case takes for granted that the copying was done. For it to fail, the two that held
-the entry must be lost just as all the other three return. That was only read.
+Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. The second case takes for granted that the copying was done. For it to fail, the two that held
+the entry must be lost just as all the other three return. Another helper ran that, and **broke it**: [the case is open](bug-new-recover-loses-a-moved-log.md#sure-of-a-wrong-end).

@@ -95,3 +95,22 @@ fn recover_places_a_segment_by_the_time_of_a_store() {
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
+
+/// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`, under "Sure of a wrong end".
+/// Only some seeds stop the copying in time.
+#[test]
+#[should_panic = "its entry has left"]
+fn recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew() {
+    use stratum_sim::stack::recovery::recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew as story;
+    let report = runner::run(story, 0..32, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// The same section's other bug.
+#[test]
+#[should_panic = "its entry has left"]
+fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it() {
+    use stratum_sim::stack::recovery::recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it as story;
+    let report = runner::run(story, 0..32, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}

@@ -337,6 +337,96 @@ pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_else
     })
 }
 
+/// The map has three servers for a log that has five. The three that had a segment's last entry are lost.
+pub fn recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let (id, node) = (scene.create_bare_log_on(SECOND_FIVE).await, scene.node(MEMBERS[0]));
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        // A move would refuse. A log has three servers by itself only while its cluster has three nodes.
+        let on = |servers: &[NodeId]| Change {
+            servers: Some(servers.into()),
+            sequencer: Some(servers[0]),
+            ..Change::because("a test says so")
+        };
+        node.reconfigure(id, on(&SECOND_FIVE[..3])).await.expect("all is well");
+        append(log(), "early".into()).await.expect("a majority runs");
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        assert_eq!(log().chain().live().config.servers.len(), 3);
+        node.reconfigure(id, on(&SECOND_FIVE)).await.expect("a majority runs");
+        append(log(), "early".into()).await.expect("a majority runs");
+        sim.sleep(ms(3000)).await;
+        SECOND_FIVE[1..3].iter().for_each(|node| sim.isolate(&node.to_string()));
+        sim.sleep(ms(1500)).await;
+        append(log(), "missed".into()).await.expect("a majority runs");
+        node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        for (returning, other) in [(1, 2), (2, 1)] {
+            sim.heal_all();
+            sim.isolate(&SECOND_FIVE[other].to_string());
+            let returning = SECOND_FIVE[returning].to_string();
+            SECOND_FIVE.iter().for_each(|it| sim.delay(&returning, &it.to_string(), ms(20)));
+            // The newest segment is copied first.
+            sim.next_mark("copies.backfilled").await;
+            sim.isolate(&returning);
+            sim.sleep(ms(100)).await;
+        }
+        SECOND_FIVE.iter().for_each(|&node| scene.kill(node));
+        sim.heal_all();
+        [0, 3, 4].iter().for_each(|&at| scene.cluster.machine(SECOND_FIVE[at]).wipe());
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
+/// A seal repairs a server on another machine, and it returns to its first. It and two that were away
+/// copy a later segment's entry, but not yet the repaired one. The other two lose their disks.
+pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let [sequencer, writer, mover, sealed, absent] = SECOND_FIVE;
+        let (log, machine) =
+            (|| scene.node(writer).log(id).expect("it is there"), scene.cluster.machine(mover));
+        append_and_trim(log()).await;
+        sim.sleep(ms(3000)).await;
+        let away = [&MEMBERS[3..], &[absent]].concat();
+        away.iter().chain(&[mover, sealed]).for_each(|&node| scene.kill(node));
+        let (disk, memory) = (machine.copy_disk(), machine.leave_machine());
+        log().append("repaired".into(), |_| {});
+        sim.sleep(ms(200)).await;
+        scene.cluster.machine(sequencer).kill();
+        scene.cluster.release_all();
+        scene.cluster.hold_down(sealed, ms(500));
+        MEMBERS.iter().for_each(|member| sim.cut(&sealed.to_string(), &member.to_string()));
+        away.iter().for_each(|&node| scene.kill(node));
+        sim.next_mark("native.tail_repaired").await;
+        scene.kill(sealed);
+        sim.heal_all();
+        sim.sleep(ms(3000)).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        machine.return_to_machine(memory);
+        machine.restore_disk(&disk);
+        for returning in [sealed, absent, mover] {
+            scene.cluster.release_all();
+            let others = [mover, sealed, absent].into_iter().filter(|&it| it != returning);
+            others.chain(away[..2].iter().copied()).for_each(|node| scene.kill(node));
+            for it in [sequencer, writer] {
+                sim.delay(&returning.to_string(), &it.to_string(), ms(5));
+            }
+            // The newest segment is copied first.
+            sim.next_mark("copies.backfilled").await;
+            sim.isolate(&returning.to_string());
+            sim.sleep(ms(100)).await;
+            scene.kill(returning);
+            sim.heal_all();
+        }
+        [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
 async fn append_and_trim(log: VirtualLog) {
     let (position, _) = append(log.clone(), "trimmed".into()).await.expect("a majority runs");
     log.trim(position + 1).await.expect("a majority runs");

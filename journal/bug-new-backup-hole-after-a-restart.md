@@ -24,5 +24,4 @@ A new request, which a node of e51ed8b fails. A new leader may wait 5 s for a si
 
 ## Attacked
 Run in the simulator, and held: 600 seeds of 14 random steps, among them restarts of all in any order, an emptied or absent replica, idle spells, new leaders and outages of the log, with a shipment
-every 1, 3 or 6 s, and a slow archive in half. No write's moment was refused. Only read: the notes do not move with a shard. So one that moves to all new nodes between its first
-write and the next shipment, as it may while the archive is down, can still get a hole.
+every 1, 3 or 6 s, and a slow archive in half. No write's moment was refused. It was broken by [a move to all new nodes](bug-new-backup-hole-after-a-move.md), which is mended.

@@ -447,6 +447,36 @@ fn an_idle_shard_loses_no_moment_to_a_restart_between_a_flush_and_its_shipment()
     }
 }
 
+/// Its first new writes are not shipped. Then each replica in turn makes way for one with an empty disk.
+#[test]
+fn an_idle_shard_loses_no_moment_to_a_change_of_all_its_replicas() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 3).await;
+        for node in 1..=3 {
+            rig.shard.machine(node).wipe();
+            rig.shard.restart(node).await;
+            rig.assign(node);
+            sim.sleep(2 * SECOND).await;
+        }
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        let catalog = rig.catalog().await;
+        let refused = rig.rung[..160].iter().filter(|&&it| catalog.recipe(it).is_err()).count();
+        for time in rig.rung[..160].to_vec().into_iter().step_by(5) {
+            if catalog.recipe(time).is_ok() {
+                rig.check_restore(time).await;
+            }
+        }
+        assert_eq!(refused, 0);
+    });
+}
+
 /// The first release trims to the archive's very end, and takes no notes.
 #[test]
 fn an_upgrade_of_all_at_once_leaves_no_hole() {

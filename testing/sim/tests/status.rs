@@ -23,6 +23,7 @@ stories!(
     asking_for_more_replicas_fails_if_it_is_overtaken,
     verify_tells_a_move_from_a_loss_and_from_divergence,
     backup_status_has_every_shard_of_the_saved_map,
+    backup_has_no_hole_after_a_move_while_the_archive_is_down,
 );
 
 #[test]

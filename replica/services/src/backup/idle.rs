@@ -46,7 +46,27 @@ impl Backup {
 
     /// This replica must stand at `position`. If the write fails, nothing is noted.
     pub(super) async fn note_idle_at(&self, job: &Job, position: Position) {
-        let note = IdleNote { position, time: (job.latest_before)(position) };
+        self.keep_idle_note(IdleNote { position, time: (job.latest_before)(position) }).await;
+    }
+
+    /// A newcomer's store may be past the trim point, and those who noted that may all be about to
+    /// leave. They are still there when it first plays.
+    pub(super) async fn find_idle_note(&self) -> Option<IdleNote> {
+        self.until_playing().await;
+        let trimmed = self.context.log().trimmed();
+        if trimmed == Position::ZERO || self.has_noted_idle_at(trimmed) {
+            return None;
+        }
+        self.others_idle_notes().await.find(|note| note.position == trimmed)
+    }
+
+    pub(super) async fn inherit_idle_note(&self, note: IdleNote) {
+        if self.idle_note.lock().is_none_or(|own| own.position < note.position) {
+            self.keep_idle_note(note).await;
+        }
+    }
+
+    async fn keep_idle_note(&self, note: IdleNote) {
         let (disk, path) = (self.context.host().disk(), self.idle_note_path());
         let writing = move || disk.replace_whole(&path, &wire::encode(&note));
         if self.context.host().unblock(writing).await.is_ok() {
@@ -66,9 +86,13 @@ impl Backup {
         if (job.latest_before)(position) <= time || self.idle_note.lock().is_some_and(shows_it) {
             return true;
         }
+        self.others_idle_notes().await.any(shows_it)
+    }
+
+    async fn others_idle_notes(&self) -> impl Iterator<Item = IdleNote> + use<> {
         let others = self.context.log().members().replicas;
         let ask = |&node| self.context.peers().call(node, &AskIdleNote, ANSWER_WAIT);
-        join_all(others.iter().map(ask)).await.into_iter().flatten().flatten().any(shows_it)
+        join_all(others.iter().map(ask)).await.into_iter().flatten().flatten()
     }
 
     fn idle_note_path(&self) -> PathBuf {

@@ -16,9 +16,11 @@ mod shipper;
 mod vault;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
@@ -132,8 +134,10 @@ impl Backup {
     async fn keep_pinning(&self, job: &Job) {
         let told = self.heard_shipped.clone();
         let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
+        let mut finding = pin!(self.find_idle_note().fuse());
         loop {
             let shipped = *self.heard_shipped.borrow();
+            let is_stopped = self.context.condition().borrow().view().is_err();
             let applied = self.context.view().ok().map(|view| view.position());
             let is_noted = self.has_noted_idle_at(shipped);
             let needed = if is_noted { shipped } else { just_before(shipped) };
@@ -141,7 +145,13 @@ impl Backup {
             if applied == Some(shipped) && !is_noted {
                 self.note_idle_at(job, shipped).await;
             }
-            self.context.host().sleep(TICK).await;
+            tokio::select! {
+                biased;
+                Some(note) = &mut finding => self.inherit_idle_note(note).await,
+                // After a move, the log may be trimmed on the newcomers' word within a tick.
+                () = self.until_playing(), if is_stopped => {}
+                () = self.context.host().sleep(TICK) => {}
+            }
         }
     }
 
@@ -165,6 +175,10 @@ impl Backup {
             }
             host.sleep(host.jitter(RETRY_PAUSE)).await;
         }
+    }
+
+    async fn until_playing(&self) {
+        let _ = self.context.condition().wait_for(|now| now.view().is_ok()).await;
     }
 
     async fn until_leading(&self, leads: bool) {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -225,6 +226,38 @@ pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), S
         });
         let status = status.expect("the archive works");
         assert!(status.shards.contains_key(&child) || status.map < Some(split_ended), "{status:?}");
+    })
+}
+
+/// The shard was idle, and its first new write is not shipped until it is on all new nodes.
+pub fn backup_has_no_hole_after_a_move_while_the_archive_is_down(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 2 * GROUP, async |scene| {
+        let (node, archive) = (scene.node(NodeId(1)), Arc::new(MemoryArchive::default()));
+        let backups = |node: Node| {
+            let archive = archive.clone();
+            Backups::new(node, Arc::new(move |_| Ok(archive.clone())))
+        };
+        for &id in scene.cluster.nodes.iter() {
+            let own = backups(scene.node(id));
+            scene.node(id).host().spawn(async move { own.run().await }).detach();
+        }
+        let destination = Destination { url: "memory".into(), endpoint: None, region: None };
+        let hour = ms(3_600_000);
+        let schedule = Schedule { ship_every: ms(1000), snapshot_every: hour, keep: hour };
+        backups(node.clone()).start(Plan { destination, schedule }).await.expect("it is empty");
+        sim.sleep(TROUBLE_TIME).await;
+
+        archive.is_down.store(true, Relaxed);
+        assert!(scene.write().await);
+        sim.sleep(ms(1000)).await;
+        let moment = node.host().logical_time();
+        sim.sleep(ms(1000)).await;
+        let others = scene.cluster.nodes.iter().copied().filter(|it| !scene.servers.contains(it));
+        node.move_shard(SHARD, others.collect()).await.expect("every node runs");
+        sim.sleep(ms(2000)).await;
+        archive.is_down.store(false, Relaxed);
+        sim.sleep(NOTICE_TIME).await;
+        backups(node).status(Some(moment)).await.expect("the moment can be restored");
     })
 }
 

@@ -1,0 +1,20 @@
+# A backup had a hole after a move to all new nodes
+
+## How it showed
+By reading, in the attack on [the idle notes](bug-new-backup-hole-after-a-restart.md), and then in the simulator. An idle shard took a write while the archive was down, and moved to five new nodes
+before that was shipped. The moments from the last shipment to the next snapshot were refused as incomplete. No restore was wrong: of the moments around the hole, every fifth that was offered was restored and checked.
+
+## Cause
+1. Only the old replicas had the note by which a leader knows the archive for its own. A newcomer's store was already past that position, so it made none.
+2. A newcomer pinned the log only at its next tick, up to 250 ms after it had its snapshot. A small shard moves faster than that, and the new leader then trimmed what was not shipped.
+
+## Fix
+1. When a replica with a backup to do first plays, and has no note of the trim point, it asks the others for theirs, and keeps it. A leader already asked in that way, and believed the same notes.
+2. It pins as soon as it plays.
+
+## Tests
+`backup_has_no_hole_after_a_move_while_the_archive_is_down` failed without the fix on each of six seeds, and `an_idle_shard_loses_no_moment_to_a_change_of_all_its_replicas` failed too.
+With the first part alone, the former still failed on one seed of six. Nobody else has attacked the fix.
+
+## Cost
+One request to each other replica when a replica starts, or its backup's plan changes. No message changed. It asks only once, so if no newcomer gets an answer, the hole is still there, and is refused.

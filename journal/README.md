@@ -200,6 +200,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup had a hole after a restart of all](bug-new-backup-hole-after-a-restart.md)
 - [A backup had a hole after a long outage of its log](bug-new-backup-hole-after-an-outage.md)
 - [A backup had a hole after a long pause of all replicas](bug-new-backup-hole-after-a-pause.md)
+- [A backup had a hole after a move to all new nodes](bug-new-backup-hole-after-a-move.md)
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
@@ -253,6 +254,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` failed if a split was only planned](bug-new-recover-misses-a-planned-child.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
+- [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)

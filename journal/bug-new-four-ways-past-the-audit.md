@@ -25,4 +25,4 @@ A last store serves 30 s after the log is back, and no sooner. Switching the lay
 
 ## Attacked
 The first fix was run in the simulator, and broken: [a paused replica never saw the outage](bug-new-pause-passed-for-an-audit.md). That is mended. The other three were only read, with no finding.
-Also only read: `recover` does not ask whether the store that it goes on from awaits an audit.
+`recover` was a fifth way, as a later run showed: [it went on from a store that awaited an audit](bug-new-recover-spread-a-damaged-store.md).

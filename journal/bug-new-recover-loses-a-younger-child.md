@@ -30,5 +30,9 @@ The first fix was, in the last session: the second fault above was found by read
 
 The final fix was run in the simulator, and held on 120 seeds: random trees of two to five splits, each child lost or not, the parent old or empty, with or without an earlier recovery,
 up to two `recover`s cut short, and sometimes a second disaster. Every row of a surviving child was there, and every old row of a lost child that has no surviving ancestor.
-Only read: a lost child of a *surviving* child comes back empty, though the first parent's old store has its old rows. And once a new child stands in for a lost one, a later
-`recover` does not go back to that one's stores if they turn up.
+
+Two suspicions from reading were run later, in the simulator. Both are so, both are losses that the [runbook](../docs/runbook.md#a-lost-majority) names, and neither was changed:
+- A lost child of a *surviving* child comes back empty, though the first parent's old store has its old rows. It has no store left, and its own parent's store shows the split, so it is
+  recovered like any shard with none. `recover` says that it has the entries before position 0. `recover_says_that_a_lost_child_of_a_surviving_child_is_empty` shows that, and that every other row is there.
+- Once a new child stands in for a lost one, a later `recover` does not go back to that one's stores if they turn up. It must not, since the new child has taken writes, and what only a
+  returning node held is never brought back. `a_second_recover_keeps_the_child_that_stands_in_for_a_lost_one` shows that the old rows and the new ones are all there.

@@ -16,6 +16,7 @@ stories!(
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,
     recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order,
+    recover_prefers_a_sound_store_to_one_that_awaits_an_audit,
     recover_finds_the_stores_that_no_map_knows_of,
     recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map,
     recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of,
@@ -38,6 +39,8 @@ stories!(
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
     recover_finds_two_children_whose_elders_are_lost_at_a_second_try,
     recover_finds_the_child_of_a_lost_elder,
+    recover_says_that_a_lost_child_of_a_surviving_child_is_empty,
+    a_second_recover_keeps_the_child_that_stands_in_for_a_lost_one,
     recover_takes_an_adopted_store_across_an_unfinished_split,
     recover_finds_the_unflushed_rows_of_a_child_that_was_only_planned,
     recover_finishes_a_split_that_was_only_planned,
@@ -59,6 +62,16 @@ stories!(
     a_store_that_cannot_be_opened_is_replaced,
     a_replica_with_no_room_for_its_store_is_replaced,
 );
+
+/// An open bug: see `journal/bug-new-recover-spread-a-damaged-store.md`. It fails only after `recover`
+/// has said that its store had met damage.
+#[test]
+#[should_panic = "the damage has spread"]
+fn recover_finds_the_sound_one_of_two_stores_that_await_an_audit() {
+    use stratum_sim::stack::recovery::recover_finds_the_sound_one_of_two_stores_that_await_an_audit as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
 
 /// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`. It fails only after `recover` has
 /// said what it left out.

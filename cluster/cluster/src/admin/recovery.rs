@@ -24,12 +24,13 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::split::Fork;
 use stratum_log::{Chain, Change, MetaStore, Swap, Versioned};
 use stratum_meta::RecoverySurvey;
-use stratum_stack::Slice;
+use stratum_stack::{Replica, Slice};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::lost_splits::unfinished_split_of;
 use super::orders::{Done, Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
+use crate::fleet::Census;
 use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
 use crate::map::{Key, Roll, SplitPlan};
 use crate::placement::{union, without};
@@ -243,12 +244,15 @@ impl Node {
         // A replica that comes to a fork stands there until the child is on the map.
         let mut playing =
             pin!(self.retry_for(START_WAIT, || self.furthest_store(shard, &replicas)));
-        let (node, position) = loop {
+        let ((node, position), caveat) = loop {
             match self.host().timeout(FORK_CHECK, &mut playing).await {
                 Ok(best) => break best?,
                 Err(_) => _ = self.record_lost_children(shard, &replicas, found).await,
             }
         };
+        // A repeat would not find it again.
+        caveat.iter().for_each(|caveat| tracing::error!("{caveat}"));
+        found.caveats.extend(caveat);
         self.record_lost_children(shard, &[node], found).await?;
         self.record_orphans(shard, node, found).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
@@ -259,25 +263,51 @@ impl Node {
 
     /// Every other store will be replaced by this one. So if it lacks entries that were trimmed, it
     /// is not chosen over one that cannot be used just now, as after a bad read or on a full disk.
+    ///
+    /// No audit can end before the gap, and after it there is nothing to compare with. So a store
+    /// that awaits one is the second choice. Returns the caveat too.
     async fn furthest_store(
         &self,
         shard: LogId,
         nodes: &[NodeId],
-    ) -> Result<(NodeId, Position), AdminError> {
+    ) -> Result<((NodeId, Position), Option<String>), AdminError> {
         let reached = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
         let unusable = nodes.iter().zip(&reached).find(|(_, reached)| reached.is_none());
-        let best = reached.iter().flatten().max_by_key(|(_, position)| position);
         let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
         // The chain may be an old one, so an empty store is doubted even if it shows no trim.
         let is_full = |position| position >= trimmed && position > Position::ZERO;
+        let suspects = self.awaiting_audit(shard, nodes).await;
+        let stores = || reached.iter().flatten().copied();
+        let is_sound = |node, position| is_full(position) && !suspects.contains(&node);
+        let best = stores().max_by_key(|&(node, position)| (is_sound(node, position), position));
+        let caveat = |(node, position): (NodeId, Position)| {
+            if suspects.contains(&node) {
+                return Some(format!(
+                    "{shard} goes on from the store of {node}, which has met damage and could not \
+                     be audited. Some of its rows may be wrong or missing"
+                ));
+            }
+            let (further, end) = stores().max_by_key(|it| it.1).filter(|it| it.1 > position)?;
+            Some(format!(
+                "{shard} lacks its entries from position {position} to {end}. Only the store of \
+                 {further} had them, which has met damage"
+            ))
+        };
         match (best, unusable) {
-            (Some(&best), _) if is_full(best.1) || unusable.is_none() => Ok(best),
+            (Some(best), _) if is_full(best.1) || unusable.is_none() => Ok((best, caveat(best))),
             (_, Some((node, _))) => Err(unavailable(format!(
                 "{node} cannot use its store, which may be the last copy; mend what its log \
                  names, or stop it and move stores/{shard} away, and give this command again"
             ))),
             (_, None) => Err(unavailable("no replica can use its store")),
         }
+    }
+
+    async fn awaiting_audit(&self, shard: LogId, nodes: &[NodeId]) -> Vec<NodeId> {
+        let census = Census::take_directly(self.peers(), nodes, PROBE_WAIT).await;
+        let reports = census.reports().remove(&shard).unwrap_or_default().into_iter();
+        let says_so = |problem: &String| problem.ends_with(Replica::AWAITS_AUDIT);
+        reports.filter(|it| it.1.problem.as_ref().is_some_and(says_so)).map(|it| it.0).collect()
     }
 
     /// What splits have taken from a shard, by the map, oldest first, and the fork that it must

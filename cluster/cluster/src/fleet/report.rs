@@ -117,7 +117,13 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
-    let problem = status.awaiting.or(playing.as_ref().err().cloned()).or(stall);
+    let problem = match (status.awaiting, playing.as_ref().err()) {
+        // `recover` must hear of it, whatever the log awaits.
+        (Some(awaited), Some(why)) if why == Replica::AWAITS_AUDIT => {
+            Some(format!("{awaited}; {why}"))
+        }
+        (awaited, why) => awaited.or(why.cloned()).or(stall),
+    };
     Report {
         committed: status.committed,
         problem,

@@ -6,6 +6,10 @@ use super::{Replica, Shared};
 use crate::{Failure, FailureKind};
 
 impl Replica {
+    /// Why it is not [in service](Self::check_in_service). Other nodes know it by these words.
+    pub const AWAITS_AUDIT: &str = "this replica has met damage, and serves once another replica \
+                                    is seen to have the same rows; try another node";
+
     /// While stepped down it refuses reads and commands, and its layers get no view. It plays on as
     /// best it can. Each call with `true` tells those in flight that their outcome is unknown.
     pub fn set_stepped_down(&self, is_stepped_down: bool) {
@@ -28,13 +32,11 @@ impl Replica {
 
 impl Shared {
     pub(crate) fn check_in_service(&self) -> Result<(), Failure> {
+        if self.is_unaudited.load(SeqCst) {
+            return Err(FailureKind::Unavailable.because(Replica::AWAITS_AUDIT));
+        }
         if self.is_stepped_down.load(Relaxed) {
             let why = "this replica is stuck, or its disk hangs; try another node";
-            return Err(FailureKind::Unavailable.because(why));
-        }
-        if self.is_unaudited.load(SeqCst) {
-            let why = "this replica has met damage, and serves once another replica is seen to \
-                       have the same rows; try another node";
             return Err(FailureKind::Unavailable.because(why));
         }
         Ok(())

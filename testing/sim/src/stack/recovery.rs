@@ -554,6 +554,67 @@ fn lose_every_other_child(sim: &Sim, pairs: usize, twist: Twist) -> Result<(), S
     })
 }
 
+/// The parent is from before its child. That child survives, and nothing is left of its own child.
+pub fn recover_says_that_a_lost_child_of_a_surviving_child_is_empty(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+        let (child, lost) = scene.split_unknown_to_two_members(|child| child).await;
+        scene.node(MEMBERS[0]).move_shard(child, THIRD_FIVE.into()).await.expect("a majority runs");
+        sim.sleep(ms(12_000)).await;
+        let dataset = Directory::<Table>::find(&scene.node(MEMBERS[0]), table::NAME);
+        let dataset = dataset.expect("it was made");
+        let is_kept = |it: &String| dataset.shard_of(table::place_of(it.as_bytes()).hash) != lost;
+        scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.lose_saved_maps();
+        let recovered = scene.lose_members_and_recover().await;
+        assert_eq!(recovered.shards[&lost].map(|it| it.1), Some(Position::ZERO), "{recovered:?}");
+        scene.assert_rows_of(partitions().filter(is_kept).collect()).await;
+    })
+}
+
+/// The lost child's stores turn up after a new child has stood in for it and has taken writes.
+pub fn a_second_recover_keeps_the_child_that_stands_in_for_a_lost_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+        let (elder, younger) = scene.split_unknown_to_two_members(|_| SHARD).await;
+        let node = scene.node(MEMBERS[0]);
+        node.move_shard(younger, THIRD_FIVE.into()).await.expect("a majority runs");
+        drop(node);
+        sim.sleep(ms(12_000)).await;
+        scene.lose_saved_maps();
+        let late = scene.cluster.machine(SECOND_FIVE[4]).copy_disk();
+        scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.replace_file(SECOND_FIVE[0], "map", &DiskCopy::default());
+        scene.lose_members_and_recover().await;
+        assert_eq!(sim.marked("recover.child_replaced"), 1);
+        // Until the controller has taken off the replicas that `recover` added.
+        sim.sleep(ms(20_000)).await;
+
+        let names = Vec::from_iter((0..PARTITIONS).map(|index| format!("new{index}")));
+        let served = scene.system.stage.served::<Table>(THIRD_FIVE[0]).expect("it is up");
+        for name in names.clone() {
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("all run").expect("a plain put");
+        }
+        drop(served);
+        sim.sleep(ms(12_000)).await;
+        scene.cluster.machine(SECOND_FIVE[4]).restore_disk(&late);
+        SECOND_FIVE[1..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let recovered = scene.recover().await;
+        let has = |shard| recovered.shards.contains_key(&shard);
+        assert!(has(SHARD) && !has(elder), "{recovered:?}");
+        scene.assert_rows_of(partitions().chain(names).collect()).await;
+    })
+}
+
 /// The child has split too, and has gone elsewhere.
 pub fn recover_finds_the_splits_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 15, async |scene| {
@@ -849,6 +910,46 @@ pub fn recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order(
     })
 }
 
+/// The damaged store is tried again in a `recover` that is cut short. Then a sound one's node starts.
+pub fn recover_prefers_a_sound_store_to_one_that_awaits_an_audit(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        scene.kill(SECOND_FIVE[0]);
+        scene.lose_three_and_damage_the_last();
+        sim.sleep(ms(5000)).await;
+        let node = scene.node(MEMBERS[0]);
+        let cutting = async {
+            while sim.marked("stack.store_retried") == 0 {
+                sim.sleep(ms(1)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = cutting => {}
+            outcome = node.recover() => panic!("it has ended: {outcome:?}"),
+        }
+        scene.cluster.release_all();
+        let caveats = scene.recover().await.caveats;
+        scene.assert_no_stray_row().await;
+        assert_eq!(caveats, [""; 0]);
+        scene.assert_rows().await;
+    })
+}
+
+/// Both stores that are left have met damage, but the first was only misread.
+pub fn recover_finds_the_sound_one_of_two_stores_that_await_an_audit(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        scene.lose_three_and_damage_the_last();
+        scene.report_damage(SECOND_FIVE[0]);
+        let caveats = scene.recover().await.caveats;
+        assert!(caveats.iter().any(|it| it.contains("has met damage")), "{caveats:?}");
+        scene.assert_no_stray_row().await;
+    })
+}
+
 /// The power fails before any node has saved the new log.
 pub fn recover_gives_no_shard_id_out_again(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
@@ -1131,6 +1232,35 @@ impl Scene {
         self.kill(dead);
         let version = meta.read(&chain_key(SHARD)).await.expect("it is up").version;
         meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+    }
+
+    /// Splits the shard, and then the one that `next` names, given the first child.
+    async fn split_unknown_to_two_members(&self, next: fn(LogId) -> LogId) -> (LogId, LogId) {
+        MEMBERS[3..].iter().for_each(|&node| self.kill(node));
+        self.cluster.sim.sleep(ms(3000)).await;
+        let node = self.node(MEMBERS[0]);
+        let first = node.split_shard(SHARD).await.expect("a majority runs");
+        (first, node.split_shard(next(first)).await.expect("a majority runs"))
+    }
+
+    fn lose_three_and_damage_the_last(&self) {
+        SECOND_FIVE[1..4].iter().for_each(|&it| self.cluster.machine(it).wipe());
+        let inspector = self.replica(SECOND_FIVE[4]).layer::<Inspector>();
+        inspector.expect("every stack has it").plant_stray_row();
+        self.report_damage(SECOND_FIVE[4]);
+    }
+
+    fn report_damage(&self, node: NodeId) {
+        let inspector = self.replica(node).layer::<Inspector>().expect("every stack has it");
+        inspector.context.report(Fault::Damaged("a test says so".into()));
+    }
+
+    async fn assert_no_stray_row(&self) {
+        self.cluster.sim.sleep(ms(20_000)).await;
+        let replicas = self.cluster.nodes.iter().filter_map(|&it| self.node(it).replica(SHARD));
+        let rows =
+            Vec::from_iter(replicas.filter_map(|it| it.layer::<Inspector>()?.has_stray_row()));
+        assert!(rows == [false; 5], "the damage has spread: {rows:?}");
     }
 
     /// Its logs have a segment with its new boot by the time that this returns.

@@ -27,7 +27,7 @@ use stratum_net::{Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
 use crate::map::{Key, to_json};
-use crate::placement::{majority, union, without};
+use crate::placement::{COPIES, majority, union, without};
 use crate::{Node, Purpose};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -37,8 +37,9 @@ const SEARCH_BYTES_MAX: usize = 64 << 20;
 const EMPTY_SEGMENTS_MAX: u64 = 10_000;
 /// A fingerprint has 32 bits, so each guess is a chance in four billion of a match by accident.
 const GUESSES_MAX: usize = 1 << 17;
-/// Of each server. The segment in question was open at the disaster, or not long before.
-const EARLIER_INCARNATIONS_MAX: usize = 3;
+/// Of each server: its last, and three that served. The segment in question was open at the disaster,
+/// or not long before.
+const EARLIER_INCARNATIONS_MAX: usize = 4;
 
 /// Each node's copy of one segment. None is empty.
 type Held = BTreeMap<NodeId, Summary>;
@@ -84,7 +85,7 @@ struct Memory {
     fingerprint: Option<u32>,
     has_had_records: bool,
     earlier_incarnations: Vec<Incarnation>,
-    /// Those of which its disk is proven to hold all that they acknowledged.
+    /// Those of which its disk is proven to hold all that they acknowledged of that segment.
     intact_since: Vec<Incarnation>,
 }
 
@@ -97,7 +98,7 @@ impl Node {
                 fingerprint: loglets.fingerprint(loglet),
                 has_had_records: summaries.first().is_some_and(|it| it.0 == loglet.segment),
                 earlier_incarnations: loglets.earlier_incarnations(),
-                intact_since: loglets.intact_incarnations(),
+                intact_since: loglets.intact_incarnations(loglet),
             });
         })
     }
@@ -199,7 +200,13 @@ impl Node {
                 let (id, holders) =
                     (LogletId { log, segment }, Vec::from_iter(held.keys().copied()));
                 let starts = live.position(end.least)..=live.position(end.greatest);
-                let start = self.find_start(id, starts, &holders, servers, recent).await;
+                let mut start =
+                    self.find_start(id, starts.clone(), &holders, servers, recent).await;
+                // One that stayed empty may be from before the restart that hides the other's.
+                let empty = LogletId { log, segment: live.number + 1 };
+                if start.is_none() && empty != id {
+                    start = self.find_start(empty, starts, servers, servers, recent).await;
+                }
                 end = start.map_or(end, |start| End::at(live.offset(start)));
             }
             // An outside engine has entries that no node does.
@@ -256,7 +263,7 @@ impl Node {
         let Some(held) = copies.get(&segment) else {
             return End { is_certain: false, ..End::at(Offset::ZERO) };
         };
-        if let Some(end) = told_end(held, servers) {
+        if let Some(end) = told_end(ended, held, servers) {
             return End::at(end);
         }
         let mut tails = Vec::from_iter(held.values().map(|it| it.tail));
@@ -363,7 +370,13 @@ impl Node {
         });
         let suspects = witnesses.len() - intact.count();
         let extra = suspects.min(self.settings().loglets.rollbacks_tolerated);
+        // One that is known to have gone back is no witness, however many are tolerated.
+        let rolled_back = memories.iter().filter(|(node, memory)| {
+            let is_older = |now: &Incarnation| native::has_gone_back(mapped, *node, *now);
+            witnesses.contains(node) && memory.intact_since.iter().any(is_older)
+        });
         witnesses.len() >= count.min(majority(count) + extra)
+            && witnesses.len() - rolled_back.count() >= majority(count)
     }
 
     async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {
@@ -439,11 +452,15 @@ fn on(held: &Held, before: &LogletConfig) -> LogletConfig {
     native::founding(servers.clone(), servers[0])
 }
 
-/// Where a segment ended, if all its holders that are not among `servers` copied it afterwards.
-/// One that served it would show that: no write is stored with the news of its own commit.
-fn told_end(held: &Held, servers: &[NodeId]) -> Option<Offset> {
+/// Where `ended` did, if all its holders that are not among `servers` copied it afterwards.
+/// One that served it shows that, since a write is stored before the news of its own commit. But not
+/// if it had fallen behind, so where the map does not say who served, there must be too many for that.
+fn told_end(ended: &Segment, held: &Held, servers: &[NodeId]) -> Option<Offset> {
     let end = held.values().map(|it| it.committed).max()?;
-    let mut newcomers = held.iter().filter(|(node, _)| !servers.contains(node)).peekable();
-    newcomers.peek()?;
-    newcomers.all(|(_, it)| (it.committed, it.tail) == (end, end)).then_some(end)
+    let newcomers = Vec::from_iter(held.iter().filter(|(node, _)| !servers.contains(node)));
+    let (is_mapped, count) =
+        (!native::incarnations(&ended.config).is_empty(), servers.len().max(COPIES));
+    let needed = if is_mapped || held.len() > count { 1 } else { majority(count) };
+    let is_whole = newcomers.iter().all(|(_, it)| (it.committed, it.tail) == (end, end));
+    (is_whole && newcomers.len() >= needed).then_some(end)
 }

@@ -2,6 +2,7 @@
 //! must outlast a slow node.
 
 use std::path::Path;
+use std::time::Duration;
 
 use stratum_access::{Grant, Right};
 use stratum_cluster::{AdminError, Node, Purpose, Recovered};
@@ -248,6 +249,99 @@ fn forget_a_segments_last_entry(sim: &Sim, earlier: usize) -> Result<(), String>
     })
 }
 
+/// It has caught up, so its copy looks like one that was made after the end. No disk of the log is lost.
+pub fn recover_does_not_take_a_segments_end_from_a_newcomer_that_fell_behind(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 11, async |scene| {
+        let (id, newcomer) = (scene.create_bare_log_on(SECOND_FIVE).await, THIRD_FIVE[0]);
+        let node = scene.node(MEMBERS[0]);
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        append(log(), "first".into()).await.expect("all is well");
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let servers = [&SECOND_FIVE[..4], &[newcomer]].concat();
+        node.move_shard(id, servers).await.expect("a majority runs");
+        sim.isolate(&newcomer.to_string());
+        sim.sleep(ms(3000)).await;
+        append(log(), "missed".into()).await.expect("a majority runs");
+        sim.heal_all();
+        sim.sleep(ms(3000)).await;
+        scene.kill(newcomer);
+        let before = append(log(), "before the seal".into()).await.expect("a majority runs");
+        node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
+        let after = append(log(), "after it".into()).await.expect("a majority runs");
+        scene.lose_saved_maps();
+        scene.lose_members_and_recover().await;
+        for (position, text) in [before, after] {
+            assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+        }
+    })
+}
+
+/// An entry was on three disks. One is lost, and the machines of the others see them go back.
+pub fn recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (id, node) = (scene.create_bare_log_on(SECOND_FIVE).await, scene.node(MEMBERS[0]));
+        let log = |node| scene.node(node).log(id).expect("it is there");
+        append_and_trim(log(SECOND_FIVE[0])).await;
+        sim.sleep(ms(3000)).await;
+        MEMBERS[3..].iter().chain(&SECOND_FIVE[3..]).for_each(|&node| scene.kill(node));
+        let machines = [1, 2].map(|at| scene.cluster.machine(SECOND_FIVE[at]));
+        let old = machines.map(|it| (it.copy_disk(), it));
+        append_and_trim(log(SECOND_FIVE[0])).await;
+        node.move_shard(id, THIRD_FIVE.into()).await.expect("a majority runs");
+        let (position, _) = append(log(THIRD_FIVE[0]), "kept".into()).await.expect("all run");
+        old.iter().for_each(|(disk, machine)| machine.restore_disk(disk));
+        scene.cluster.machine(SECOND_FIVE[0]).wipe();
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+        assert_eq!(sim.marked("storage.rollback_found"), 2);
+    })
+}
+
+/// A seal makes up its majority with one that has moved to another machine. That one returns with the
+/// disk that it left on the first, which is intact. The other two lose theirs.
+pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (id, node) = (scene.create_bare_log_on(SECOND_FIVE).await, scene.node(MEMBERS[0]));
+        let [sequencer, writer, mover, sealed, absent] = SECOND_FIVE;
+        let (log, machine) =
+            (|| scene.node(writer).log(id).expect("it is there"), scene.cluster.machine(mover));
+        append_and_trim(log()).await;
+        sim.sleep(ms(3000)).await;
+        let away = [&MEMBERS[3..], &[absent]].concat();
+        away.iter().chain(&[mover, sealed]).for_each(|&node| scene.kill(node));
+        let (disk, memory) = (machine.copy_disk(), machine.leave_machine());
+        log().append("repaired".into(), |_| {});
+        sim.sleep(ms(200)).await;
+        scene.cluster.machine(sequencer).kill();
+        scene.cluster.release_all();
+        // So the seal waits for it, and is another's.
+        scene.cluster.hold_down(sealed, ms(500));
+        MEMBERS.iter().for_each(|member| sim.cut(&sealed.to_string(), &member.to_string()));
+        away.iter().for_each(|&node| scene.kill(node));
+        sim.next_mark("native.tail_repaired").await;
+        scene.kill(sealed);
+        sim.heal_all();
+        sim.sleep(ms(3000)).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        log().trim(position).await.expect("a majority runs");
+        node.move_shard(id, THIRD_FIVE.into()).await.expect("a majority runs");
+        machine.return_to_machine(memory);
+        machine.restore_disk(&disk);
+        [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
+async fn append_and_trim(log: VirtualLog) {
+    let (position, _) = append(log.clone(), "trimmed".into()).await.expect("a majority runs");
+    log.trim(position + 1).await.expect("a majority runs");
+}
+
 /// The rows are only in the log, on both sides of seals that no map has.
 pub fn recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map(
     sim: &Sim,
@@ -286,8 +380,23 @@ pub fn recover_finds_the_unflushed_rows_after_a_restart_and_a_trimmed_seal_that_
     trim_past_a_lost_seal(sim, Boots::OnTheDisk)
 }
 
-/// The same, but the nodes start twice before `recover`, and the first start writes over that boot.
+/// The same, but the nodes start twice before `recover`, and the first start drops that boot from
+/// the manifest.
 pub fn recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::BeforeReboots(1))
+}
+
+/// They start more often than boots are kept.
+pub fn recover_places_a_segment_however_often_its_servers_have_rebooted(
+    sim: &Sim,
+) -> Result<(), String> {
+    trim_past_a_lost_seal(sim, Boots::BeforeReboots(20))
+}
+
+/// The first start was one of e51ed8b, which keeps no boots.
+pub fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten(
     sim: &Sim,
 ) -> Result<(), String> {
     trim_past_a_lost_seal(sim, Boots::Forgotten)
@@ -306,6 +415,8 @@ enum Boots {
     OnTheMap,
     Remembered,
     OnTheDisk,
+    /// Besides the reboot that they all have at last.
+    BeforeReboots(usize),
     Forgotten,
 }
 
@@ -329,6 +440,11 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
+        if let Boots::BeforeReboots(count) = boots {
+            for _ in 0..count {
+                scene.reboot_without_members().await;
+            }
+        }
         if boots == Boots::Forgotten {
             scene.forget_boots().await;
         }
@@ -345,22 +461,125 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
     })
 }
 
+/// No fingerprint can be matched. On odd seeds the server that had restarted is lost, and on even ones
+/// its boot is forgotten.
+pub fn recover_places_a_segment_by_the_time_of_a_store(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        // So that no segment stays empty.
+        let writing = async {
+            for _ in 0..100 {
+                scene.write_ballast("early".into()).await;
+                sim.sleep(ms(300)).await;
+            }
+        };
+        let restarted = scene.not_the_sequencer();
+        // Between two writes, or it would copy the last record, and so show the end.
+        let restart = async {
+            sim.sleep(ms(150)).await;
+            scene.restart_and_take_back(restarted).await;
+        };
+        futures::join!(writing, restart);
+        let end = scene.write_last_rows_and_lose_maps(ms(1)).await;
+        if sim.seed().is_multiple_of(2) {
+            scene.forget_boots().await;
+        } else {
+            scene.cluster.machine(restarted).wipe();
+        }
+        let reached = reached(&scene.lose_members_and_recover().await);
+        assert!(reached >= end, "its last writes are lost");
+        assert_eq!(reached, end);
+    })
+}
+
+/// The segment that has the rows names a forgotten boot, but the empty one before it does not.
+pub fn recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        let sealed =
+            scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
+        sealed.expect("a majority runs");
+        sim.sleep(ms(500)).await;
+        scene.restart_and_take_back(scene.not_the_sequencer()).await;
+        sim.sleep(ms(10_000)).await;
+        let end = scene.write_last_rows_and_lose_maps(ms(1)).await;
+        scene.forget_boots().await;
+        assert_eq!(reached(&scene.lose_members_and_recover().await), end);
+    })
+}
+
+/// Seals cut records off, clocks differ, and disks are lost or go back.
+pub fn recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        scene.cluster.machine(*sim.pick(&SECOND_FIVE)).step_wall_clock(sim.below(900) as i64);
+        scene.restart_and_take_back(SECOND_FIVE[4]).await;
+        let (unlucky, mut copies) = (scene.cluster.machine(*sim.pick(&SECOND_FIVE)), Vec::new());
+        for _ in 0..=sim.below(2) {
+            let writes = (0..=sim.below(6)).map(async |_| {
+                for _ in 0..8 {
+                    scene.write_ballast("early".into()).await;
+                }
+            });
+            let seal = async {
+                sim.sleep(sim.between(ms(0)..ms(30))).await;
+                copies.push(unlucky.copy_disk());
+                scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await
+            };
+            futures::join!(futures::future::join_all(writes), seal).1.expect("a majority runs");
+        }
+        sim.sleep(sim.between(ms(0)..ms(15_000))).await;
+        let end = scene.write_last_rows_and_lose_maps(ms(500)).await;
+        let (goes_back, wipes) = (sim.chance(0.5), sim.below(3));
+        if goes_back {
+            unlucky.restore_disk(sim.pick(&copies));
+        }
+        (0..wipes).for_each(|_| scene.cluster.machine(*sim.pick(&SECOND_FIVE)).wipe());
+        if sim.chance(0.7) {
+            scene.forget_boots().await;
+        }
+        let recovered = scene.lose_members_and_recover().await;
+        let is_told = recovered.caveats.iter().any(|it| it.contains("s1 lacks its entries"));
+        // Three disks may have had the only copies of the last writes.
+        let may_be_short = is_told || goes_back && wipes == 2;
+        let reached = reached(&recovered);
+        assert!(reached == end || reached < end && may_be_short, "it is at {reached}, not {end}");
+    })
+}
+
+/// How far the store had played that the shard goes on from.
+fn reached(recovered: &Recovered) -> Position {
+    recovered.shards[&SHARD].expect("it has stores").1
+}
+
 /// Their machines stayed up, which proves that none of the three disks went back.
 pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, false)
+    lose_two_servers_after_a_lost_seal(sim, 0)
 }
 
-/// Any of the three may have gone back, though none has.
+/// Any of the three may have gone back. But on each, the boot that served the segment has also
+/// written to the next.
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, true)
+    lose_two_servers_after_a_lost_seal(sim, 1)
+}
+
+/// The disks no longer show which boot wrote to the next segment.
+pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, 2)
 }
 
 /// One of the two had restarted, so no fingerprint can be matched. No disk goes back.
-fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Result<(), String> {
+fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         let servers = [&SECOND_FIVE[..3], &MEMBERS[1..3]].concat();
@@ -379,7 +598,10 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Resu
             write(name).await;
         }
         scene.lose_saved_maps();
-        if do_others_reboot {
+        for _ in 1..reboots {
+            scene.reboot_without_members().await;
+        }
+        if reboots > 0 {
             scene.lose_members();
         } else {
             MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
@@ -387,7 +609,7 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, do_others_reboot: bool) -> Resu
         }
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
-        assert_eq!(is_told, do_others_reboot, "{caveats:?}");
+        assert_eq!(is_told, reboots > 1, "{caveats:?}");
         scene.assert_rows().await;
     })
 }
@@ -1200,6 +1422,37 @@ impl Scene {
         stage.sim.sleep(ms(12_000)).await;
     }
 
+    async fn move_and_write_unknown_to_two_members(&self) {
+        self.node(MEMBERS[0]).move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        MEMBERS[3..].iter().for_each(|&node| self.kill(node));
+        self.write_ballast("early".into()).await;
+    }
+
+    /// Of the second five, and not the one that takes the writes.
+    fn not_the_sequencer(&self) -> NodeId {
+        let log = self.node(SECOND_FIVE[0]).log(SHARD).expect("it is open");
+        SECOND_FIVE[if log.chain().live().config.sequencer == Some(SECOND_FIVE[4]) { 3 } else { 4 }]
+    }
+
+    /// Returns where the shard's log ends.
+    async fn write_last_rows_and_lose_maps(&self, pause_max: Duration) -> Position {
+        let sim = &self.cluster.sim;
+        for name in partitions() {
+            sim.sleep(sim.between(ms(0)..pause_max)).await;
+            self.write_ballast(name).await;
+        }
+        let log = self.node(SECOND_FIVE[0]).log(SHARD).expect("it is open");
+        let end = log.barrier().await.expect("its servers run");
+        self.lose_saved_maps();
+        end
+    }
+
+    async fn write_ballast(&self, partition: String) {
+        let served = self.system.stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+        let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(partition)).await;
+        written.expect("a majority runs").expect("a plain put");
+    }
+
     /// Two members miss `change`, and are then the only ones to keep their disks.
     async fn recover_after<T, E: std::fmt::Debug>(
         &self,
@@ -1263,23 +1516,55 @@ impl Scene {
         assert!(rows == [false; 5], "the damage has spread: {rows:?}");
     }
 
+    /// The first of `servers` is its sequencer.
+    async fn create_bare_log_on(&self, servers: [NodeId; 5]) -> LogId {
+        let node = self.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        self.cluster.sim.sleep(ms(1000)).await;
+        node.move_shard(id, servers.into()).await.expect("all is well");
+        let change = Change { sequencer: Some(servers[0]), ..Change::because("a test says so") };
+        node.reconfigure(id, change).await.expect("all is well");
+        id
+    }
+
+    /// The log's last entry is still at `position`, unless `recover` says that it may have moved.
+    async fn recover_with_no_reboot_and_assert_kept(&self, id: LogId, position: Position) {
+        self.lose_saved_maps();
+        MEMBERS[..3].iter().for_each(|&node| self.cluster.machine(node).wipe());
+        self.cluster.release_all();
+        let caveats = self.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.starts_with(&format!("{id} has all")));
+        let log = self.cluster.nodes.iter().rev().find_map(|&node| self.node(node).log(id));
+        let end = log.expect("it is there").barrier().await.expect("it is recovered");
+        assert!(is_told || end > position, "its entry has left {position}: {caveats:?}");
+    }
+
     /// Its logs have a segment with its new boot by the time that this returns.
     async fn restart_and_take_back(&self, node: NodeId) {
         self.cluster.machine(node).kill();
         self.cluster.sim.sleep(ms(10_000)).await;
     }
 
-    /// A start after a loss of power leaves only its own boot on the disk.
-    async fn forget_boots(&self) {
+    async fn reboot_without_members(&self) {
         self.lose_members();
         self.cluster.sim.sleep(ms(3000)).await;
     }
 
+    /// A start of e51ed8b after a loss of power leaves only its own boot on the disk.
+    async fn forget_boots(&self) {
+        self.reboot_without_members().await;
+        self.lose_everywhere("log/boots");
+    }
+
     /// As if the nodes had run a build that saves none.
     fn lose_saved_maps(&self) {
+        self.lose_everywhere("map");
+    }
+
+    fn lose_everywhere(&self, file: &str) {
         self.cluster.nodes.iter().for_each(|&it| self.kill(it));
         for &node in self.cluster.nodes.iter() {
-            self.replace_file(node, "map", &DiskCopy::default());
+            self.replace_file(node, file, &DiskCopy::default());
         }
     }
 

@@ -468,7 +468,8 @@ fn an_idle_shard_loses_no_moment_to_a_change_of_all_its_replicas() {
         rig.write_for(1, 10).await;
         let catalog = rig.catalog().await;
         let refused = rig.rung[..160].iter().filter(|&&it| catalog.recipe(it).is_err()).count();
-        for time in rig.rung[..160].to_vec().into_iter().step_by(5) {
+        for index in (0..160).step_by(5) {
+            let time = rig.rung[index];
             if catalog.recipe(time).is_ok() {
                 rig.check_restore(time).await;
             }

@@ -52,7 +52,7 @@ impl Backup {
     /// A newcomer's store may be past the trim point, and those who noted that may all be about to
     /// leave. They are still there when it first plays.
     pub(super) async fn find_idle_note(&self) -> Option<IdleNote> {
-        self.until_playing().await;
+        let _ = self.context.condition().wait_for(|now| now.view().is_ok()).await;
         let trimmed = self.context.log().trimmed();
         if trimmed == Position::ZERO || self.has_noted_idle_at(trimmed) {
             return None;

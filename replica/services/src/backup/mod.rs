@@ -137,7 +137,6 @@ impl Backup {
         let mut finding = pin!(self.find_idle_note().fuse());
         loop {
             let shipped = *self.heard_shipped.borrow();
-            let is_stopped = self.context.condition().borrow().view().is_err();
             let applied = self.context.view().ok().map(|view| view.position());
             let is_noted = self.has_noted_idle_at(shipped);
             let needed = if is_noted { shipped } else { just_before(shipped) };
@@ -148,8 +147,6 @@ impl Backup {
             tokio::select! {
                 biased;
                 Some(note) = &mut finding => self.inherit_idle_note(note).await,
-                // After a move, the log may be trimmed on the newcomers' word within a tick.
-                () = self.until_playing(), if is_stopped => {}
                 () = self.context.host().sleep(TICK) => {}
             }
         }
@@ -175,10 +172,6 @@ impl Backup {
             }
             host.sleep(host.jitter(RETRY_PAUSE)).await;
         }
-    }
-
-    async fn until_playing(&self) {
-        let _ = self.context.condition().wait_for(|now| now.view().is_ok()).await;
     }
 
     async fn until_leading(&self, leads: bool) {

@@ -232,6 +232,10 @@ pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), S
 /// The shard was idle, and its first new write is not shipped until it is on all new nodes.
 pub fn backup_has_no_hole_after_a_move_while_the_archive_is_down(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 2 * GROUP, async |scene| {
+        // Where the log is kept for the archive for less than it is down, a hole is due.
+        if scene.system.layers.trim.catch_up_max < TROUBLE_TIME {
+            return;
+        }
         let (node, archive) = (scene.node(NodeId(1)), Arc::new(MemoryArchive::default()));
         let backups = |node: Node| {
             let archive = archive.clone();

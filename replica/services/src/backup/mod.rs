@@ -16,9 +16,11 @@ mod shipper;
 mod vault;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
@@ -132,6 +134,7 @@ impl Backup {
     async fn keep_pinning(&self, job: &Job) {
         let told = self.heard_shipped.clone();
         let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
+        let mut finding = pin!(self.find_idle_note().fuse());
         loop {
             let shipped = *self.heard_shipped.borrow();
             let applied = self.context.view().ok().map(|view| view.position());
@@ -141,7 +144,11 @@ impl Backup {
             if applied == Some(shipped) && !is_noted {
                 self.note_idle_at(job, shipped).await;
             }
-            self.context.host().sleep(TICK).await;
+            tokio::select! {
+                biased;
+                Some(note) = &mut finding => self.inherit_idle_note(note).await,
+                () = self.context.host().sleep(TICK) => {}
+            }
         }
     }
 

@@ -99,22 +99,14 @@ impl Loglets {
         self.copies.storage.earlier_incarnations()
     }
 
-    /// This incarnation, and the earlier ones of which its disk is proven to have lost nothing of
-    /// `loglet`.
+    /// This incarnation, and the last if its disk is proven to have lost nothing of `loglet`.
     ///
-    /// Between two of them it may have taken a seal's repair on another machine, and come back without
-    /// it. It has copied those records again if it has gone on to a later segment, unless they were trimmed.
+    /// No earlier one counts, though it is intact. In between, this node may have taken a seal's
+    /// repair on another machine, and come back without it.
     pub fn intact_incarnations(&self, loglet: LogletId) -> Vec<Incarnation> {
         let (storage, now) = (&self.copies.storage, self.copies.storage.incarnation());
-        let has_gone_on = storage.summaries(loglet).last().is_some_and(|it| it.0 > loglet.segment);
-        let mut boots = storage.outlasted(loglet);
-        if has_gone_on && storage.summary(loglet).trimmed < Offset::MAX {
-            boots.extend(storage.intact_since());
-        } else {
-            // The newest went on to a later segment itself, with no restart between.
-            boots.truncate(1);
-        }
-        boots.into_iter().map(|boot| Incarnation { boot, ..now }).chain([now]).collect()
+        let last = storage.outlasted(loglet).map(|boot| Incarnation { boot, ..now });
+        last.into_iter().chain([now]).collect()
     }
 
     /// Some records from the start of `range`, as one of `holders` has them, committed or not.

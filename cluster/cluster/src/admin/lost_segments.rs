@@ -359,10 +359,13 @@ impl Node {
         witnesses.extend(memories.iter().filter(|it| is_empty(&it.1)).map(|it| it.0));
         // A server with no incarnation recorded took no appends. A segment that was found names none.
         let members = Vec::from_iter(native::incarnations(&segment.config).iter().map(|it| it.0));
-        if !members.is_empty() {
+        let mut count = servers.len().max(held.len()).max(1);
+        if members.is_empty() {
+            // The log may have grown since the map's last segment.
+            count = count.max(COPIES.min(self.peers().addresses().len()));
+        } else {
             witnesses.extend(without(servers, &members));
         }
-        let count = servers.len().max(held.len()).max(1);
         // Only a holder counts, since one that served a later segment on another machine is intact too.
         let intact = memories.iter().filter(|(node, memory)| {
             held.contains_key(node)

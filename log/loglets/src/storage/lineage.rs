@@ -70,22 +70,21 @@ impl Lineage {
     }
 }
 
-/// What a disk shows by itself of the boots that last had it, though it may be an older copy.
+/// What a disk shows by itself of the boot that last had it, though it may be an older copy.
 ///
-/// They wrote all that is on it, in order. A segment has its end before the next takes a record. So
-/// if the disk has such a record, it has all that they had acknowledged when that end was chosen.
+/// All that is on it was written in order. A segment has its end before the next takes a record. So
+/// if the disk has such a record, it has all that that boot had acknowledged when that end was chosen.
 /// A seal would not show that, since records are repaired after it.
 #[derive(Default)]
 pub struct Inheritance {
-    pub boots: Vec<BootId>,
+    pub boot: Option<BootId>,
     /// Each log's last that had a record, before this boot wrote any.
     pub last_segments: BTreeMap<LogId, SegmentNumber>,
 }
 
 impl Inheritance {
-    pub fn outlasted(&self, loglet: LogletId) -> &[BootId] {
-        let has_later = self.last_segments.get(&loglet.log) > Some(&loglet.segment);
-        if has_later { &self.boots } else { &[] }
+    pub fn outlasted(&self, loglet: LogletId) -> Option<BootId> {
+        self.boot.filter(|_| self.last_segments.get(&loglet.log) > Some(&loglet.segment))
     }
 }
 

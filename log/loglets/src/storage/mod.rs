@@ -168,10 +168,10 @@ impl Storage {
         self.shared.state.lock().lineage.intact_since.clone()
     }
 
-    /// The earlier boots of which this disk is proven to hold all that went into `loglet`'s end,
-    /// since they had gone on to a later segment.
-    pub fn outlasted(&self, loglet: LogletId) -> Vec<BootId> {
-        self.shared.state.lock().inheritance.outlasted(loglet).to_vec()
+    /// The last boot, if this disk is proven to hold all that it put into `loglet`'s end, since it had
+    /// gone on to a later segment.
+    pub fn outlasted(&self, loglet: LogletId) -> Option<BootId> {
+        self.shared.state.lock().inheritance.outlasted(loglet)
     }
 
     /// Those in which this disk may have served a segment, newest first. That proves nothing.

@@ -108,7 +108,7 @@ impl Recovery {
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
         self.state.inheritance = Inheritance {
-            boots: found.iter().flat_map(Lineage::boots).collect(),
+            boot: found.as_ref().map(|it| it.boot),
             last_segments: self.state.loglet_states.last_segments(),
         };
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);

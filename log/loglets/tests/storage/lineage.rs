@@ -162,7 +162,7 @@ fn whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end() {
             rig.restart_unchecked().await;
             rig.write(records(loglet(0, 1), 0..30)).await;
             copies.push(rig.machine.copy_disk());
-            if rig.storage.outlasted(ended).contains(&first) {
+            if rig.storage.outlasted(ended) == Some(first) {
                 assert_eq!(rig.storage.summary(ended).tail, Offset(31));
                 proofs.set(proofs.get() + 1);
             }

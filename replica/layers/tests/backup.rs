@@ -338,13 +338,18 @@ fn a_shard_that_has_gone_back_is_never_joined_to_the_history_that_it_lost() {
 }
 
 /// Another history takes the shard's place, and stops at the very position where the archive does.
-async fn gone_back_and_trimmed_to_the_archives_end(sim: &Sim) -> Rig {
+async fn gone_back_and_trimmed_to_the_archives_end(sim: &Sim, keeps_a_note: bool) -> Rig {
     let mut rig = Rig::start(sim, 3600 * SECOND, Duration::MAX).await;
     rig.write_for(1, 10).await;
     sim.sleep(2 * SECOND).await;
-    let end = rig.shard.log.tail();
+    let (end, old) = (rig.shard.log.tail(), rig.shard.machine(3).copy_disk());
     (1..=3).for_each(|node| rig.shard.machine(node).wipe());
     rig.shard = TestShard::start(sim, 3, stack).await;
+    if keeps_a_note {
+        let (machine, is_note) = (rig.shard.machine(3), |path: &Path| path == Path::new("idle-s1"));
+        machine.restore_disk(&machine.copy_disk().with_files_of(&old, is_note));
+        rig.shard.restart(3).await;
+    }
     rig.rung.clear();
     while rig.shard.log.tail() < end {
         rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
@@ -361,7 +366,7 @@ async fn gone_back_and_trimmed_to_the_archives_end(sim: &Sim) -> Rig {
 fn a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restored_as_it_is() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
-        let mut rig = gone_back_and_trimmed_to_the_archives_end(&sim).await;
+        let mut rig = gone_back_and_trimmed_to_the_archives_end(&sim, false).await;
         rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
     });
 }
@@ -370,7 +375,19 @@ fn a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restore
 fn a_moment_between_such_a_rollback_and_the_next_snapshot_is_refused() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
-        let rig = gone_back_and_trimmed_to_the_archives_end(&sim).await;
+        let rig = gone_back_and_trimmed_to_the_archives_end(&sim, false).await;
+        let recipe = rig.catalog().await.recipe(rig.rung[50]);
+        assert!(recipe.is_err(), "it is given from the lost history");
+    });
+}
+
+/// An open bug: see `journal/bug-new-backup-hole-after-a-move.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn a_note_of_a_lost_history_does_not_join_a_backup_to_it() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let rig = gone_back_and_trimmed_to_the_archives_end(&sim, true).await;
         let recipe = rig.catalog().await.recipe(rig.rung[50]);
         assert!(recipe.is_err(), "it is given from the lost history");
     });

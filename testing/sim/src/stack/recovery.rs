@@ -1138,23 +1138,55 @@ pub fn recover_prefers_a_sound_store_to_one_that_awaits_an_audit(sim: &Sim) -> R
         scene.fill_shards_on(SECOND_FIVE).await;
         scene.kill(SECOND_FIVE[0]);
         scene.lose_three_and_damage_the_last();
-        sim.sleep(ms(5000)).await;
-        let node = scene.node(MEMBERS[0]);
-        let cutting = async {
-            while sim.marked("stack.store_retried") == 0 {
-                sim.sleep(ms(1)).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = cutting => {}
-            outcome = node.recover() => panic!("it has ended: {outcome:?}"),
-        }
+        scene.recover_until_a_store_is_retried().await;
         scene.cluster.release_all();
         let caveats = scene.recover().await.caveats;
         scene.assert_no_stray_row().await;
         assert_eq!(caveats, [""; 0]);
         scene.assert_rows().await;
+    })
+}
+
+pub fn recover_plays_a_sound_store_as_far_as_a_damaged_one(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store(false).await;
+        scene.recover_until_a_store_is_retried().await;
+        scene.cluster.release_all();
+        let caveats = scene.recover().await.caveats;
+        scene.assert_no_stray_row().await;
+        assert_eq!(caveats, [""; 0]);
+        scene.assert_rows_of(partitions().chain(new_partitions()).collect()).await;
+    })
+}
+
+pub fn recover_says_what_only_a_damaged_store_had(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store_and_lose_its_log().await;
+        scene.recover_until_a_store_is_retried().await;
+        let (position, caveats) = scene.recover_without_the_new_rows().await;
+        let lacks = format!("{SHARD} lacks its entries from position {position} to ");
+        assert!(caveats.iter().any(|it| it.starts_with(&lacks)), "{caveats:?}");
+    })
+}
+
+/// A damaged store that has not been tried again does not tell how far it is.
+pub fn recover_passes_over_a_damaged_store_that_is_further(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store_and_lose_its_log().await;
+        scene.recover_without_the_new_rows().await;
+    })
+}
+
+/// The sound store is behind the trim point, so to go on from it would lose the new rows.
+pub fn recover_says_that_it_took_a_damaged_store_over_an_old_one(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store(true).await;
+        scene.recover_until_a_store_is_retried().await;
+        scene.cluster.release_all();
+        let recovered = scene.recover().await;
+        let says = format!("{SHARD} goes on from the store of {}, which has met", SECOND_FIVE[4]);
+        assert!(recovered.caveats.iter().any(|it| it.starts_with(&says)), "{recovered:?}");
+        scene.assert_rows_of(partitions().chain(new_partitions()).collect()).await;
     })
 }
 
@@ -1400,6 +1432,10 @@ pub fn recover_ends_after_any_changes(sim: &Sim) -> Result<(), String> {
     })
 }
 
+fn new_partitions() -> impl Iterator<Item = String> {
+    (0..3).map(|index| format!("new{index}"))
+}
+
 fn partitions() -> impl Iterator<Item = String> {
     (0..PARTITIONS).map(|index| format!("p{index}"))
 }
@@ -1501,6 +1537,70 @@ impl Scene {
         let inspector = self.replica(SECOND_FIVE[4]).layer::<Inspector>();
         inspector.expect("every stack has it").plant_stray_row();
         self.report_damage(SECOND_FIVE[4]);
+    }
+
+    async fn recover_until_a_store_is_retried(&self) {
+        let sim = &self.cluster.sim;
+        sim.sleep(ms(5000)).await;
+        let node = self.node(MEMBERS[0]);
+        let cutting = async {
+            while sim.marked("stack.store_retried") == 0 {
+                sim.sleep(ms(1)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = cutting => {}
+            outcome = node.recover() => panic!("it has ended: {outcome:?}"),
+        }
+    }
+
+    /// The first of the second five misses the new rows. The last has them, and is then damaged.
+    async fn damage_the_further_store(&self, is_trimmed: bool) {
+        let sim = &self.cluster.sim;
+        self.fill_shards_on(SECOND_FIVE).await;
+        self.kill(SECOND_FIVE[0]);
+        // The log is trimmed only as far as a majority has flushed.
+        for &node in SECOND_FIVE[1..4].iter().filter(|_| !is_trimmed) {
+            let inspector = self.replica(node).layer::<Inspector>().expect("every stack has it");
+            *inspector.stuck_until.lock() = self.node(node).host().now() + RECOVERY_TIME_MAX;
+        }
+        let served = self.system.stage.served::<Table>(SECOND_FIVE[4]).expect("it is up");
+        for name in new_partitions() {
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("a majority runs").expect("a plain put");
+        }
+        drop(served);
+        sim.sleep(ms(15_000)).await;
+        self.lose_three_and_damage_the_last();
+    }
+
+    async fn damage_the_further_store_and_lose_its_log(&self) {
+        self.damage_the_further_store(false).await;
+        // Until the store bears the mark. Meanwhile the emptied nodes must not copy its log.
+        SECOND_FIVE[1..4].iter().for_each(|&it| self.cluster.hold_down(it, ms(2000)));
+        self.cluster.sim.sleep(ms(1000)).await;
+        let (machine, empty) = (self.cluster.machine(SECOND_FIVE[4]), DiskCopy::default());
+        let is_log = |path: &Path| path.starts_with("log");
+        machine.restore_disk(&machine.copy_disk().with_files_of(&empty, is_log));
+    }
+
+    /// Returns where the sound store stood, and the caveats.
+    async fn recover_without_the_new_rows(&self) -> (Position, Vec<String>) {
+        self.cluster.release_all();
+        let Recovered { shards, caveats, .. } = self.recover().await;
+        let (node, position) = shards[&SHARD].expect("it has a store");
+        assert_eq!(node, SECOND_FIVE[0]);
+        self.assert_no_stray_row().await;
+        self.assert_rows().await;
+        let replica = self.cluster.nodes.iter().find_map(|&it| self.node(it).replica(SHARD));
+        let table = replica.and_then(|it| it.database::<Table>()).expect("it has replicas");
+        let view = table.read_stale().expect("it is healthy");
+        for name in new_partitions() {
+            let page = Partition::new(table::TABLE, name.as_bytes()).scan(&view, &[], &[], 0);
+            assert_eq!(page.expect("it is sound").rows.len(), 0, "of {name}");
+        }
+        (position, caveats)
     }
 
     fn report_damage(&self, node: NodeId) {

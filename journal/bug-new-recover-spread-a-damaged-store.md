@@ -9,10 +9,10 @@ That store was tried again during a `recover` that was cut short. The fourth nod
 
 ## Fix
 `recover` asks for the reports that status uses. A store that awaits an audit is chosen only if no sound one reaches the trim point. It says so if it goes on from such a store,
-or if it has passed over one that was further.
+or if it has passed over one that awaits an audit and was further.
 
 ## Tests
-`recover_prefers_a_sound_store_to_one_that_awaits_an_audit` failed without the fix on each of four seeds. No test has a damaged store that is further than the sound one. Nobody else has attacked the fix.
+`recover_prefers_a_sound_store_to_one_that_awaits_an_audit` failed without the fix on each of four seeds.
 
 ## Cost
 Entries that only a store that has met damage still has are given up for a sound store, though it may only have been misread. No message changed.
@@ -26,3 +26,13 @@ The fix above was run against it, and only tells of it. Two other ways were weig
 - To refuse. That keeps a shard down whose stores all met one bug and are alike, and the operator can tell no better.
 
 A node whose report does not come within 5 s is taken for sound, as all were before.
+
+## Attacked
+By a helper who wrote none of it. Run in the simulator, on four seeds each: the sound store's node missed three writes, the damaged store has them, and three disks are lost. `recover` ended every time.
+- The log still has the writes. The sound store plays them, nothing is lost, and no damage spreads: `recover_plays_a_sound_store_as_far_as_a_damaged_one`.
+- The log has lost them. The shard has all the old rows, none of the new and no damage, and a caveat says from where it lacks entries: `recover_says_what_only_a_damaged_store_had`.
+- The same, but the damaged store has not been tried again: `recover_passes_over_a_damaged_store_that_is_further`. The rows are the same. But such a store tells no position, so **no caveat says that it was further**.
+  `recover` names only the position that the shard goes on from.
+- The log is trimmed past the sound store. The damaged one is chosen, with every write, and a caveat says so: `recover_says_that_it_took_a_damaged_store_over_an_old_one`. So its damage replaces a sound store that is old.
+
+Only read: the chosen node trims the log to the gap before it skips it. If it dies between the two, no store reaches the trim point, and the next `recover` chooses by position alone. If that is the damaged store, it says so.

@@ -278,6 +278,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [New: an upgraded node stayed unhealthy while two members were down](bug-new-upgraded-node-stayed-unhealthy.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [An etcd watch went on across `recover`, and kept keys that were lost](bug-new-etcd-watch-crossed-a-loss.md)
+- [A reboot waited for a new member whose disk had gone back (open)](bug-new-reboot-beside-a-new-member.md)
 - [New: a voter was added in one step, and one old disk lost a write](bug-new-voter-added-in-one-step.md)
 - [A watch passed millions of deleted keys on a thread that others need](bug-new-watch-passed-tombstones.md)
 - [One writer of a table with many shards filled a node's memory](bug-new-write-buffers-grew-with-shards.md)

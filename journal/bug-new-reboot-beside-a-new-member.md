@@ -1,0 +1,17 @@
+# A reboot waited for a new member whose disk had gone back (open)
+
+## How it showed
+`stratum-sim upkeep --seed 94000837`, the one failure in 2,000 new seeds at be66d66. Two of the MetaStore's members were out, and the controller replaced one with a spare.
+Nine seconds later that spare and another member lost power together, and the spare came back on a disk from before it was a member. The MetaStore then had no leader, though four of its
+five nodes were up. No answer was wrong.
+
+## Cause
+This is from the seed's log. To the MetaStore the spare has an empty disk, and is no witness. So two of five are gone, one at the very moment that a third reboots, and that one
+awaits a fourth, as [the guarantees](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) allow. The simulation expects no wait, since the two that it took out had been gone
+for long. Had the controller replaced neither, the three that were left would not have waited.
+
+## What was tried
+No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up in the round's last session. The simulation was not changed either.
+
+## Test
+`a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back` runs that seed, and is expected to fail. Twelve runs of it failed in exactly the same way.

@@ -8,7 +8,7 @@ five nodes were up. No answer was wrong.
 ## Cause
 This is from the seed's log. To the MetaStore the spare has an empty disk, and is no witness. So two of five are gone, one at the very moment that a third reboots, and that one
 awaits a fourth, as [the guarantees](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) allow. The simulation expects no wait, since the two that it took out had been gone
-for long. Had the controller replaced neither, the three that were left would not have waited.
+for long. It does not reckon with the replacement.
 
 ## What was tried
 No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up in the round's last session. The simulation was not changed either.

@@ -17,5 +17,5 @@ It needs a majority of witnesses besides those disks.
 A disk that went back after the map's last segment is no witness of any later one, even of one that it served afterwards.
 
 ## Attacked
-Read by another, with no finding in this rule. But the majority is that of the servers that the map names, which was run, and is
-[too few if the log has grown](bug-new-recover-loses-a-moved-log.md#sure-of-a-wrong-end). Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. They put back one disk at most.
+Read by another, with no finding in this rule. But the majority was that of the servers that the map names, which is
+[too few if the log has grown](bug-new-recover-sure-of-a-wrong-end.md). That is mended. Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. They put back one disk at most.

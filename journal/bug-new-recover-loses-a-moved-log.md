@@ -20,7 +20,7 @@ Those records may be trimmed, or their writer may never have written again. But 
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
 the map names or that a server's disk remembers, until it has that hash. If that segment has no record, its fingerprint is tried too. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
 known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated, unless the servers
-are proven intact since the map's last segment, and [have gone on to a later one](bug-new-recover-missed-a-repair-elsewhere.md#fix).
+are still in the boots that the map names, or those were their last and [had gone on to a later segment](bug-new-recover-missed-a-repair-elsewhere.md#fix).
 
 ### Boots that are kept
 The manifest names only the boots that are proven intact, so a start after a reboot dropped the others, and a second start knew nothing of them. Now a start first saves them in
@@ -76,23 +76,13 @@ since the seal, and a time never shows that a segment was no longer than its tai
 that served the segment, and the disk had a record of a later segment before this start, it is no copy from before that end. `recover` believes such a server, and a seal does not ask.
 That the segment is sealed would not do, since records are repaired after a seal.
 
-That is known only at the first start, which replaces the manifest. After a second, or one of e51ed8b, the three are not believed. Where no fingerprint tells, a shard then loses its later
+That is known only at the first start, which replaces the manifest. After a second, [with or without a reboot](bug-new-recover-sure-of-a-wrong-end.md#cost), or one of e51ed8b, the three are not believed. Where no fingerprint tells, a shard then loses its later
 unflushed writes, even if no disk went back. `recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice` shows that, and is expected to fail. To save that proof in a file
 was not tried: it would have to be tied to log files that may be put back without it, and it cannot help after a start of e51ed8b.
 
 A reboot leaves the same disk as a rollback, so to believe
 the three would now and then drop an entry from the middle of the log, and leave a state that the shard never had. A loss from the end, which is told of and whose records stay on
 the disks, was judged the lesser harm, though it takes one fault fewer. e51ed8b lost the same writes, as [above](#how-it-showed).
-
-### Sure of a wrong end
-Two cases are open in which `recover` drops an entry, moves the later ones down, and says nothing. In each, no map knows of a seal, and all three copies of the last entry before it are gone.
-A server copies the newest segment first, so the others can have a later entry and still lack that one. They are intact, and are believed.
-
-- **The log grew from three servers to five**, unknown to any map, so two count as a majority. `recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew` is expected to fail.
-- **One of the three copies was [a repair on another machine](bug-new-recover-missed-a-repair-elsewhere.md).** `recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it` is expected to fail.
-
-They showed on 9 and 29 of 32 seeds, on bare logs, in the round's last minutes, and **no fix was tried**. One is left to try for each: to count five servers for any segment that no map has, and to drop the second case of that repair's fix.
-Either would cost a shard its unflushed writes, with a warning, after fewer faults than these: a log of three that has lost one disk, or three of five that have restarted twice.
 
 ## Tests
 `recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of` failed
@@ -145,7 +135,7 @@ lost their disks. The three that were left agreed, as had been enough before, bu
 Run by a third helper, and mended: that last change [believed a server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md). The rules before it believed
 [a newcomer that had lagged](bug-new-recover-believed-a-laggard.md) and [disks that were known to have gone back](bug-new-recover-believed-known-rollbacks.md). Each made `recover` sure of a wrong end,
 and each was found by reading. A log that grew from three servers to five, and then lost three of them, ended with the warning. By reading, two intact servers can count as a majority there.
-A fourth helper [has shown that](#sure-of-a-wrong-end).
+A fourth helper showed that, and [it is mended](bug-new-recover-sure-of-a-wrong-end.md).
 
 Run by that helper, and held: temporary random scenes of appends, seals, moves, trims, cuts, kills, reboots and second starts, with up to two lost disks and one that went back. No entry was
 at another position, and no acknowledged write was missing, unless `recover` said so or three disks were lost or old. That was on 1,500 seeds of a bare log before those three fixes, so these scenes did not find them.

@@ -10,15 +10,14 @@ The proof covers what was acknowledged on that machine. That is enough for a sea
 kept, and any boot may take a repair.
 
 ## Fix
-A server that has restarted is believed in two cases. The boot that the map names was its last, and had records of a later segment, so it was still running when the end was chosen. Or it
-is intact and has records of a later segment, and the ended one is not trimmed away: then it has heard of the end, and is taken to have copied what it lacked.
+A server that has restarted is believed only if the boot that the map names was its last, and had records of a later segment. That boot was then still running when the end was chosen.
 
 ## Tests
 `recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere` failed without the fix on each of eight seeds, and passes on 32.
 
 ## Cost
-[Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) are no longer believed if one of them has nothing of a later segment. Nor if one has restarted twice, and the ended segment is trimmed.
+[Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) are no longer believed if one of them has nothing of a later segment. Nor if one has started twice.
 
 ## Attacked
-Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. The second case takes for granted that the copying was done. For it to fail, the two that held
-the entry must be lost just as all the other three return. Another helper ran that, and **broke it**: [the case is open](bug-new-recover-loses-a-moved-log.md#sure-of-a-wrong-end).
+Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. At first the fix also believed any intact server that had records of a later segment, which took for granted
+that it had copied the ended one. Another helper **broke that**, and [it was dropped](bug-new-recover-sure-of-a-wrong-end.md).

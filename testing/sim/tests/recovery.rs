@@ -41,6 +41,8 @@ stories!(
     recover_does_not_take_a_segments_end_from_a_newcomer_that_fell_behind,
     recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back,
     recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere,
+    recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it,
+    recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
@@ -106,24 +108,5 @@ fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice() {
 fn recover_places_a_segment_by_the_time_of_a_store() {
     use stratum_sim::stack::recovery::recover_places_a_segment_by_the_time_of_a_store as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`, under "Sure of a wrong end".
-/// Only some seeds stop the copying in time.
-#[test]
-#[should_panic = "its entry has left"]
-fn recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew() {
-    use stratum_sim::stack::recovery::recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew as story;
-    let report = runner::run(story, 0..32, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// The same section's other bug.
-#[test]
-#[should_panic = "its entry has left"]
-fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it() {
-    use stratum_sim::stack::recovery::recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it as story;
-    let report = runner::run(story, 0..32, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

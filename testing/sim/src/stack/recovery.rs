@@ -4,11 +4,16 @@
 use std::path::Path;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stratum_access::{Grant, Right};
 use stratum_cluster::{AdminError, Node, Purpose, Recovered};
 use stratum_host::sim::{DiskCopy, Sim};
-use stratum_log::{Change, MetaStore, Offset, REGISTER_BYTES_MAX, VirtualLog, chain_key};
+use stratum_log::{
+    Chain, Change, MetaStore, Offset, REGISTER_BYTES_MAX, SegmentNumber, VirtualLog, chain_key,
+};
 use stratum_loglets::native;
+use stratum_loglets::storage::Summary;
+use stratum_net::{Message, Request};
 use stratum_serving::Directory;
 use stratum_stack::{FailureKind, Fault, Replica};
 use stratum_table::{Partition, Table};
@@ -358,19 +363,24 @@ pub fn recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew(
         append(log(), "early".into()).await.expect("a majority runs");
         sim.sleep(ms(3000)).await;
         SECOND_FIVE[1..3].iter().for_each(|node| sim.isolate(&node.to_string()));
-        sim.sleep(ms(1500)).await;
         append(log(), "missed".into()).await.expect("a majority runs");
         node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
         let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
-        for (returning, other) in [(1, 2), (2, 1)] {
-            sim.heal_all();
-            sim.isolate(&SECOND_FIVE[other].to_string());
-            let returning = SECOND_FIVE[returning].to_string();
-            SECOND_FIVE.iter().for_each(|it| sim.delay(&returning, &it.to_string(), ms(20)));
-            // The newest segment is copied first.
-            sim.next_mark("copies.backfilled").await;
-            sim.isolate(&returning);
-            sim.sleep(ms(100)).await;
+        // A server copies a live segment only as far as it has heard that it is committed.
+        node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
+        // Until the connections that hold back the missed entry are closed.
+        sim.sleep(ms(10_000)).await;
+        let chain = log().chain();
+        for &returning in &SECOND_FIVE[1..3] {
+            let connect = |other: NodeId| {
+                sim.heal(&returning.to_string(), &other.to_string());
+                sim.heal(&other.to_string(), &returning.to_string());
+            };
+            // It must have the chain first, or it would mend what it takes for the live segment.
+            MEMBERS.into_iter().for_each(connect);
+            sim.sleep(ms(3000)).await;
+            [0, 3, 4].into_iter().for_each(|at| connect(SECOND_FIVE[at]));
+            scene.isolate_between_two_copies(returning, id, &chain, position).await;
         }
         SECOND_FIVE.iter().for_each(|&node| scene.kill(node));
         sim.heal_all();
@@ -406,25 +416,34 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
         sim.heal_all();
         sim.sleep(ms(3000)).await;
         let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        // A server copies a live segment only as far as it has heard that it is committed.
+        log().reconfigure(Change::because("a test says so")).await.expect("a majority runs");
+        let chain = log().chain();
         machine.return_to_machine(memory);
         machine.restore_disk(&disk);
         for returning in [sealed, absent, mover] {
             scene.cluster.release_all();
             let others = [mover, sealed, absent].into_iter().filter(|&it| it != returning);
             others.chain(away[..2].iter().copied()).for_each(|node| scene.kill(node));
-            for it in [sequencer, writer] {
-                sim.delay(&returning.to_string(), &it.to_string(), ms(5));
-            }
-            // The newest segment is copied first.
-            sim.next_mark("copies.backfilled").await;
-            sim.isolate(&returning.to_string());
-            sim.sleep(ms(100)).await;
+            scene.isolate_between_two_copies(returning, id, &chain, position).await;
             scene.kill(returning);
             sim.heal_all();
         }
         [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
         scene.recover_with_no_reboot_and_assert_kept(id, position).await;
     })
+}
+
+/// What `recover` asks every node.
+#[derive(Serialize, Deserialize)]
+struct ListSegments(Vec<(LogId, SegmentNumber)>);
+
+impl Message for ListSegments {
+    const NAME: &'static str = "cluster.segments";
+}
+
+impl Request for ListSegments {
+    type Reply = Vec<(LogId, SegmentNumber, Summary)>;
 }
 
 async fn append_and_trim(log: VirtualLog) {
@@ -1615,6 +1634,38 @@ impl Scene {
         let change = Change { sequencer: Some(servers[0]), ..Change::because("a test says so") };
         node.reconfigure(id, change).await.expect("all is well");
         id
+    }
+
+    /// A server copies the newest segment first. This one is cut off when it has the entry at
+    /// `position`, and all of the segment before but for its last entry.
+    async fn isolate_between_two_copies(
+        &self,
+        server: NodeId,
+        id: LogId,
+        chain: &Chain,
+        position: Position,
+    ) {
+        let (sim, name) = (&self.cluster.sim, server.to_string());
+        let request = ListSegments(vec![(id, chain.first().number)]);
+        let tail_around = async |position| {
+            let (node, segment) = (self.system.stage.node(server)?, chain.locate(position)?);
+            let held = node.peers().call(server, &request, ms(100)).await.ok()?;
+            held.iter().find(|it| it.1 == segment.number).map(|it| segment.position(it.2.tail))
+        };
+        SECOND_FIVE
+            .iter()
+            .filter(|&&it| it != server)
+            .for_each(|it| sim.delay(&name, &it.to_string(), ms(20)));
+        let copying = async {
+            while tail_around(position).await <= Some(position) {
+                sim.sleep(ms(1)).await;
+            }
+        };
+        sim.host().timeout(RECOVERY_TIME_MAX, copying).await.expect("it copies the later entry");
+        sim.isolate(&name);
+        sim.sleep(ms(100)).await;
+        let missed = Position(position.0 - 1);
+        assert_eq!(tail_around(missed).await, Some(missed), "{server} must lack only that entry");
     }
 
     /// The log's last entry is still at `position`, unless `recover` says that it may have moved.

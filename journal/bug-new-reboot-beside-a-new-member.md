@@ -14,4 +14,6 @@ for long. It does not reckon with the replacement.
 No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up in the round's last session. The simulation was not changed either.
 
 ## Test
-`a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back` runs that seed, and is expected to fail. Twelve runs of it failed in exactly the same way.
+`a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back` is expected to fail. It first ran that seed, which any change of timing could have taken elsewhere.
+It now scripts the same faults on a MetaStore alone, and must fail on each of ten seeds: after a minute the rebooted member still awaits the dead one and the spare, by name.
+Once the dead one is back, all go on and nothing is lost. `a_reboot_does_not_wait_for_a_new_member_that_reboots_too` is the same scene with the spare's disk left alone, and passes.

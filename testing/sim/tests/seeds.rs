@@ -159,13 +159,3 @@ fn shards_of_twenty_replicas_keep_every_promise() {
     assert_reached(&report, "checksum", "audit_shared");
     assert_reached(&report, "snapshot", "donor_busy");
 }
-
-/// An open bug: see `journal/bug-new-reboot-beside-a-new-member.md`. A change to the system's timing
-/// may take this seed elsewhere without mending it.
-#[test]
-#[should_panic = "the restarted are healthy beside two dead"]
-fn a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back() {
-    let seed = 94_000_837;
-    let report = runner::run(stratum_sim::stack::simulate_upkeep, seed..seed + 1, 1, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}

@@ -325,6 +325,53 @@ fn the_dead_are_replaced_one_at_a_time_whichever_was_sealed_out() {
     });
 }
 
+/// Two are long dead, and n6 replaces one of them. It then loses power together with a third.
+/// Returns that third, and the dead one that is still a member.
+async fn reboot_beside_a_new_member(cluster: &Cluster, goes_back: bool) -> (u32, u32) {
+    let (dead, left) = lose_a_minority(cluster, 5).await;
+    cluster.sim.sleep(millis(15_000)).await;
+    let as_a_spare = cluster.machine(6).copy_disk();
+    let roster = ids((1..=6).filter(|node| *node != dead[0]));
+    cluster.on(6, async |meta| meta.set_members(roster).await).await.unwrap();
+    cluster.until("it votes", || cluster.status(6).voting).await;
+    cluster.sim.sleep(millis(9000)).await;
+    [6, left[0]].iter().for_each(|&node| cluster.machine(node).lose_power());
+    if goes_back {
+        cluster.machine(6).restore_disk(&as_a_spare);
+    }
+    for node in [6, left[0]] {
+        cluster.boot(node).await;
+    }
+    (left[0], dead[1])
+}
+
+#[test]
+fn a_reboot_does_not_wait_for_a_new_member_that_reboots_too() {
+    for_seeds(0..10, 6, async |cluster| {
+        let (rebooted, _) = reboot_beside_a_new_member(&cluster, false).await;
+        cluster.until_caught_up([6, rebooted]).await;
+    });
+}
+
+/// An open bug: see `journal/bug-new-reboot-beside-a-new-member.md`.
+#[test]
+#[should_panic = "the reboot waited in 10 runs of 10"]
+fn a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back() {
+    let waits = Cell::new(0);
+    for_seeds(0..10, 6, async |cluster| {
+        let (rebooted, dead) = reboot_beside_a_new_member(&cluster, true).await;
+        cluster.sim.sleep(millis(60_000)).await;
+        if let Some(awaited) = cluster.status(rebooted).awaiting {
+            assert!(awaited.starts_with(&format!("more of n{dead}, n6:")), "{awaited}");
+            waits.update(|it| it + 1);
+            cluster.boot(dead).await;
+        }
+        cluster.until_caught_up([6, rebooted]).await;
+        assert_eq!(cluster.read(6, "k").await.unwrap().value, "before");
+    });
+    assert!(waits.get() == 0, "the reboot waited in {} runs of 10", waits.get());
+}
+
 #[test]
 fn a_newcomer_that_is_silent_does_not_keep_a_sealed_out_member_from_coming_back() {
     for_seeds(0..10, 6, async |cluster| {

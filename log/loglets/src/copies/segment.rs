@@ -168,7 +168,12 @@ impl SegmentCopy {
         let (tell, durable) = oneshot::channel();
         let _unchanging = self.received.lock();
         self.enter(Phase::Sealed);
-        self.storage.write(Write::Seal { loglet: self.id }, |it| _ = tell.send(it.is_ok()));
+        // If a repeat took another sync, a disk that is slower than its caller's limit would never answer.
+        if self.storage.summary(self.id).sealed {
+            _ = tell.send(!self.storage.has_failed());
+        } else {
+            self.storage.write(Write::Seal { loglet: self.id }, |it| _ = tell.send(it.is_ok()));
+        }
         let copy = self.clone();
         async move { (durable.await == Ok(true)).then(|| copy.progress()) }
     }

@@ -26,6 +26,26 @@ fn a_seal_waits_until_it_is_durable_on_a_majority_and_no_longer() {
     });
 }
 
+/// Each sync takes longer than a sealer waits for an answer.
+#[test]
+fn a_failover_ends_however_slow_the_disks_are() {
+    for sync in [5500, 20_000].map(ms) {
+        simulate(&["native.tail_repaired"], async |cluster| {
+            cluster.found_five().await;
+            cluster.append(1, 5).await;
+            FIVE.iter().for_each(|&it| cluster.machine(it).set_disk_latency(sync..sync + ms(50)));
+            // Only n2 gets the last record, so the seal may have to repair it.
+            cluster.cut(&[1], &[3, 4, 5]);
+            drop(cluster.log(1).append_async("in doubt".into()));
+            cluster.sim.sleep(ms(20)).await;
+            [1, 5].iter().for_each(|&node| cluster.machine(node).kill());
+            let append = cluster.log(2).append_async("after".into());
+            let outcome = cluster.sim.host().timeout(sync * 12, append).await;
+            assert!(matches!(outcome, Ok(Ok(_))), "{outcome:?}: {:?}", cluster.log(2).status());
+        });
+    }
+}
+
 #[test]
 fn a_sequencer_that_has_vouched_commits_nothing_on_late_acks() {
     simulate(&["native.sequencer_vouched"], async |cluster| {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{DiskPace, Instant};
@@ -24,6 +24,8 @@ const SECOND_OPINION_TIME_MAX: Duration = Duration::from_millis(100);
 /// Between these, a candidate waits for further support as long as its majority took.
 const SPARE_WAIT_MIN: Duration = Duration::from_millis(2);
 const SPARE_WAIT_MAX: Duration = Duration::from_millis(20);
+/// How long a candidate waits for better support, once that of doubtful disks would do.
+const BETTER_SUPPORT_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PreVote {
@@ -94,30 +96,34 @@ impl Member {
         let ask =
             |id| async move { (id, self.call(id, pre_vote.clone(), PRE_VOTE_TIME_MAX).await) };
         let others = me.membership.voter_ids().filter(|&id| id != self.id);
-        let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
+        let mut asking: FuturesUnordered<_> = others.map(ask).collect();
         let (mut stamps, mut last_resort, began) = (BTreeMap::new(), Vec::new(), self.host().now());
+        let mut wait_ends = None;
         while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {
-            if asking.is_empty() {
-                stamps.extend([last_resort.pop()?]);
-                continue;
+            let is_doubtful = |id| last_resort.iter().any(|(voter, _)| *voter == id);
+            let supports = |id| id == self.id || stamps.contains_key(&id) || is_doubtful(id);
+            // One whose last vote still hangs would never answer.
+            if majority(&me.membership, supports) {
+                wait_ends.get_or_insert(self.host().now() + BETTER_SUPPORT_WAIT);
             }
-            let ((voter, support), _, rest) = select_all(asking).await;
-            match support {
-                Some(Support { stamp, has_doubtful_disk: false }) => {
+            let answer = match wait_ends {
+                Some(end) => self.host().timeout_at(end, asking.next()).await.unwrap_or(None),
+                None => asking.next().await,
+            };
+            match answer {
+                Some((voter, Some(Support { stamp, has_doubtful_disk: false }))) => {
                     _ = stamps.insert(voter, stamp)
                 }
-                Some(Support { stamp, .. }) => last_resort.push((voter, stamp)),
-                None => {}
+                Some((voter, Some(Support { stamp, .. }))) => last_resort.push((voter, stamp)),
+                Some((_, None)) => {}
+                None => stamps.extend([last_resort.pop()?]),
             }
-            asking = rest;
         }
         // A disk that has only just begun to hang gives its support, and then no vote.
         let mut spares = BTreeMap::from_iter(last_resort);
         let gathering_spares = async {
-            while !asking.is_empty() {
-                let ((voter, support), _, rest) = select_all(asking).await;
+            while let Some((voter, support)) = asking.next().await {
                 spares.extend(support.map(|support| (voter, support.stamp)));
-                asking = rest;
             }
         };
         let wait = (self.host().now() - began).clamp(SPARE_WAIT_MIN, SPARE_WAIT_MAX);

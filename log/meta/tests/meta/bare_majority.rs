@@ -260,9 +260,8 @@ fn a_survey_does_not_wait_for_a_vote_that_hangs() {
     });
 }
 
-/// An open bug: see `journal/bug-new-election-waited-for-a-hung-disk.md`.
+/// The hung one cannot give its stamp, which its vote in the last election still holds.
 #[test]
-#[should_panic = "the election waited"]
 fn an_election_among_disks_that_were_slow_does_not_wait_for_a_vote_that_hangs() {
     for_seeds(0..10, 5, async |cluster| {
         let leader = cluster.found(5).await;

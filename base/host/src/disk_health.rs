@@ -18,6 +18,8 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 const SLOW_AFTER: Duration = Duration::from_secs(1);
 /// How long a slow write is remembered, which bridges the gaps between such writes.
 const SLOW_MEMORY: Duration = Duration::from_secs(5);
+/// A disk counts as crawling for twice as long as its last write took, up to this.
+const CRAWL_MEMORY_MAX: Duration = Duration::from_secs(30);
 
 /// With `HUNG_AFTER` and a ping, this is how long a bad disk may go unknown to its peers.
 const IDLE_PROBE_PERIOD: Duration = Duration::from_secs(1);
@@ -52,6 +54,7 @@ struct Writes {
     /// When each unfinished one began, oldest first.
     unfinished: Vec<Instant>,
     slow_until: Instant,
+    crawls_until: Instant,
     last_began: Instant,
     has_probe_failed: bool,
     has_log_failed: bool,
@@ -66,16 +69,22 @@ impl Host {
         W: FnOnce() -> T + Send + 'static,
     {
         let (host, began) = (self.clone(), self.now());
+        let follows_slow = began < self.disk_health.writes.borrow().slow_until;
         self.disk_health.writes.send_modify(|writes| {
             writes.unfinished.push(began);
             writes.last_began = began;
         });
         self.unblock(move || {
             let (outcome, now) = (write(), host.now());
-            host.disk_health.writes.send_modify(|Writes { unfinished, slow_until, .. }| {
+            host.disk_health.writes.send_modify(|writes| {
+                let Writes { unfinished, slow_until, crawls_until, .. } = writes;
                 unfinished.remove(unfinished.iter().position(|it| *it == began).expect("it began"));
                 if now - began >= SLOW_AFTER {
                     *slow_until = now + SLOW_MEMORY;
+                }
+                // One such write by itself is only the end of a hang.
+                if now - began >= HUNG_AFTER && follows_slow {
+                    *crawls_until = now + CRAWL_MEMORY_MAX.min(2 * (now - began));
                 }
             });
             outcome
@@ -143,6 +152,28 @@ impl Host {
     pub async fn while_disk_hangs(&self) {
         let mut writes = self.disk_health.writes.subscribe();
         while self.disk_pace() == DiskPace::Hung && writes.changed().await.is_ok() {}
+    }
+
+    /// Whether its writes take so long that they seem to hang, and yet they end. Others should pass
+    /// it by if they can. But it must not give up its own work, since theirs may be no better.
+    pub fn is_disk_crawling(&self) -> bool {
+        self.now() < self.disk_health.writes.borrow().crawls_until
+    }
+
+    /// Waits until the disk hangs, and does not merely [crawl](Self::is_disk_crawling).
+    pub async fn until_disk_stops(&self) {
+        self.until_disk_hangs().await;
+        while self.is_disk_crawling() {
+            let until = self.disk_health.writes.borrow().crawls_until;
+            self.sleep_until(until).await;
+            self.until_disk_hangs().await;
+        }
+    }
+
+    pub async fn while_disk_is_stopped(&self) {
+        let mut writes = self.disk_health.writes.subscribe();
+        let is_stopped = || self.disk_pace() == DiskPace::Hung && !self.is_disk_crawling();
+        while is_stopped() && writes.changed().await.is_ok() {}
     }
 }
 

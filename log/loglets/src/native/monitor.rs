@@ -26,6 +26,9 @@ const LONE_DOUBT: Duration = Duration::from_secs(1);
 /// A stall is counted in ticks, so that a node that was itself paused does not see one.
 const STALL_TICK: Duration = Duration::from_millis(250);
 const TICKS_TO_STALL: u32 = 8;
+/// For a server whose own disk crawls. If the others' do too, a commit takes that long anyway, and
+/// a seal would stop even the reads for several syncs. If theirs do not, they will act.
+const TICKS_TO_STALL_IN_A_CRAWL: u32 = 120;
 
 /// What the handle's other work has run into.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -53,7 +56,10 @@ impl Native {
                 self.host().sleep(STALL_TICK).await;
                 let excused = matches!(*self.condition.borrow(), Condition::OutOfReach(_));
                 ticks = if excused || self.copy.committed() > committed { 0 } else { ticks + 1 };
-                let stalled = ticks >= TICKS_TO_STALL;
+                let stalled = match self.host().is_disk_crawling() {
+                    true => ticks >= TICKS_TO_STALL_IN_A_CRAWL,
+                    false => ticks >= TICKS_TO_STALL,
+                };
                 self.symptoms
                     .send_if_modified(|it| std::mem::replace(&mut it.stalled, stalled) != stalled);
             }

@@ -260,6 +260,24 @@ fn when_every_disk_hangs_the_first_to_be_found_out_is_not_sealed_out() {
     });
 }
 
+/// Each seems to hang for a part of each sync, so another node often looks like a better sequencer.
+#[test]
+fn a_log_whose_disks_all_crawl_is_not_sealed_for_it() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        for node in FIVE {
+            let host = cluster.node(node).peers.host().clone();
+            cluster.node(node).loglets.avoid_sequencing_while(move || host.has_bad_disk());
+            cluster.machine(node).set_disk_latency(ms(5000)..ms(6000));
+        }
+        cluster.sim.sleep(ms(15_000)).await;
+        for _ in 0..20 {
+            cluster.append(2, 1).await;
+            assert_eq!(cluster.sim.marked("log.failover"), 0);
+        }
+    });
+}
+
 #[test]
 fn slow_disks_do_not_keep_hung_ones_from_being_sealed_out() {
     simulate(&["native.sealing_out"], async |cluster| {

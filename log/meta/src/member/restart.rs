@@ -98,7 +98,7 @@ impl Member {
             biased;
             is_news = self.gate.hear_of_restart(node, boot) => is_news,
             // A vote holds the stamp until it is written.
-            () = self.host().until_disk_hangs() => return None,
+            () = self.host().until_disk_stops() => return None,
         };
         if is_news {
             let unchanged = self.storage.read(|contents| contents.issued.of(node));
@@ -106,7 +106,7 @@ impl Member {
         }
         tokio::select! {
             biased;
-            () = self.host().until_disk_hangs() => return None,
+            () = self.host().until_disk_stops() => return None,
             flushed = self.storage.flush() => flushed.ok()?,
         }
         self.report().await

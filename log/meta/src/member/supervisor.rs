@@ -53,7 +53,7 @@ impl Member {
             followers = led;
             tokio::select! {
                 biased;
-                () = self.host().until_disk_hangs() => self.sit_out_hang(now.is_leader).await,
+                () = self.host().until_disk_stops() => self.sit_out_hang(now.is_leader).await,
                 () = self.until_changed(&now) => {}
                 () = self.check_leader.notified() => {}
                 () = self.act(&now, &mut elections) => {}
@@ -69,7 +69,7 @@ impl Member {
         if is_leader {
             self.nudge_all();
         }
-        self.host().while_disk_hangs().await;
+        self.host().while_disk_is_stopped().await;
     }
 
     pub(super) fn answer_nudge(&self, nudge: Nudge) -> Option<()> {

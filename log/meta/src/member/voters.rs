@@ -108,8 +108,10 @@ impl Member {
             if self.host().has_bad_disk()
                 && let Some(successor) = core.first()
             {
-                // It could not write the change.
-                self.hand_over(successor.node).await;
+                // It could not write the change. But where all disks crawl, some always look sound.
+                if !self.host().is_disk_crawling() {
+                    self.hand_over(successor.node).await;
+                }
                 return Progress::Awaited;
             }
             if now >= since + self.wait_to_seal_out(&membership) {

@@ -1,5 +1,7 @@
 //! The member's file.
 
+use std::time::Duration;
+
 use crate::cluster::{Cluster, for_seeds, millis};
 use stratum_log::{MetaStore, Swap};
 
@@ -198,24 +200,22 @@ fn an_operator_rebuilds_the_store_from_one_member_and_the_absent_catch_up_later(
 /// A few such syncs in a row exceed the time limits that an election or a write begins with.
 #[test]
 fn slow_disks_cost_only_time() {
-    for sync in [900, 1500, 2500].map(millis) {
+    write_restart_and_elect_with_syncs_of(&[900, 1500, 2500]);
+}
+
+#[test]
+fn disks_so_slow_that_they_all_seem_to_hang_cost_only_time() {
+    write_restart_and_elect_with_syncs_of(&[3500, 5500, 8000]);
+}
+
+fn write_restart_and_elect_with_syncs_of(milliseconds: &[u64]) {
+    for sync in milliseconds.iter().copied().map(millis) {
         for_seeds(0..10, 5, async |cluster| {
             let leader = cluster.found(5).await;
             let [dead, restarted, a, b] = cluster.others(&[leader]);
             (1..=5)
                 .for_each(|node| cluster.machine(node).set_disk_latency(sync..sync + millis(50)));
-            let write_through = async |node, value: &'static str| {
-                let began = cluster.sim.elapsed();
-                loop {
-                    let writing = cluster.on(node, async move |meta| {
-                        meta.swap("k", meta.read("k").await?.version, value.into()).await
-                    });
-                    match writing.await {
-                        Ok(Swap::Done(_)) => break,
-                        other => assert!(cluster.sim.elapsed() - began < sync * 50, "{other:?}"),
-                    }
-                }
-            };
+            let write_through = |node, value| write_within(&cluster, node, value, sync * 50);
             write_through(a, "before").await;
             cluster.boot(restarted).await;
             write_through(restarted, "after a restart").await;
@@ -224,6 +224,68 @@ fn slow_disks_cost_only_time() {
             write_through(b, "after two deaths").await;
         });
     }
+}
+
+async fn write_within(cluster: &Cluster, node: u32, value: &'static str, limit: Duration) {
+    let began = cluster.sim.elapsed();
+    loop {
+        let writing = cluster.on(node, async move |meta| {
+            meta.swap("k", meta.read("k").await?.version, value.into()).await
+        });
+        match writing.await {
+            Ok(Swap::Done(_)) => break,
+            other => assert!(cluster.sim.elapsed() - began < limit, "{value}: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_crawls_is_waited_for_if_it_completes_the_majority() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        let [dead, also_dead, crawling, restarted, a] = cluster.others(&[]);
+        cluster.machine(crawling).set_disk_latency(millis(5000)..millis(6000));
+        [dead, also_dead].into_iter().for_each(|node| cluster.machine(node).kill());
+        write_within(&cluster, a, "after two deaths", millis(120_000)).await;
+        cluster.boot(restarted).await;
+        write_within(&cluster, a, "after a restart", millis(240_000)).await;
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_alone_crawls_is_replaced_and_then_holds_no_write_up() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, ..] = cluster.others::<4>(&[leader]);
+        cluster.machine(leader).set_disk_latency(millis(5000)..millis(6000));
+        cluster.until("another leads", || cluster.leader(a) != leader).await;
+        for _ in 0..100 {
+            cluster.sim.sleep(millis(700)).await;
+            let began = cluster.sim.elapsed();
+            cluster.put(a, "k", "v").await.unwrap();
+            assert!(cluster.sim.elapsed() - began < millis(1000));
+        }
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_again_just_after_a_thaw_is_replaced_as_soon() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, ..] = cluster.others::<4>(&[leader]);
+        (1..=5).for_each(|node| cluster.machine(node).set_disk_hung(true));
+        cluster.sim.sleep(millis(20_000)).await;
+        (1..=5).for_each(|node| cluster.machine(node).set_disk_hung(false));
+        cluster.sim.sleep(millis(6000)).await;
+        assert_eq!(cluster.leader(a), leader);
+        cluster.machine(leader).set_disk_hung(true);
+        let took = cluster.until("another leads", || cluster.leader(a) != leader).await;
+        assert!(took < millis(5500), "{took:?}");
+        cluster.put(a, "later", "heard").await.unwrap();
+        let watch = cluster.meta(leader).watch("later");
+        let took = cluster.until("its own watches go on", || watch.borrow().value == "heard").await;
+        assert!(took < millis(1000), "{took:?}");
+    });
 }
 
 #[test]

@@ -101,6 +101,13 @@ impl Member {
         if !is_large_quorum(membership, self.id, tolerated, answers, went_back) {
             return Err(absent(voters).collect());
         }
+        // A core that lacks a committed entry is an old one, which the store has gone on without.
+        let applied = self.storage.last_applied().get();
+        let is_outdated = Narrowing::of(membership.membership()).is_some()
+            && reports.iter().all(|report| report.last_log.map(|id| id.index) < applied);
+        if is_outdated && !voters.iter().all(|&id| answers(id)) {
+            return Err(absent(voters).collect());
+        }
         // The members file is a change of members that no rollback takes out of the log.
         let remembered = Voters::from_iter(self.growth().voters());
         if voters.len() == 1 && !is_enough_of(&remembered, self.id, tolerated, answers, went_back) {

@@ -12,7 +12,8 @@
 //! that reaches the watermark, or that replaced one which did, has lost nothing on this machine.
 //!
 //! One that does not may only have been on another machine. So a second watermark holds the
-//! contents' [reach](Contents::reach), and a file that is short of that too did go back.
+//! contents' [reach](Contents::reach), and a file that is short of that too did go back. A third
+//! holds the index of the entry that was [last applied](super::Storage::last_applied).
 
 use std::io;
 use std::path::Path;
@@ -137,6 +138,7 @@ pub struct LogFile {
     salt: u64,
     watermark: Watermark,
     reach: Watermark,
+    pub last_applied: Watermark,
     /// The file and its length, once it has been written.
     open: Option<(Arc<dyn File>, u64)>,
 }
@@ -148,6 +150,7 @@ impl LogFile {
             salt,
             watermark: Watermark::default(),
             reach: Watermark::default(),
+            last_applied: Watermark::default(),
             open: None,
         }
     }
@@ -156,6 +159,7 @@ impl LogFile {
         if self.open.is_none() {
             self.watermark = self.disk.watermark(FOLDER);
             self.reach = reach_watermark(&*self.disk, contents);
+            self.last_applied = self.disk.watermark_of(!contents.me.disk().0);
         }
         self.salt = xxh3_64_with_seed(&[], self.salt);
         let first = frame(&(VERSION, self.salt, self.watermark.get(), contents), 0);

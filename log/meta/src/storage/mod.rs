@@ -9,7 +9,7 @@ use std::sync::Arc;
 pub use contents::{Change, Contents, Founding, Snapshot, Tokens};
 pub use file::{Loaded, check_format, load};
 use parking_lot::Mutex;
-use stratum_host::Host;
+use stratum_host::{Host, Watermark};
 use tokio::sync::{Notify, oneshot};
 
 use self::file::LogFile;
@@ -36,14 +36,16 @@ struct State {
     rewrite: bool,
     /// `None` once the disk has failed.
     waiters: Option<Vec<Waiter>>,
+    last_applied: Watermark,
 }
 
 impl Storage {
     /// The first write replaces the file. That drops a torn tail, and makes durable whatever the
     /// last process left in the page cache.
     pub fn new(contents: Contents) -> Self {
-        let (past_memberships, unwritten, waiters) = (Vec::new(), Vec::new(), Some(Vec::new()));
-        let state = State { contents, past_memberships, unwritten, rewrite: true, waiters };
+        let (past_memberships, unwritten, last_applied) = Default::default();
+        let (rewrite, waiters) = (true, Some(Vec::new()));
+        let state = State { contents, past_memberships, unwritten, rewrite, waiters, last_applied };
         Self { state: Arc::new(Mutex::new(state)), awaited: Arc::default() }
     }
 
@@ -55,6 +57,12 @@ impl Storage {
     pub fn memberships(&self) -> Vec<Membership> {
         let state = self.state.lock();
         [&state.past_memberships[..], &state.contents.memberships()].concat()
+    }
+
+    /// The index of the entry that this member last applied on this machine, whatever has become of
+    /// its file since. It is known from the first flush on.
+    pub fn last_applied(&self) -> Watermark {
+        self.state.lock().last_applied.clone()
     }
 
     pub fn change(&self, change: Change) {
@@ -140,6 +148,7 @@ impl Storage {
                 }
             };
             file.note_reach(reach);
+            self.state.lock().last_applied = file.last_applied.clone();
             waiters.into_iter().flatten().for_each(|waiter| waiter(Ok(())));
         }
     }

@@ -1,9 +1,10 @@
 //! What sealing out may cost, and what it may not.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use stratum_log::{MetaStore, Swap, Version};
-use stratum_meta::Settings;
+use stratum_meta::{Meta, Settings};
 
 use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis, name};
 
@@ -382,6 +383,78 @@ fn a_core_that_an_operator_went_on_without_does_not_go_on_when_it_returns() {
         cluster.machine(kept).restore_disk(&old);
         check_return_of_the_core(&cluster, &[kept, b, c]).await;
     });
+}
+
+/// Starts the whole core as it was. It must wait for the others, and then have what they have.
+async fn check_that_the_old_core_waits(cluster: &Cluster, core: &[u32], others: &[u32]) {
+    check_return_of_the_core(cluster, core).await;
+    // A start that has applied nothing leaves the machine's memory as it was.
+    check_return_of_the_core(cluster, core).await;
+    for &node in others {
+        cluster.boot(node).await;
+    }
+    cluster.until_caught_up(1..=cluster.size).await;
+    assert_eq!(cluster.read(core[0], "j").await.unwrap().version, Version(1));
+}
+
+#[test]
+fn a_core_that_was_given_up_does_not_go_on_if_a_machine_saw_the_store_go_on() {
+    for_seeds(0..20, 3, async |cluster| {
+        cluster.found(3).await;
+        let [kept, mistaken, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        let [old, own] = [kept, mistaken].map(|node| cluster.machine(node).copy_disk());
+        cluster.machine(mistaken).wipe();
+        cluster.machine(away).resume();
+        cluster.boot(mistaken).await;
+        cluster.sim.next_mark("meta.core_given_up").await;
+        cluster.machine(mistaken).restore_disk(&own);
+        cluster.sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "j", "acknowledged").await.unwrap();
+        cluster.machine(away).lose_power();
+        cluster.machine(kept).restore_disk(&old);
+        check_that_the_old_core_waits(&cluster, &[kept, mistaken], &[away]).await;
+    });
+}
+
+#[test]
+fn a_core_that_an_operator_went_on_without_does_not_go_on_if_a_machine_saw_that() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], kept).await;
+        let old = cluster.machine(kept).copy_disk();
+        [b, c].iter().for_each(|&node| cluster.machine(node).lose_power());
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(d).await.unwrap();
+        check_that_it_serves(&cluster, &[kept, d, e]).await;
+        [d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(kept).restore_disk(&old);
+        check_that_the_old_core_waits(&cluster, &[kept, b, c], &[d, e]).await;
+    });
+}
+
+/// It may have had entries that the others lack, but it has applied none of those.
+#[test]
+fn one_of_the_core_may_go_back_in_mid_write_on_a_machine_that_stays_up() {
+    for size in [3, 5] {
+        for_seeds(0..20, size, async |cluster| {
+            let leader = cluster.found(size).await;
+            let mut nodes = Vec::from_iter(1..=size);
+            nodes.sort_by_key(|&node| node != leader);
+            let (core, away) = nodes.split_at(nodes.len() / 2 + 1);
+            let old = cluster.machine(leader).copy_disk();
+            seal_out(&cluster, away, leader).await;
+            cluster.sim.isolate(&name(leader));
+            let swap = async |meta: Arc<Meta>| meta.swap("i", Version::ZERO, "v".into()).await;
+            cluster.on(leader, swap).await.unwrap_err();
+            cluster.machine(leader).restore_disk(&old);
+            cluster.sim.heal_all();
+            cluster.boot(leader).await;
+            check_that_it_serves(&cluster, core).await;
+        });
+    }
 }
 
 #[test]

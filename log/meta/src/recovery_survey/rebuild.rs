@@ -83,8 +83,12 @@ impl RecoverySurvey {
     }
 
     fn snapshot(&self, best: &SurvivingState, values: BTreeMap<String, Versioned>) -> Snapshot {
+        let LogId { leader_id, index } = best.last_log;
+        // These disks may have missed an earlier rebuilding, and only the clock can lead past that.
+        // No store takes an entry each microsecond.
+        let leap = LEAP.max((self.peers.host().wall_time().0 * 1000).saturating_sub(index));
         let mut registers = best.registers.clone();
-        registers.rebuild(values, LEAP);
+        registers.rebuild(values, leap);
         let voter_on = |node: NodeId| {
             let former = || best.voters.iter().copied().find(|id| id.node == node);
             self.member_on(node).or_else(former).unwrap_or(MemberId::new(node, 0))
@@ -93,9 +97,8 @@ impl RecoverySurvey {
         let voters: BTreeMap<_, _> =
             roster.map(|(&node, at)| (voter_on(node), at.clone())).collect();
 
-        let LogId { leader_id, index } = best.last_log;
-        let ballot = fence(Ballot { term: leader_id.term + LEAP, ..leader_id });
-        let last_log_id = Some(LogId::new(ballot, index + LEAP));
+        let ballot = fence(Ballot { term: leader_id.term + leap, ..leader_id });
+        let last_log_id = Some(LogId::new(ballot, index + leap));
         let last_membership = Membership::new(last_log_id, voters.into());
         let meta = SnapshotMeta { last_log_id, last_membership };
         Snapshot { meta, registers: wire::encode(&registers) }

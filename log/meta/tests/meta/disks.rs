@@ -1,7 +1,12 @@
 //! The member's file.
 
-use crate::cluster::{Cluster, for_seeds, millis};
+use std::sync::Arc;
+
 use stratum_log::{MetaStore, Swap};
+use stratum_meta::Meta;
+use stratum_types::NodeId;
+
+use crate::cluster::{Cluster, for_seeds, millis};
 
 const LOG: &str = "meta/log";
 
@@ -238,4 +243,43 @@ fn a_founding_outlasts_a_disk_that_stalls() {
             tokio::join!(biased; stalling, cluster.found(members));
         });
     }
+}
+
+/// An operator goes on without two members, and later with just those two. Then the others return.
+#[test]
+fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "old").await.unwrap();
+        let [a, b, emptied, d, e] = cluster.others(&[]);
+        let go_on_with = async |present: [u32; 2], absent: [u32; 2]| {
+            absent.iter().for_each(|&node| cluster.machine(node).lose_power());
+            cluster.machine(emptied).wipe();
+            for node in [present[0], present[1], emptied] {
+                cluster.boot(node).await;
+            }
+            cluster.sim.sleep(millis(10_000)).await;
+            cluster.rebuild(present[0]).await.unwrap();
+            cluster.until_caught_up([present[0], present[1], emptied]).await;
+        };
+        let hand_over = async |node| {
+            let handing =
+                async move |meta: Arc<Meta>| meta.hand_over_leadership(NodeId(node)).await;
+            cluster.on(node, handing).await.unwrap();
+        };
+        go_on_with([a, b], [d, e]).await;
+        for node in [a, b, a] {
+            hand_over(node).await;
+            cluster.put(node, "k", "given up").await.unwrap();
+        }
+        go_on_with([d, e], [a, b]).await;
+        cluster.put(d, "k", "acknowledged").await.unwrap();
+
+        for node in [a, b] {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=5).await;
+        hand_over(a).await;
+        assert_eq!(cluster.read(d, "k").await.unwrap().value, "acknowledged");
+    });
 }

@@ -31,7 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A cluster calls once a second on a node that it misses.
 const CALLERS_WAIT: Duration = Duration::from_millis(1500);
 
-/// On a node that is no member, and so has no log to tell it: the cluster's ID, and `grown_at`.
+/// On a node that is no member, and so has no log to tell it: the cluster's ID, and `outside_at`.
 const GROWN_PATH: &str = "grown";
 /// An empty file, whose presence keeps a node from starting.
 const FORKED_PATH: &str = "forked";
@@ -99,6 +99,8 @@ pub struct Growth {
     failure: Mutex<Option<String>>,
     /// The place in the log of the newest membership heard of in which no voter is alone.
     grown_at: Mutex<Option<u64>>,
+    /// The same, of those that were committed and did not have this node.
+    outside_at: Mutex<Option<u64>>,
     /// The place in the log of the membership in which this node's member has gone on alone.
     alone_at: Mutex<Option<u64>>,
     /// Whether this node's member is a lone voter that has not been able to confirm that it is.
@@ -126,6 +128,7 @@ impl Growth {
             saving: Arc::default(),
             failure: Mutex::default(),
             grown_at: Mutex::new(grown_at),
+            outside_at: Mutex::new(grown_at),
             alone_at: Mutex::default(),
             is_doubted: AtomicBool::new(false),
             has_forked: watch::Sender::new(false),
@@ -199,23 +202,29 @@ impl Growth {
 
     /// Sees that a node which is no member still knows of the growth after a restart.
     pub async fn keep_note(self: Arc<Self>, me: NodeId, mut views: watch::Receiver<View>) {
-        let mut written = *self.grown_at.lock();
+        let mut written = self.outside_at();
         while views.changed().await.is_ok() {
-            let (view, grown_at) = (views.borrow_and_update().clone(), *self.grown_at.lock());
-            if let Some((cluster, at)) = view.cluster.zip(grown_at)
-                && grown_at > written
+            let view = views.borrow_and_update().clone();
+            if let Some((cluster, at)) = view.cluster.zip(view.voters_since)
+                && Some(at) > written
+                && Some(at) <= *self.grown_at.lock()
                 && !view.nodes().contains(&me)
             {
+                *self.outside_at.lock() = Some(at);
                 let (disk, note) = (self.host.disk(), format!("{cluster} {at}"));
                 let writing = move || disk.replace_whole(Path::new(GROWN_PATH), note.as_bytes());
                 if self.host.unblock(writing).await.is_ok() {
-                    written = grown_at;
+                    written = Some(at);
                 } else {
                     self.host.sleep(RETRY_PAUSE).await;
                     views.mark_changed();
                 }
             }
         }
+    }
+
+    pub fn outside_at(&self) -> Option<u64> {
+        *self.outside_at.lock()
     }
 
     /// Whether nothing in this node's config, members file or data folder names another member.

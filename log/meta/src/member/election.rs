@@ -84,7 +84,7 @@ impl Member {
     /// Stands for election if a pre-vote says that this member would win. `None` if it did not.
     pub(super) async fn campaign(&self, invited_by: Option<Ballot>) -> Option<()> {
         let me = self.report().await?;
-        if me.last_log < self.gate.admission().least_electable(me.last_log)? {
+        if !self.may_elect(me.last_log, &me) {
             self.host().mark("meta.too_far_behind_to_stand");
             return None;
         }
@@ -131,7 +131,7 @@ impl Member {
     /// Gives this member's stamp to a candidate that it would vote for.
     pub(super) async fn answer_pre_vote(&self, pre_vote: PreVote) -> Option<Support> {
         let me = self.report().await?;
-        if pre_vote.last_log < self.gate.admission().least_electable(me.last_log)? {
+        if !self.may_elect(pre_vote.last_log, &me) {
             return None;
         }
         let is_free =
@@ -151,6 +151,13 @@ impl Member {
         let has_doubtful_disk =
             self.host().has_bad_disk() || self.host().disk_pace() != DiskPace::Prompt;
         Some(Support { stamp: self.gate.stamp().await, has_doubtful_disk })
+    }
+
+    /// Nobody feeds a former member, so its log never makes up for a rollback. But it has heard of a
+    /// committed entry, and a log that ends before that is not one to lead with.
+    fn may_elect(&self, log: Option<LogId>, me: &Report) -> bool {
+        self.gate.admission().least_electable(me.last_log).is_some_and(|least| log >= least)
+            && log.map(|id| id.index) >= self.growth().outside_at()
     }
 
     /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.

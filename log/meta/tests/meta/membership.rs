@@ -155,3 +155,36 @@ fn a_learner_with_the_longest_log_does_not_block_elections() {
         cluster.until_caught_up([current]).await;
     });
 }
+
+/// Two were down when they were replaced. The disks of two more go back, with full health in between.
+#[test]
+fn former_members_do_not_bring_back_the_store_that_they_had() {
+    for_seeds(0..20, 7, async |cluster| {
+        let sim = &cluster.sim;
+        cluster.found(5).await;
+        let stamp = cluster.peers(1).owner().cluster();
+        let old = [2, 3].map(|node| cluster.machine(node).copy_disk());
+        [4, 5].iter().for_each(|&node| cluster.machine(node).lose_power());
+        set_members(&cluster, &[1, 6, 7]).await.unwrap();
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        cluster.machine(3).restore_disk(&old[1]);
+        for node in [3, 4, 5] {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=7).await;
+        sim.sleep(millis(10_000)).await;
+
+        (1..=7).for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(2).restore_disk(&old[0]);
+        for node in 2..=5 {
+            cluster.boot_stamped(node, stamp).await;
+        }
+        sim.sleep(millis(10_000)).await;
+        assert!(cluster.read(2, "k").await.is_err(), "an acknowledged write is lost");
+        for node in [1, 6, 7] {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=7).await;
+        assert_eq!(cluster.read(2, "k").await.unwrap().value, "acknowledged");
+    });
+}

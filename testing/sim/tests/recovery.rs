@@ -36,6 +36,7 @@ stories!(
     recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of,
     recover_places_a_segment_however_often_its_servers_have_rebooted,
     recover_places_a_segment_by_the_boots_that_its_servers_remember,
+    recover_places_a_segment_by_the_time_of_a_store,
     recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot,
     recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one,
     recover_is_sure_of_a_segment_that_stayed_empty,
@@ -102,15 +103,6 @@ fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
 #[should_panic = "failed: of p"]
 fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice() {
     use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice as story;
-    let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// The same bug, where the same file's "A store's time" would mend it.
-#[test]
-#[should_panic = "its last writes are lost"]
-fn recover_places_a_segment_by_the_time_of_a_store() {
-    use stratum_sim::stack::recovery::recover_places_a_segment_by_the_time_of_a_store as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

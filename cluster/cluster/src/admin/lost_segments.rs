@@ -1,12 +1,13 @@
 //! Segments that the map does not account for.
 //!
 //! If no node has saved a seal, the rebuilt chain ends before it, and the later entries would be left
-//! out. Log files number their segments, but do not say where each ended. Three things show it:
+//! out. Log files number their segments, but do not say where each ended. Four things show it:
 //! - A server that joined later was told, and filled its copy up to just there.
 //! - A writer appends again whatever a seal cut off, before anything else. So its first record in
 //!   a later segment says which of its last ones had got in.
 //! - The next segment's fingerprint covers where that began. It covers its servers' incarnations
 //!   too, so it tells only if those are still known.
+//! - A [store's time](super::store_times) may show that the seal cut nothing off.
 //!
 //! Where none does, a bare log goes on from the likeliest end, since its positions would be given
 //! out again otherwise. A shard of databases stops there: a store that is further on would skip
@@ -26,6 +27,7 @@ use stratum_loglets::storage::Summary;
 use stratum_net::{Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
+use super::store_times::stamp_of;
 use crate::map::{Key, to_json};
 use crate::placement::{COPIES, majority, union, without};
 use crate::{Node, Purpose};
@@ -177,7 +179,7 @@ impl Node {
     ) -> (Chain, Option<String>) {
         let (mut chain, mut trimmed, mut caveat) = (known.clone(), known.trimmed(), None);
         let (config, none, reason) = (&known.live().config, Held::new(), "recover found it");
-        let servers = &config.servers;
+        let (servers, mut whole_before) = (&config.servers, None);
         loop {
             let live = chain.live().clone();
             let held = copies.get(&live.number).unwrap_or(&none);
@@ -208,6 +210,15 @@ impl Node {
                     start = self.find_start(empty, starts, servers, servers, recent).await;
                 }
                 end = start.map_or(end, |start| End::at(live.offset(start)));
+            }
+            // Only a shard has stores, and only there is `live` known to begin where it does.
+            if !end.is_certain && !may_guess {
+                if whole_before <= Some(live.number) {
+                    whole_before = self.kept_whole_before(log, &live, config, copies).await;
+                }
+                if whole_before > Some(live.number) {
+                    end = End::at(most(held, |it| it.tail));
+                }
             }
             // An outside engine has entries that no node does.
             let is_near = |&(&number, _): &(&SegmentNumber, _)| {
@@ -302,6 +313,43 @@ impl Node {
             likeliest: (*on_majority.unwrap_or(&tails[0])).clamp(least, greatest),
             greatest,
             is_certain,
+        }
+    }
+
+    /// A later segment, if a store [shows](super::store_times) that each from `ended` up to that one
+    /// kept all that its servers hold.
+    async fn kept_whole_before(
+        &self,
+        log: LogId,
+        ended: &Segment,
+        mapped: &LogletConfig,
+        copies: &Copies,
+    ) -> Option<SegmentNumber> {
+        let (stores, mut segment) = (self.store_times(log).await, ended.clone());
+        loop {
+            // One with no records may have been on an outside engine, and of any length.
+            let held = copies.get(&segment.number)?;
+            // A time shows that nothing was cut off, but not that nothing is missing. That takes the
+            // same witnesses as in `find_end`. One that joined later may have only a part.
+            let is_bounded = held.keys().all(|node| mapped.servers.contains(node))
+                && held.len() >= majority(mapped.servers.len())
+                && self.is_witnessed(log, &segment, mapped, held).await;
+            if !is_bounded {
+                return None;
+            }
+            let (number, start) = (segment.number + 1, segment.position(most(held, |it| it.tail)));
+            let held = copies.get(&number)?;
+            segment = Segment { number, start, config: on(held, mapped), reason: String::new() };
+            let committed = start..segment.position(most(held, |it| it.committed));
+            for &(position, time) in stores.iter().filter(|it| committed.contains(&it.0)) {
+                let (id, next) = (LogletId { log, segment: number }, segment.offset(position));
+                let holders = held.keys().copied().collect();
+                let records = self.loglets().fetch(id, holders, next..next + 1).await;
+                if records.ok().and_then(|it| stamp_of(&it.first()?.payload)) > Some(time) {
+                    self.host().mark("recover.placed_by_a_store");
+                    return Some(number);
+                }
+            }
         }
     }
 

@@ -15,6 +15,7 @@ mod recovery;
 mod room;
 mod skipping;
 mod status;
+mod store_times;
 mod strays;
 mod switching;
 mod verification;
@@ -66,6 +67,7 @@ impl Node {
             self.serve_orphan_lists(),
             self.serve_segment_lists(),
             self.serve_fingerprints(),
+            self.serve_store_times(),
         ]
     }
 

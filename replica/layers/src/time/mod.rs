@@ -108,6 +108,11 @@ impl Time {
         if position <= state.loaded.0 { state.loaded.1 } else { state.now }
     }
 
+    /// The latest of any entry that went into `view`, which must be of this layer.
+    pub fn stored_in(view: &View) -> Result<Option<WallTime>, Fault> {
+        view.get_value(NOW)
+    }
+
     fn best_known(&self) -> Option<WallTime> {
         self.stamped.notify_one();
         self.state.lock().clock.read(self.context.host().now())
@@ -232,7 +237,7 @@ impl Layer for Time {
             let (at, _): (WallTime, Addressed) = wire::decode(&value)?;
             timers.insert((at, row));
         }
-        let now = view.get_value(NOW)?.unwrap_or_default();
+        let now = Self::stored_in(view)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
         state.loaded = (view.position(), now);

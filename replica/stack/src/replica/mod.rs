@@ -36,7 +36,7 @@ pub use self::format::Format;
 pub(crate) use self::levels::{AsService, Levels, Machine, Served};
 pub use self::load::Load;
 pub use self::rebuild::Rebuild;
-pub use self::salvage::StoredState;
+pub use self::salvage::{StoredState, given_to_layers};
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
 pub use self::stuck::StuckEntry;

@@ -1,15 +1,17 @@
 //! Getting a replica across a gap in its log, after an operator has accepted the loss.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_store::{Change, Store, StoreError};
 use stratum_types::{Position, wire};
 
+use super::inbox::Ticket;
 use super::{Condition, Replica};
 use crate::state::{CURSOR, ERA, OWNERSHIP, PLAYER};
-use crate::{DatasetId, Era, Fault, Layer, LayerTxn, Ownership, Read, Tag, View};
+use crate::{DatasetId, Era, Fault, Layer, LayerTxn, Ownership, Read, Tag, View, skip};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -31,9 +33,30 @@ impl StoredState {
         let ownership = view.get_value(OWNERSHIP)?.unwrap_or_default();
         Ok(Self { position, era: view.era()?, ownership })
     }
+
+    /// What the layer `L` has in `store`, unless that is condemned or has skipped anything. It may
+    /// block.
+    pub fn unskipped_view<L: Layer>(store: &dyn Store) -> Result<Option<View>, Fault> {
+        let snapshot = store.snapshot();
+        let player = View::new(snapshot.clone(), Position::ZERO, PLAYER);
+        super::recovery::check_not_condemned(&player, false)?;
+        let position = player.get_value(CURSOR)?.unwrap_or_default();
+        let view = View::new(snapshot, position, Tag::of(L::NAME));
+        Ok(skip::stored(&player)?.is_empty().then_some(view))
+    }
+}
+
+/// What the lowest layer gets of `entry`, unless that may be nothing: a costly one can be overtaken.
+pub fn given_to_layers(entry: &[u8]) -> Option<&[u8]> {
+    let (ticket, rest) = wire::decode_prefix::<Ticket>(entry).ok()?;
+    ticket.costly_turn.is_none().then_some(rest)
 }
 
 impl Replica {
+    pub fn store_in_use(&self) -> Arc<dyn Store> {
+        self.shared.store.clone()
+    }
+
     /// Waits until this replica has played all that can be read, and says where its store is then.
     pub async fn play_out(&self) -> Result<Position, Fault> {
         let host = self.shared.peers.host();

@@ -99,14 +99,14 @@ impl Loglets {
         self.copies.storage.earlier_incarnations()
     }
 
-    /// This incarnation, and the last if its disk is proven to have lost nothing of `loglet`.
+    /// This incarnation, and an earlier one that outlasted `loglet`, if the disk has lost nothing of it.
     ///
-    /// No earlier one counts, though it is intact. In between, this node may have taken a seal's
-    /// repair on another machine, and come back without it.
+    /// No other counts, though it is intact. After it, this node may have taken a seal's repair on
+    /// another machine, and come back without that.
     pub fn intact_incarnations(&self, loglet: LogletId) -> Vec<Incarnation> {
         let (storage, now) = (&self.copies.storage, self.copies.storage.incarnation());
-        let last = storage.outlasted(loglet).map(|boot| Incarnation { boot, ..now });
-        last.into_iter().chain([now]).collect()
+        let earlier = storage.outlasted(loglet).map(|boot| Incarnation { boot, ..now });
+        earlier.into_iter().chain([now]).collect()
     }
 
     /// Some records from the start of `range`, as one of `holders` has them, committed or not.

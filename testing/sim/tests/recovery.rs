@@ -49,6 +49,7 @@ stories!(
     recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it,
     recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
+    recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -101,8 +102,8 @@ fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
 /// The same bug, in the same file's "Three of five".
 #[test]
 #[should_panic = "failed: of p"]
-fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice() {
-    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice as story;
+fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started() {
+    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

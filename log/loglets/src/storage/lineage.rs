@@ -7,12 +7,9 @@
 //! A disk that fails that test may only have been on another machine. So a second watermark, the
 //! [`Reach`], holds how far the files had come. A disk that is short of that did go back.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use stratum_host::{Disk, Host, Watermark};
-use stratum_log::{LogletId, SegmentNumber};
-use stratum_types::{BootId, DiskId, LogId};
+use stratum_types::{BootId, DiskId};
 
 use super::format::{Address, FileNumber, Listed};
 use super::state::Files;
@@ -67,24 +64,6 @@ impl Lineage {
     /// For a manifest that lists the files as they are now.
     pub fn as_of(&self, watermark: &Watermark) -> Self {
         Self { watermark: watermark.get(), ..self.clone() }
-    }
-}
-
-/// What a disk shows by itself of the boot that last had it, though it may be an older copy.
-///
-/// All that is on it was written in order. A segment has its end before the next takes a record. So
-/// if the disk has such a record, it has all that that boot had acknowledged when that end was chosen.
-/// A seal would not show that, since records are repaired after it.
-#[derive(Default)]
-pub struct Inheritance {
-    pub boot: Option<BootId>,
-    /// Each log's last that had a record, before this boot wrote any.
-    pub last_segments: BTreeMap<LogId, SegmentNumber>,
-}
-
-impl Inheritance {
-    pub fn outlasted(&self, loglet: LogletId) -> Option<BootId> {
-        self.boot.filter(|_| self.last_segments.get(&loglet.log) > Some(&loglet.segment))
     }
 }
 

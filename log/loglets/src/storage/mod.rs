@@ -9,15 +9,18 @@
 //! - `writer`, `reader` and `recovery`: the ways in, out and back.
 //! - `lineage`: how a restart proves that the disk did not go back.
 //! - `boots`: the earlier boots, proven or not, for `stratum recover` to guess from.
+//! - `outlasted`: which of them saw a segment end, for `stratum recover` to believe.
 //! - `upkeep`: preparing and freeing files and looking for damage, all off the commit path.
 
 mod boots;
 mod format;
 mod lineage;
+mod outlasted;
 mod reader;
 mod recovery;
 mod settings;
 mod shared;
+mod side_file;
 mod state;
 mod upkeep;
 mod writer;
@@ -168,10 +171,11 @@ impl Storage {
         self.shared.state.lock().lineage.intact_since.clone()
     }
 
-    /// The last boot, if this disk is proven to hold all that it put into `loglet`'s end, since it had
-    /// gone on to a later segment.
+    /// An earlier boot of which this disk is proven to hold all that it put into `loglet`'s end, since
+    /// that boot had gone on to a later segment.
     pub fn outlasted(&self, loglet: LogletId) -> Option<BootId> {
-        self.shared.state.lock().inheritance.outlasted(loglet)
+        let state = self.shared.state.lock();
+        state.outlasted.boot(loglet, state.loglet_states.summary(loglet).tail)
     }
 
     /// Those in which this disk may have served a segment, newest first. That proves nothing.

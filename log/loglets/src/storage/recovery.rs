@@ -21,7 +21,8 @@ use stratum_types::{DataOwner, DiskId};
 
 use super::boots;
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
-use super::lineage::{Inheritance, Lineage, Reach};
+use super::lineage::{Lineage, Reach};
+use super::outlasted::Outlasted;
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
@@ -107,10 +108,8 @@ impl Recovery {
         self.state.earlier = boots::remember(disk, &named, self.state.loglet_states.count());
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
-        self.state.inheritance = Inheritance {
-            boot: found.as_ref().map(|it| it.boot),
-            last_segments: self.state.loglet_states.last_segments(),
-        };
+        let last = found.as_ref().map(|it| it.boot);
+        self.state.outlasted = Outlasted::remember(disk, last, &self.state.loglet_states);
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);
         self.state.lineage = Lineage::begin(&self.host, &watermark, found, recovered);
         self.state.watermark = watermark;

@@ -11,6 +11,7 @@ use crate::model::{loglet, records};
 use crate::rig::{Rig, try_open, with_seeds};
 
 const BOOTS: &str = "log/boots";
+const OUTLASTED: &str = "log/outlasted";
 
 fn boot(rig: &Rig) -> BootId {
     rig.storage.incarnation().boot
@@ -169,4 +170,46 @@ fn whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end() {
         }
     });
     assert!(proofs.get() > 0);
+}
+
+#[test]
+fn a_boot_that_outlasted_a_segment_is_known_through_any_reboots() {
+    with_seeds(&[], async |mut rig| {
+        let (first, ended, live) = (boot(&rig), loglet(0, 0), loglet(0, 1));
+        for loglet in [ended, live, loglet(1, 2)] {
+            rig.write(records(loglet, 0..1)).await;
+        }
+        for _ in 0..20 {
+            rig.machine.lose_power();
+            let host = rig.machine.boot();
+            rig.machine.lose_power_after_disk_calls(rig.sim.below(40) as u32);
+            drop(try_open(&host, &Settings::tiny()).await);
+            rig.machine.lose_power();
+            rig.restart().await;
+            assert_eq!([ended, live].map(|it| rig.storage.outlasted(it)), [Some(first), None]);
+        }
+    });
+}
+
+/// All other files go back to before a repair, on a machine that cannot tell.
+#[test]
+fn the_file_of_outlasted_segments_proves_nothing_of_a_log_that_is_older() {
+    with_seeds(&[], async |mut rig| {
+        let (first, ended) = (boot(&rig), loglet(0, 0));
+        rig.write(records(ended, 0..30)).await;
+        let before = rig.machine.copy_disk();
+        rig.write(records(ended, 30..31)).await;
+        rig.write(records(loglet(0, 1), 0..1)).await;
+        rig.machine.lose_power();
+        rig.restart().await;
+        assert_eq!(rig.storage.outlasted(ended), Some(first));
+        rig.machine.lose_power();
+        let is_kept = |path: &Path| path == Path::new(OUTLASTED);
+        rig.machine.restore_disk(&before.with_files_of(&rig.machine.copy_disk(), is_kept));
+        for _ in 0..2 {
+            rig.restart_unchecked().await;
+            assert_eq!(rig.storage.outlasted(ended), None);
+            rig.write(records(loglet(0, 1), 0..1)).await;
+        }
+    });
 }

@@ -549,20 +549,7 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
-        if let Boots::BeforeReboots(count) = boots {
-            for _ in 0..count {
-                scene.reboot_without_members().await;
-            }
-        }
-        if boots == Boots::Forgotten {
-            scene.forget_boots().await;
-        }
-        if boots == Boots::Remembered {
-            MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
-            scene.cluster.release_all();
-        } else {
-            scene.lose_members();
-        }
+        scene.lose_members_after(boots).await;
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
         assert_eq!(is_told, boots == Boots::Forgotten, "{caveats:?}");
@@ -669,7 +656,7 @@ fn reached(recovered: &Recovered) -> Position {
 pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, 0)
+    lose_two_servers_after_a_lost_seal(sim, Boots::Remembered)
 }
 
 /// Any of the three may have gone back. But on each, the boot that served the segment has also
@@ -677,18 +664,25 @@ pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, 1)
+    lose_two_servers_after_a_lost_seal(sim, Boots::OnTheDisk)
 }
 
-/// The disks no longer show which boot wrote to the next segment.
+/// The manifests no longer show which boot wrote to the next segment.
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, 2)
+    lose_two_servers_after_a_lost_seal(sim, Boots::BeforeReboots(1))
+}
+
+/// The first start was one of e51ed8b, so nothing shows that.
+pub fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, Boots::Forgotten)
 }
 
 /// One of the two had restarted, so no fingerprint can be matched. No disk goes back.
-fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), String> {
+fn lose_two_servers_after_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         let servers = [&SECOND_FIVE[..3], &MEMBERS[1..3]].concat();
@@ -707,18 +701,10 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), S
             write(name).await;
         }
         scene.lose_saved_maps();
-        for _ in 1..reboots {
-            scene.reboot_without_members().await;
-        }
-        if reboots > 0 {
-            scene.lose_members();
-        } else {
-            MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
-            scene.cluster.release_all();
-        }
+        scene.lose_members_after(boots).await;
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
-        assert_eq!(is_told, reboots > 1, "{caveats:?}");
+        assert_eq!(is_told, boots == Boots::Forgotten, "{caveats:?}");
         scene.assert_rows().await;
     })
 }
@@ -1791,10 +1777,29 @@ impl Scene {
         self.cluster.sim.sleep(ms(3000)).await;
     }
 
+    /// With the starts that `boots` tells of.
+    async fn lose_members_after(&self, boots: Boots) {
+        if let Boots::BeforeReboots(count) = boots {
+            for _ in 0..count {
+                self.reboot_without_members().await;
+            }
+        }
+        if boots == Boots::Forgotten {
+            self.forget_boots().await;
+        }
+        if boots == Boots::Remembered {
+            MEMBERS[..3].iter().for_each(|&node| self.cluster.machine(node).wipe());
+            self.cluster.release_all();
+        } else {
+            self.lose_members();
+        }
+    }
+
     /// A start of e51ed8b after a loss of power leaves only its own boot on the disk.
     async fn forget_boots(&self) {
         self.reboot_without_members().await;
         self.lose_everywhere("log/boots");
+        self.lose_everywhere("log/outlasted");
     }
 
     /// As if the nodes had run a build that saves none.

@@ -128,12 +128,11 @@ impl LogletStates {
         used.map(|(&loglet, _)| (loglet.segment, self.summary(loglet))).collect()
     }
 
-    /// Each log's last that has ever had a record.
-    pub fn last_segments(&self) -> BTreeMap<LogId, SegmentNumber> {
-        let mut last = BTreeMap::new();
-        let used = self.loglets.iter().filter(|(_, progress)| progress.tail > Offset::ZERO);
-        last.extend(used.map(|(loglet, _)| (loglet.log, loglet.segment)));
-        last
+    /// Of the segments that have had a record here, and whose log has had one in a later segment.
+    pub fn followed_tails(&self) -> impl Iterator<Item = (LogletId, Offset)> {
+        let tails = self.loglets.iter().map(|(&loglet, progress)| (loglet, progress.tail));
+        let used = tails.filter(|&(_, tail)| tail > Offset::ZERO);
+        used.clone().zip(used.skip(1)).filter(|(it, next)| it.0.log == next.0.log).map(|(it, _)| it)
     }
 
     /// How many segments it has ever known of.

@@ -22,7 +22,8 @@ pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
 use super::format::{Chunk, FileNumber};
-use super::lineage::{Inheritance, Lineage, Reach};
+use super::lineage::{Lineage, Reach};
+use super::outlasted::Outlasted;
 
 /// `loglet_states`, `index` and `files` tell only of what is durable.
 #[derive(Default)]
@@ -34,7 +35,7 @@ pub struct State {
     pub unreadable: Index,
     pub files: Files,
     pub lineage: Lineage,
-    pub inheritance: Inheritance,
+    pub outlasted: Outlasted,
     /// The incarnations that may have served a segment, newest first. They are only guesses.
     pub earlier: Vec<Incarnation>,
     /// It is kept here so that it always agrees with `files`.

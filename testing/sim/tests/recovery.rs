@@ -50,6 +50,8 @@ stories!(
     recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice,
+    recover_takes_a_segments_end_from_two_of_three_servers,
+    recover_takes_a_local_segments_end_from_its_one_server,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -104,6 +106,16 @@ fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
 #[should_panic = "failed: of p"]
 fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started() {
     use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug: see the cost in `journal/bug-new-recover-sure-of-a-wrong-end.md`. It fails only after
+/// `recover` has said what it left out.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint() {
+    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

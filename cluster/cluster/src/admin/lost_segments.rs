@@ -405,13 +405,15 @@ impl Node {
         let memories = self.memories(LogletId { log, segment: segment.number }, servers).await;
         let is_empty = |it: &Memory| it.fingerprint.is_some() && !it.has_had_records;
         witnesses.extend(memories.iter().filter(|it| is_empty(&it.1)).map(|it| it.0));
+        let mut count = servers.len().max(held.len()).max(1);
+        // The log may have grown since the map's last segment.
+        let grown = COPIES.min(self.peers().addresses().len());
+        if count < grown && !self.had_mapped_servers(log, segment, mapped).await {
+            count = grown;
+        }
         // A server with no incarnation recorded took no appends. A segment that was found names none.
         let members = Vec::from_iter(native::incarnations(&segment.config).iter().map(|it| it.0));
-        let mut count = servers.len().max(held.len()).max(1);
-        if members.is_empty() {
-            // The log may have grown since the map's last segment.
-            count = count.max(COPIES.min(self.peers().addresses().len()));
-        } else {
+        if !members.is_empty() {
             witnesses.extend(without(servers, &members));
         }
         // Only a holder counts, since one that served a later segment on another machine is intact too.
@@ -428,6 +430,17 @@ impl Node {
         });
         witnesses.len() >= count.min(majority(count) + extra)
             && witnesses.len() - rolled_back.count() >= majority(count)
+    }
+
+    /// Whether `segment` is known to have had just the servers of `mapped`.
+    async fn had_mapped_servers(&self, log: LogId, segment: &Segment, mapped: &LogletConfig) -> bool {
+        // One that was found is made up as a native loglet that names no incarnation.
+        if segment.config.kind != native::KIND || !native::incarnations(&segment.config).is_empty() {
+            return true;
+        }
+        let (id, servers) = (LogletId { log, segment: segment.number }, &mapped.servers);
+        let named = [Segment { config: mapped.clone(), ..segment.clone() }];
+        self.find_start(id, segment.start..=segment.start, servers, servers, &named).await.is_some()
     }
 
     async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {

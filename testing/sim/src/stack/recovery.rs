@@ -709,6 +709,72 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), Str
     })
 }
 
+/// The shard has three servers, as in a cluster of three that has known other nodes. No map has the
+/// segment in question, but its own fingerprint shows that the log had not grown.
+pub fn recover_takes_a_segments_end_from_two_of_three_servers(sim: &Sim) -> Result<(), String> {
+    lose_one_of_three_servers(sim, false)
+}
+
+/// That fingerprint names a boot of the lost server too.
+pub fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_one_of_three_servers(sim, true)
+}
+
+/// It is lost after a restart, which ended the second of two segments. No disk goes back.
+fn lose_one_of_three_servers(sim: &Sim, restarts_twice: bool) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let (node, lost) = (scene.node(MEMBERS[0]), scene.cluster.machine(SECOND_FIVE[2]));
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        // A move would refuse so few.
+        let change = Change {
+            servers: Some(SECOND_FIVE[..3].into()),
+            sequencer: Some(SECOND_FIVE[0]),
+            ..Change::because("a test says so")
+        };
+        node.reconfigure(SHARD, change).await.expect("all is well");
+        scene.write_ballast("early".into()).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        if restarts_twice {
+            lost.kill();
+        } else {
+            node.reconfigure(SHARD, Change::because("a test says so")).await.expect("all run");
+        }
+        // Long enough for the seal that takes it back, and too short for a trim.
+        sim.sleep(ms(200)).await;
+        scene.write_ballast("early".into()).await;
+        lost.kill();
+        sim.sleep(ms(200)).await;
+        scene.write_last_rows_and_lose_maps(ms(1)).await;
+        lost.wipe();
+        scene.lose_members_after(Boots::Remembered).await;
+        let caveats = scene.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
+        assert_eq!(is_told, restarts_twice, "{caveats:?}");
+        scene.assert_rows().await;
+    })
+}
+
+/// A local loglet names no boots, but the map does say that it had only one server.
+pub fn recover_takes_a_local_segments_end_from_its_one_server(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        let change = || Change::because("a test says so");
+        let local = Change { kind: Some("local".into()), ..change() };
+        log().reconfigure(local).await.expect("all is well");
+        append(log(), "early".into()).await.expect("its server runs");
+        sim.sleep(ms(1000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        log().reconfigure(change()).await.expect("a majority runs");
+        let (position, text) = append(log(), "kept".into()).await.expect("its server runs");
+        scene.lose_saved_maps();
+        assert_eq!(scene.lose_members_and_recover().await.caveats, [""; 0]);
+        assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
 /// All that is left of the parent is from before it split twice. The first child has split too.
 pub fn recover_finds_the_children_that_nothing_of_their_parent_tells_of(
     sim: &Sim,

@@ -47,6 +47,7 @@ stories!(
     recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back,
     recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere,
     recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it,
+    recover_does_not_take_a_lost_server_for_empty_because_it_was_left_out,
     recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice,

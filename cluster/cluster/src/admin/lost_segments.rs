@@ -29,7 +29,7 @@ use stratum_types::{Incarnation, LogId, NodeId, Position};
 
 use super::store_times::stamp_of;
 use crate::map::{Key, to_json};
-use crate::placement::{COPIES, majority, union, without};
+use crate::placement::{COPIES, majority, union};
 use crate::{Node, Purpose};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -403,6 +403,8 @@ impl Node {
         let (servers, recorded) = (&mapped.servers, native::incarnations(mapped));
         let mut witnesses = BTreeSet::from_iter(held.keys().copied());
         let memories = self.memories(LogletId { log, segment: segment.number }, servers).await;
+        // One that the segment left out took no appends. But it may have taken a seal's repair, so it
+        // counts only as any other does.
         let is_empty = |it: &Memory| it.fingerprint.is_some() && !it.has_had_records;
         witnesses.extend(memories.iter().filter(|it| is_empty(&it.1)).map(|it| it.0));
         let mut count = servers.len().max(held.len()).max(1);
@@ -410,11 +412,6 @@ impl Node {
         let grown = COPIES.min(self.peers().addresses().len());
         if count < grown && !self.had_mapped_servers(log, segment, mapped).await {
             count = grown;
-        }
-        // A server with no incarnation recorded took no appends. A segment that was found names none.
-        let members = Vec::from_iter(native::incarnations(&segment.config).iter().map(|it| it.0));
-        if !members.is_empty() {
-            witnesses.extend(without(servers, &members));
         }
         // Only a holder counts, since one that served a later segment on another machine is intact too.
         let intact = memories.iter().filter(|(node, memory)| {

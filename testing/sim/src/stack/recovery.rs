@@ -342,6 +342,38 @@ pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_else
     })
 }
 
+/// A segment has left two servers out. They return, and a seal repairs its only entry there. They and the
+/// one that had it lose their disks.
+pub fn recover_does_not_take_a_lost_server_for_empty_because_it_was_left_out(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let (sequencer, lacking, left_out) = (SECOND_FIVE[0], &SECOND_FIVE[1..3], &SECOND_FIVE[3..]);
+        let log = || scene.node(sequencer).log(id).expect("it is there");
+        left_out.iter().for_each(|&node| scene.kill(node));
+        sim.sleep(ms(15_000)).await;
+        assert_eq!(native::incarnations(&log().chain().live().config).len(), 3);
+        let away = [&MEMBERS[3..], lacking].concat();
+        away.iter().for_each(|&node| scene.kill(node));
+        log().append("repaired".into(), |_| {});
+        sim.sleep(ms(200)).await;
+        scene.cluster.machine(sequencer).kill();
+        scene.cluster.release_all();
+        away.iter().for_each(|&node| scene.kill(node));
+        sim.next_mark("native.tail_repaired").await;
+        sim.sleep(ms(3000)).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        log().trim(position).await.expect("a majority runs");
+        scene.cluster.release_all();
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        sim.sleep(ms(3000)).await;
+        SECOND_FIVE.iter().for_each(|&node| scene.kill(node));
+        left_out.iter().chain([&sequencer]).for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
 /// The map has three servers for a log that has five. The three that had a segment's last entry are lost.
 pub fn recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew(
     sim: &Sim,

@@ -430,9 +430,15 @@ impl Node {
     }
 
     /// Whether `segment` is known to have had just the servers of `mapped`.
-    async fn had_mapped_servers(&self, log: LogId, segment: &Segment, mapped: &LogletConfig) -> bool {
+    async fn had_mapped_servers(
+        &self,
+        log: LogId,
+        segment: &Segment,
+        mapped: &LogletConfig,
+    ) -> bool {
         // One that was found is made up as a native loglet that names no incarnation.
-        if segment.config.kind != native::KIND || !native::incarnations(&segment.config).is_empty() {
+        if segment.config.kind != native::KIND || !native::incarnations(&segment.config).is_empty()
+        {
             return true;
         }
         let (id, servers) = (LogletId { log, segment: segment.number }, &mapped.servers);

@@ -349,7 +349,8 @@ pub fn recover_does_not_take_a_lost_server_for_empty_because_it_was_left_out(
 ) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let id = scene.create_bare_log_on(SECOND_FIVE).await;
-        let (sequencer, lacking, left_out) = (SECOND_FIVE[0], &SECOND_FIVE[1..3], &SECOND_FIVE[3..]);
+        let (sequencer, lacking, left_out) =
+            (SECOND_FIVE[0], &SECOND_FIVE[1..3], &SECOND_FIVE[3..]);
         let log = || scene.node(sequencer).log(id).expect("it is there");
         left_out.iter().for_each(|&node| scene.kill(node));
         sim.sleep(ms(15_000)).await;

@@ -757,16 +757,15 @@ pub fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprin
 
 /// It is lost after a restart, which ended the second of two segments. No disk goes back.
 fn lose_one_of_three_servers(sim: &Sim, restarts_twice: bool) -> Result<(), String> {
-    Scene::play(sim, 10, async |scene| {
-        let (node, lost) = (scene.node(MEMBERS[0]), scene.cluster.machine(SECOND_FIVE[2]));
+    Scene::play(sim, 11, async |scene| {
+        let (node, lost) = (scene.node(MEMBERS[0]), scene.cluster.machine(THIRD_FIVE[0]));
         node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
-        // A move would refuse so few.
         let change = Change {
-            servers: Some(SECOND_FIVE[..3].into()),
+            servers: Some([&SECOND_FIVE[..2], &THIRD_FIVE[..1]].concat()),
             sequencer: Some(SECOND_FIVE[0]),
             ..Change::because("a test says so")
         };
-        node.reconfigure(SHARD, change).await.expect("all is well");
+        scene.keep_small(SHARD, change).await;
         scene.write_ballast("early".into()).await;
         MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
         if restarts_twice {
@@ -796,7 +795,7 @@ pub fn recover_takes_a_local_segments_end_from_its_one_server(sim: &Sim) -> Resu
         let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
         let change = || Change::because("a test says so");
         let local = Change { kind: Some("local".into()), ..change() };
-        log().reconfigure(local).await.expect("all is well");
+        scene.keep_small(id, local).await;
         append(log(), "early".into()).await.expect("its server runs");
         sim.sleep(ms(1000)).await;
         MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
@@ -1819,6 +1818,16 @@ impl Scene {
         let change = Change { sequencer: Some(servers[0]), ..Change::because("a test says so") };
         node.reconfigure(id, change).await.expect("all is well");
         id
+    }
+
+    /// Takes a log of the second five down to fewer servers, which a move would refuse. Three of the five
+    /// are killed, or the controller would put it back.
+    async fn keep_small(&self, id: LogId, change: Change) {
+        let log = self.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        log.reconfigure(change).await.expect("all is well");
+        SECOND_FIVE[2..].iter().for_each(|&node| self.kill(node));
+        self.cluster.sim.sleep(ms(1000)).await;
+        assert!(log.chain().live().config.servers.len() < 5);
     }
 
     /// A server copies the newest segment first. This one is cut off when it has the entry at

@@ -757,11 +757,12 @@ pub fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprin
 
 /// It is lost after a restart, which ended the second of two segments. No disk goes back.
 fn lose_one_of_three_servers(sim: &Sim, restarts_twice: bool) -> Result<(), String> {
-    Scene::play(sim, 11, async |scene| {
-        let (node, lost) = (scene.node(MEMBERS[0]), scene.cluster.machine(THIRD_FIVE[0]));
+    Scene::play(sim, 15, async |scene| {
+        let (node, lost) = (scene.node(MEMBERS[0]), scene.cluster.machine(MEMBERS[2]));
+        scene.move_shards_to(THIRD_FIVE).await;
         node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
         let change = Change {
-            servers: Some([&SECOND_FIVE[..2], &THIRD_FIVE[..1]].concat()),
+            servers: Some([&SECOND_FIVE[..2], &MEMBERS[2..3]].concat()),
             sequencer: Some(SECOND_FIVE[0]),
             ..Change::because("a test says so")
         };
@@ -779,7 +780,6 @@ fn lose_one_of_three_servers(sim: &Sim, restarts_twice: bool) -> Result<(), Stri
         lost.kill();
         sim.sleep(ms(200)).await;
         scene.write_last_rows_and_lose_maps(ms(1)).await;
-        lost.wipe();
         scene.lose_members_after(Boots::Remembered).await;
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));

@@ -257,6 +257,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` took disks that were known to have gone back for witnesses](bug-new-recover-believed-known-rollbacks.md)
 - [`recover` believed an intact server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md)
 - [`recover` believed servers that were still copying a segment](bug-new-recover-sure-of-a-wrong-end.md)
+- [`recover` counted a lost server as a witness, because a segment had left it out](bug-new-recover-counted-a-lost-server.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)

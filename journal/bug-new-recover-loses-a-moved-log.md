@@ -20,7 +20,7 @@ Those records may be trimmed, or their writer may never have written again. But 
 That is a hash of where the segment begins, its servers, its sequencer and their boots. So `recover` tries each end that is possible, with each choice of the boots that
 the map names or that a server's disk remembers, until it has that hash. If that segment has no record, its fingerprint is tried too. And a segment with no record was empty if enough of its servers still have its fingerprint, and it is
 known not to have been on etcd. Enough is what a seal needs, here and wherever tails show an end: a majority, and one more for each rollback tolerated, unless the servers
-are still in the boots that the map names, or those were their last and [had gone on to a later segment](bug-new-recover-missed-a-repair-elsewhere.md#fix).
+are still in the boots that the map names, or those [had gone on to a later segment](#three-of-five). Last, [a store's time](#a-stores-time) may show that a seal cut nothing off.
 
 ### Boots that are kept
 The manifest names only the boots that are proven intact, so a start after a reboot dropped the others, and a second start knew nothing of them. Now a start first saves them in
@@ -48,21 +48,24 @@ Where nothing tells:
 - A bare log goes on from the likeliest end, which is what a majority holds. Its positions would be given out again otherwise, so that is no worse.
 - A shard of databases stops at that end, since a store that is further on would skip entries or apply them twice. It loses what no store had flushed.
 
-Either way the command says so. `recover_places_a_segment_whose_boots_an_old_build_has_forgotten` shows the loss, and is expected to fail.
+Either way the command says so. `recover_places_a_segment_whose_boots_an_old_build_has_forgotten` shows the loss, and is expected to fail. A store's time does not mend it, since an empty segment lies in between.
 
 ### A store's time
-**This is a fix that is left to try.** It was built, in 06ccba1e, and taken out again only because it needs a new request between nodes, and the round's last session was to begin no change of protocol.
-No other request gives a store's time.
+This was built in 06ccba1e, taken out for a session, and put back. It needs a new request between nodes, since no other gives a store's time. A node of an earlier build answers that it does not serve
+that request, and is passed over like one with no store.
 
 Suppose that each seal kept every record that its servers hold. If enough servers are left, no segment can be longer than that. It names the record that a store would apply next.
 Had a seal cut anything off, that record would lie at an earlier position, the store would have applied it, and the store's time would be at least that record's. So if the record's
 time is later, nothing was cut off, and the end is certain. This needs no boot, and took about 170 lines. The record must be known to be committed, and must reach the time layer in any case,
-as a costly one need not. The store must not be condemned, or have skipped an entry.
+as a costly one need not. The store must have a time, and must not be condemned, await an audit, or have skipped an entry.
 
-With it, `recover_places_a_segment_by_the_time_of_a_store` passed. That is now expected to fail. It also mended the last two cases [on real processes](#tests).
-It placed 18 of 100 seeds of `recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot`, and 7 of another helper's 900 random scenes, and none wrongly. It cannot help if:
+A time shows only that nothing was cut off. That nothing is *missing* rests on the witnesses, and so on every fix to them that came later. It asks the same function as an end by tails does, for each segment up to the
+store's. As there, a majority must hold records of the segment, which 06ccba1e did not ask. And it is used only where all holders are the map's servers, since one that joined later may have only a part.
+
+`recover_places_a_segment_by_the_time_of_a_store` fails without it on each of 32 seeds, and passes on those. It also mended the last two cases [on real processes](#tests).
+When it was first built it placed 18 of 100 seeds of `recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot`, and 7 of another helper's 900 random scenes, and none wrongly. It cannot help if:
 - The seal did cut a record off, or the log moved, or it is a bare log.
-- Each store's next record is trimmed, or has no later time.
+- Each store's next record is trimmed, or has no later time, or the store's node runs an earlier build.
 - A segment in between has no record. It may have been on etcd, which leaves the same fingerprint and no record on the servers. With three entries there, a store that is three
   entries short of a record would take that record for its next, by its later time, and skip those three.
 
@@ -76,11 +79,16 @@ since the seal, and a time never shows that a segment was no longer than its tai
 that served the segment, and the disk had a record of a later segment before this start, it is no copy from before that end. `recover` believes such a server, and a seal does not ask.
 That the segment is sealed would not do, since records are repaired after a seal.
 
-That is known only at the first start, which replaces the manifest. After a second, [with or without a reboot](bug-new-recover-sure-of-a-wrong-end.md#cost), or one of e51ed8b, the three are not believed. Where no fingerprint tells, a shard then loses its later
-unflushed writes, even if no disk went back. `recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice` shows that, and is expected to fail. To save that proof in a file
-was not tried: it would have to be tied to log files that may be put back without it, and it cannot help after a start of e51ed8b.
+Only the first start can see that, since it replaces the manifest. So it first saves, in `log/outlasted`, which boot outlasted each segment and what tail that boot had left. That stays true whichever files are
+put back later, and it counts only while the log's own tail is at least as far. So the file cannot vouch for log files that are older than itself. A file that is lost or damaged only costs the proof.
 
-A reboot leaves the same disk as a rollback, so to believe
+A later segment's record would not do by itself. It does not say which boot wrote it, and a server [copies the newest segment first](bug-new-recover-sure-of-a-wrong-end.md).
+
+The three are still not believed if one of them restarted before it had a later segment's record, or if its first start was one of an earlier build, which saves no such file. Where no fingerprint tells, a shard then loses its later
+unflushed writes, even if no disk went back. `recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started` shows that, and is expected to fail. No fix is possible, since the disks are then those of a server that
+[was repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md), and came back without the repair.
+
+To believe
 the three would now and then drop an entry from the middle of the log, and leave a state that the shard never had. A loss from the end, which is told of and whose records stay on
 the disks, was judged the lesser harm, though it takes one fault fewer. e51ed8b lost the same writes, as [above](#how-it-showed).
 
@@ -100,12 +108,15 @@ until boots were kept and the manifest's boot was believed. Their faults and see
 `recover_says_where_it_had_to_guess_a_position` now also removes `log/boots`, as if e51ed8b had started, since nothing would be guessed otherwise.
 `recover_places_a_segment_however_often_its_servers_have_rebooted` has 21 starts. The storage's own tests are `a_boot_that_served_is_remembered_through_any_reboots_and_proves_nothing`,
 `storage_opens_though_its_boots_are_damaged_or_cannot_be_saved` and `whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end`.
+`recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice` was expected to fail until `log/outlasted` was saved. Its faults and seeds are the same, and it now demands that there is no warning.
+It fails without that file on each of 32 seeds, and passes on those. The scenes that stand in for a start of e51ed8b now remove that file too. The storage's own tests of it are
+`a_boot_that_outlasted_a_segment_is_known_through_any_reboots` and `the_file_of_outlasted_segments_proves_nothing_of_a_log_that_is_older`.
 `recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one` failed on each of eight seeds without its part of the fix.
 `recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot` seals under writes, with a wrong clock and with disks that are lost or go back.
 
 On ten real processes, from folders of e51ed8b, with one run each. How many of 106 rows are lost depends on when the stores last flushed:
 
-| after the disaster | lost before boots were kept | now | with a store's time |
+| after the disaster | lost before boots were kept | with them | with a store's time |
 | --- | --- | --- | --- |
 | two starts, each with the machine's memory lost | 96 | 0 | 0 |
 | three of five servers are left, and have lost that memory | 100 | 0 | 0 |
@@ -113,10 +124,11 @@ On ten real processes, from folders of e51ed8b, with one run each. How many of 1
 | the server that had restarted is lost | 96 | 96 | 0 |
 
 ## Cost
-Two new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found.
+Three new requests between nodes, sent only by `recover`. A node of e51ed8b fails them, and so its segments are not found. One of 0554a2cf fails only that for a store's time.
 A fingerprint may be matched by accident: with five known boots that is one chance in 27 million for each end that is tried, and it is never over one in 16,000 for a search.
 `POST /v1/recover` has a new field, `caveats`.
-A start writes one more small file, with two syncs, if the last boot heard of a new segment. e51ed8b ignores that file.
+A start writes one more small file, with two syncs, if the last boot heard of a new segment, and another if it outlasted one. That one grows by about 15 bytes for each segment, much as the manifest does.
+e51ed8b ignores both files, and 0554a2cf the second.
 
 ## Attacked
 Run, and mended: **the log had not moved at all, and the members had only missed a seal.** The chain was extended only after a move, so all that

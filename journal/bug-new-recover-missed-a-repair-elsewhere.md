@@ -10,13 +10,13 @@ The proof covers what was acknowledged on that machine. That is enough for a sea
 kept, and any boot may take a repair.
 
 ## Fix
-A server that has restarted is believed only if the boot that the map names was its last, and had records of a later segment. That boot was then still running when the end was chosen.
+A server that has restarted is believed only if the boot that the map names had records of a later segment. That boot was then still running when the end was chosen.
 
 ## Tests
 `recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere` failed without the fix on each of eight seeds, and passes on 32.
 
 ## Cost
-[Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) are no longer believed if one of them has nothing of a later segment. Nor if one has started twice.
+[Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) are no longer believed if one of them restarted before it had anything of a later segment.
 
 ## Attacked
 Its author ran [random scenes](bug-new-recover-loses-a-moved-log.md#attacked) on it. At first the fix also believed any intact server that had records of a later segment, which took for granted

@@ -12,7 +12,7 @@ and said nothing. It took one of two more things:
 A majority was counted of the servers that the map names, so two were enough. And a server that had a record of a later segment was taken to have copied all of the ended one, in whichever boot.
 
 ## Fix
-A segment that no map has is taken to have had five servers, or as many as there are known nodes if those are fewer. And of a server's earlier boots only the last is believed, if that boot
+A segment that no map has is taken to have had five servers, or as many as there are known nodes if those are fewer. And an earlier boot of a server is believed only if that very boot
 had a record of a later segment. The lost entry cannot be brought back, but `recover` now says that it is not sure.
 
 ## Tests
@@ -28,12 +28,17 @@ The first also cuts its two servers off for longer, and lets them hear of the ch
 They run on four seeds like their neighbours, since every seed now sets the scene. A helper who did not write the fix replaced them.
 
 ## Cost
-In these cases a shard now loses its later unflushed writes unless a fingerprint or a writer shows the end, and a bare log keeps its likeliest end. `recover` says so. No disk need have gone back.
-- [Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) are not believed once one of them has started twice since the map's last segment. That used to take a reboot, or a trim.
-- Nodes that are dead or were removed count as known, as do seeds that never ran. So a cluster of three that has ever had a fourth node needs all three servers, none of which has started twice. A log of one or two
-  servers in such a cluster may never have enough.
-- A segment of the map that names no boots, such as a single node's, is counted as if no map had it.
+Nodes that are dead or were removed count as known, as do seeds that never ran. So a log of under five servers, in a cluster that has ever had more nodes, may need more of its servers than a majority. A shard then loses
+its later unflushed writes unless a fingerprint or a writer shows the end, and a bare log keeps its likeliest end. `recover` says so. No disk need have gone back.
+
+That is left only for a segment that no map has, and whose own fingerprint names a boot that is unknown. `recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint` shows it, and is expected to fail.
+The disks that are left are those of a log that grew and lost its new servers, as above. Nor can the map rule a node out: one that is drained or lost may be taken back, unknown to it.
+
+Three more costs were mended later:
+- A segment that no map has counted as one of five servers even if its own fingerprint showed the map's. `recover_takes_a_segments_end_from_two_of_three_servers` shows that.
+- So did a segment of the map that names no boots, such as a single node's. `recover_takes_a_local_segments_end_from_its_one_server` shows that. Both fail without the fix on each of 32 seeds, and pass on those.
+- [Three of five](bug-new-recover-loses-a-moved-log.md#three-of-five) were not believed once one of them had started twice.
 
 ## Attacked
 Run by that helper, and held: the two scenes above. Only read, since the simulation has no cluster of under five nodes: the known nodes are this one, the seeds, all that any surviving map has,
-and all that have called a member. So a cluster of one to four nodes that never had others counts as before. The last two costs were found by that reading.
+and all that have called a member. So a cluster of one to four nodes that never had others counts as before. The costs to small logs were found by that reading.

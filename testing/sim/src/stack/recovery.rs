@@ -305,6 +305,40 @@ pub fn recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_go
     })
 }
 
+/// The third copy of a segment's last entry is on a server that has saved its proof, and whose other log
+/// files then go back. The other two are lost.
+pub fn recover_does_not_believe_a_proof_that_is_newer_than_its_log(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let (log, machine) = (
+            || scene.node(SECOND_FIVE[0]).log(id).expect("it is there"),
+            scene.cluster.machine(SECOND_FIVE[2]),
+        );
+        append_and_trim(log()).await;
+        sim.sleep(ms(3000)).await;
+        let before = machine.copy_disk();
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        SECOND_FIVE[3..].iter().for_each(|node| sim.isolate(&node.to_string()));
+        append(log(), "missed".into()).await.expect("a majority runs");
+        scene.restart_and_take_back(SECOND_FIVE[1]).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        log().trim(position).await.expect("a majority runs");
+        // Until the connections that hold back the missed entry are closed.
+        sim.sleep(ms(10_000)).await;
+        sim.heal_all();
+        sim.sleep(ms(10_000)).await;
+        scene.lose_saved_maps();
+        SECOND_FIVE[..2].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.reboot_without_members().await;
+        machine.lose_power();
+        let goes_back = |path: &Path| path.starts_with("log") && !path.ends_with("outlasted");
+        machine.restore_disk(&machine.copy_disk().with_files_of(&before, goes_back));
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
 /// A seal makes up its majority with one that has moved to another machine. That one returns with the
 /// disk that it left on the first, which is intact. The other two lose theirs.
 pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere(
@@ -464,6 +498,25 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
         }
         [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
         scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
+/// The shard's servers run e51ed8b, which does not know the request, so no seal can be found.
+pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        let sealed =
+            scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
+        sealed.expect("a majority runs");
+        scene.write_last_rows_and_lose_maps(ms(1)).await;
+        scene.reboot_without_members().await;
+        for node in SECOND_FIVE {
+            // It takes the place of the node's own, and then none is left.
+            drop(scene.node(node).peers().serve(|_, ListSegments(_), _| {}));
+        }
+        let caveats = scene.recover().await.caveats;
+        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
+        assert!(caveats.iter().any(is_told), "{caveats:?}");
     })
 }
 

@@ -21,6 +21,13 @@ stories!(
     recover_says_what_only_a_damaged_store_had,
     recover_passes_over_a_damaged_store_that_is_further,
     recover_says_that_it_took_a_damaged_store_over_an_old_one,
+    recover_does_not_replace_an_old_store_by_a_damaged_one,
+    recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ,
+    recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit,
+    recover_takes_no_store_for_sound_whose_report_is_late,
+    recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all,
+    recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
+    recover_repeats_a_trim_that_no_map_knows_of,
     recover_finds_the_stores_that_no_map_knows_of,
     recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map,
     recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of,
@@ -76,16 +83,6 @@ stories!(
     a_store_that_cannot_be_opened_is_replaced,
     a_replica_with_no_room_for_its_store_is_replaced,
 );
-
-/// An open bug: see `journal/bug-new-recover-spread-a-damaged-store.md`. It fails only after `recover`
-/// has said that its store had met damage.
-#[test]
-#[should_panic = "the damage has spread"]
-fn recover_finds_the_sound_one_of_two_stores_that_await_an_audit() {
-    use stratum_sim::stack::recovery::recover_finds_the_sound_one_of_two_stores_that_await_an_audit as story;
-    let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
 
 /// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`. It fails only after `recover` has
 /// said what it left out.

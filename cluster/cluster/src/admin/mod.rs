@@ -1,8 +1,10 @@
 //! What an operator can ask of any node. It does the work itself, or has a node of the shard do it.
 
+mod best_store;
 mod founding;
 mod gauges;
 mod health;
+mod holes;
 mod inspection;
 mod layers;
 mod leaving;

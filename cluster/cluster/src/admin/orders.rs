@@ -162,7 +162,11 @@ impl Node {
             }
             Task::PlayOut => {
                 log()?.barrier().await.map_err(unavailable)?;
-                return Ok(replica()?.play_out().await.map_or(Done::Plainly, Done::At));
+                let Ok(position) = replica()?.play_out().await else { return Ok(Done::Plainly) };
+                if let Some(checksum) = replica()?.layer::<Checksum>() {
+                    checksum.digest_in_place(position);
+                }
+                return Ok(Done::At(position));
             }
             Task::Split(split_step) => self.run_split_step(shard, split_step).await?,
             Task::DescribeDatasets(database, datasets) => {

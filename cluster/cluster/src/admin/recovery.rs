@@ -24,13 +24,12 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::split::Fork;
 use stratum_log::{Chain, Change, MetaStore, Swap, Versioned};
 use stratum_meta::RecoverySurvey;
-use stratum_stack::{Replica, Slice};
+use stratum_stack::Slice;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::lost_splits::unfinished_split_of;
-use super::orders::{Done, Order, Task};
+use super::orders::{Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
-use crate::fleet::Census;
 use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
 use crate::map::{Key, Roll, SplitPlan};
 use crate::placement::{union, without};
@@ -46,7 +45,7 @@ pub(super) const PROBE_WAIT: Duration = Duration::from_secs(5);
 const SERVE_WAIT: Duration = Duration::from_secs(20);
 const RECOVERY_SURVEY_WAIT: Duration = Duration::from_secs(5);
 /// For nodes to open their logs and stores, once there is a MetaStore again.
-const START_WAIT: Duration = Duration::from_secs(60);
+pub(super) const START_WAIT: Duration = Duration::from_secs(60);
 const FORK_CHECK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -88,19 +87,28 @@ impl Node {
     }
 
     /// Goes on without whatever is awaited. Acknowledged writes that only it holds are lost.
-    /// It succeeds only once every shard has shown that it serves.
+    /// It succeeds only once every shard has shown that it serves, and can be read.
     pub async fn recover(&self) -> Result<Recovered, AdminError> {
+        let mut recovered = Recovered::default();
+        match self.recover_into(&mut recovered).await {
+            Ok(()) => Ok(recovered),
+            Err(why) if recovered.caveats.is_empty() => Err(why),
+            // A repeat would not find them again.
+            Err(why) => Err(unavailable(format!("{why}. Also: {}", recovered.caveats.join(". ")))),
+        }
+    }
+
+    async fn recover_into(&self, recovered: &mut Recovered) -> Result<(), AdminError> {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
         let mut gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
-        let mut caveats = Vec::new();
         if meta_store_down.is_some() {
             gaps.extend(self.find_further_losses(&gaps).await);
-            caveats = self.rebuild_meta_store(&mut gaps).await?;
+            recovered.caveats = self.rebuild_meta_store(&mut gaps).await?;
+            recovered.meta_store = true;
         }
         // No replica could play such a shard out, and skipping its entry loses far less.
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
         shards.iter().filter(is_stuck).for_each(|stuck| _ = gaps.remove(&stuck.id));
-        let mut shards = BTreeMap::new();
         while !gaps.is_empty() {
             self.adopt_stray_stores(&Vec::from_iter(gaps.keys().copied())).await?;
             let (children, others): (Vec<_>, Vec<_>) = std::mem::take(&mut gaps)
@@ -111,17 +119,18 @@ impl Node {
                     let mut found = Findings::default();
                     (shard, self.recover_shard(shard, gap, &mut found).await, found)
                 });
-                for (shard, source, found) in join_all(recoveries).await {
+                let outcomes = join_all(recoveries).await;
+                recovered.caveats.extend(outcomes.iter().flat_map(|it| it.2.caveats.clone()));
+                for (shard, source, found) in outcomes {
                     let source = source.map_err(|why| unavailable(format!("{shard}: {why}")))?;
-                    shards.insert(shard, source);
+                    recovered.shards.insert(shard, source);
                     gaps.extend(found.children.into_iter().map(|child| (child, GAP)));
-                    caveats.extend(found.caveats);
                 }
             }
-            gaps.retain(|shard, _| !shards.contains_key(shard));
+            gaps.retain(|shard, _| !recovered.shards.contains_key(shard));
         }
         self.until_all_serve().await?;
-        Ok(Recovered { meta_store: meta_store_down.is_some(), shards, caveats })
+        self.check_no_holes().await
     }
 
     async fn until_all_serve(&self) -> Result<(), AdminError> {
@@ -242,72 +251,22 @@ impl Node {
             self.add_replicas(plan.fork.child, &replicas).await?;
         }
         // A replica that comes to a fork stands there until the child is on the map.
-        let mut playing =
-            pin!(self.retry_for(START_WAIT, || self.furthest_store(shard, &replicas)));
-        let ((node, position), caveat) = loop {
+        let mut playing = pin!(self.retry_for(START_WAIT, || self.best_store(shard, &replicas)));
+        let ((node, position), caveats) = loop {
             match self.host().timeout(FORK_CHECK, &mut playing).await {
                 Ok(best) => break best?,
                 Err(_) => _ = self.record_lost_children(shard, &replicas, found).await,
             }
         };
-        // A repeat would not find it again.
-        caveat.iter().for_each(|caveat| tracing::error!("{caveat}"));
-        found.caveats.extend(caveat);
+        // A repeat would not find them again.
+        caveats.iter().for_each(|caveat| tracing::error!("{caveat}"));
+        found.caveats.extend(caveats);
         self.record_lost_children(shard, &[node], found).await?;
         self.record_orphans(shard, node, found).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
         self.until_settled(shard, &replicas).await?;
         Ok(Some((node, position)))
-    }
-
-    /// Every other store will be replaced by this one. So if it lacks entries that were trimmed, it
-    /// is not chosen over one that cannot be used just now, as after a bad read or on a full disk.
-    ///
-    /// No audit can end before the gap, and after it there is nothing to compare with. So a store
-    /// that awaits one is the second choice. Returns the caveat too.
-    async fn furthest_store(
-        &self,
-        shard: LogId,
-        nodes: &[NodeId],
-    ) -> Result<((NodeId, Position), Option<String>), AdminError> {
-        let reached = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
-        let unusable = nodes.iter().zip(&reached).find(|(_, reached)| reached.is_none());
-        let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
-        // The chain may be an old one, so an empty store is doubted even if it shows no trim.
-        let is_full = |position| position >= trimmed && position > Position::ZERO;
-        let suspects = self.awaiting_audit(shard, nodes).await;
-        let stores = || reached.iter().flatten().copied();
-        let is_sound = |node, position| is_full(position) && !suspects.contains(&node);
-        let best = stores().max_by_key(|&(node, position)| (is_sound(node, position), position));
-        let caveat = |(node, position): (NodeId, Position)| {
-            if suspects.contains(&node) {
-                return Some(format!(
-                    "{shard} goes on from the store of {node}, which has met damage and could not \
-                     be audited. Some of its rows may be wrong or missing"
-                ));
-            }
-            let (further, end) = stores().max_by_key(|it| it.1).filter(|it| it.1 > position)?;
-            Some(format!(
-                "{shard} lacks its entries from position {position} to {end}. Only the store of \
-                 {further} had them, which has met damage"
-            ))
-        };
-        match (best, unusable) {
-            (Some(best), _) if is_full(best.1) || unusable.is_none() => Ok((best, caveat(best))),
-            (_, Some((node, _))) => Err(unavailable(format!(
-                "{node} cannot use its store, which may be the last copy; mend what its log \
-                 names, or stop it and move stores/{shard} away, and give this command again"
-            ))),
-            (_, None) => Err(unavailable("no replica can use its store")),
-        }
-    }
-
-    async fn awaiting_audit(&self, shard: LogId, nodes: &[NodeId]) -> Vec<NodeId> {
-        let census = Census::take_directly(self.peers(), nodes, PROBE_WAIT).await;
-        let reports = census.reports().remove(&shard).unwrap_or_default().into_iter();
-        let says_so = |problem: &String| problem.ends_with(Replica::AWAITS_AUDIT);
-        reports.filter(|it| it.1.problem.as_ref().is_some_and(says_so)).map(|it| it.0).collect()
     }
 
     /// What splits have taken from a shard, by the map, oldest first, and the fork that it must
@@ -404,19 +363,6 @@ impl Node {
                 Swap::Done(_) => return Ok(()),
                 Swap::Lost(newer) => register = newer,
             }
-        }
-    }
-
-    /// `None` for a store that is too damaged to use.
-    async fn play_out(
-        &self,
-        shard: LogId,
-        node: NodeId,
-    ) -> Result<Option<(NodeId, Position)>, AdminError> {
-        let playing = || self.order(node, Order(shard, Task::PlayOut));
-        match self.retry_for(START_WAIT, playing).await? {
-            Done::At(position) => Ok(Some((node, position))),
-            _ => Ok(None),
         }
     }
 

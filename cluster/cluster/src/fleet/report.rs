@@ -115,14 +115,15 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
         replica.as_ref().map_or(true, |it| it.as_ref().is_some_and(Replica::lacks_room));
     let (status, has_disk_failed) = (log.status(), has_disk_failed || has_no_store);
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
+    let awaits_audit = replica.iter().flatten().any(Replica::awaits_audit);
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
-    let problem = match (status.awaiting, playing.as_ref().err()) {
-        // `recover` must hear of it, whatever the log awaits.
-        (Some(awaited), Some(why)) if why == Replica::AWAITS_AUDIT => {
-            Some(format!("{awaited}; {why}"))
+    let problem = match status.awaiting.or(playing.as_ref().err().cloned()).or(stall) {
+        // `recover` must hear of it, whatever else is awaited.
+        Some(other) if awaits_audit && other != Replica::AWAITS_AUDIT => {
+            Some(format!("{other}; {}", Replica::AWAITS_AUDIT))
         }
-        (awaited, why) => awaited.or(why.cloned()).or(stall),
+        problem => problem,
     };
     Report {
         committed: status.committed,

@@ -7,14 +7,14 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use stratum_net::{Message, Request};
+use stratum_net::{Message, Peers, Request};
 use stratum_stack::{Context, Members, Position};
 use stratum_types::NodeId;
 
 use super::Checksum;
 
 /// How long a replica is waited for that is silent or behind. One at work is waited for.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long others are waited for before a replica's state is copied on its own word.
 pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
@@ -64,7 +64,7 @@ pub(super) fn hurry(context: &Context<Checksum>, position: Position) {
 }
 
 pub(super) async fn own_digest(context: &Context<Checksum>, question: Question) -> Option<u128> {
-    ask(context, context.me(), question, PATIENCE).await
+    ask(context.peers(), context.me(), question, PATIENCE).await
 }
 
 /// Succeeds once any other replica has this one's digest: damage is not copied unless this has
@@ -80,7 +80,7 @@ pub(super) async fn seek_second_opinion(
     let is_dead = |node| context.log().is_given_up(node) && context.peers().health(node).is_down();
     let others = others.filter(|&node| !is_dead(node));
     let mut digests: FuturesUnordered<_> =
-        others.map(|node| ask(context, node, question, LONE_PATIENCE)).collect();
+        others.map(|node| ask(context.peers(), node, question, LONE_PATIENCE)).collect();
     let mut is_disputed = false;
     while let Some(digest) = digests.next().await {
         if digest == Some(mine) {
@@ -103,20 +103,20 @@ pub(super) async fn gather(
 ) -> BTreeMap<NodeId, Option<u128>> {
     let replicas = context.log().members().replicas;
     let digests =
-        join_all(replicas.iter().map(|&node| ask(context, node, question, PATIENCE))).await;
+        join_all(replicas.iter().map(|&node| ask(context.peers(), node, question, PATIENCE))).await;
     replicas.into_iter().zip(digests).collect()
 }
 
-async fn ask(
-    context: &Context<Checksum>,
+pub(super) async fn ask(
+    peers: &Peers,
     node: NodeId,
     question: Question,
     patience: Duration,
 ) -> Option<u128> {
-    let host = context.host();
+    let host = peers.host();
     let (mut give_up, mut pause) = (host.now() + patience, Duration::from_millis(10));
     while host.now() < give_up {
-        match context.peers().call(node, &question, give_up - host.now()).await {
+        match peers.call(node, &question, give_up - host.now()).await {
             Ok(DigestReply::Digest(digest)) => return Some(digest),
             Ok(DigestReply::Unknown) => return None,
             Ok(DigestReply::Working) => give_up = host.now() + patience,

@@ -13,7 +13,7 @@ use super::comparison::{DigestReply, Question, gather};
 use super::{Checksum, whole};
 
 /// Whole digests are kept, or waiting to be made, for this many positions.
-pub(super) const AUDITS_MAX: usize = 8;
+const AUDITS_MAX: usize = 8;
 /// A disk that takes longer over one part of a digest hangs, though no write may have shown it.
 const PART_TIME_MAX: Duration = Duration::from_secs(120);
 
@@ -73,6 +73,21 @@ impl LocalDigests {
         } else {
             DigestReply::Unknown
         })
+    }
+
+    /// Has the whole of `view` digested, after those that wait already.
+    pub fn queue(&self, state: &mut State, view: View) {
+        state.audits.entry(view.position()).or_insert(DigestReply::Working);
+        state.unaudited.push_back(view);
+        if state.audits.len() > AUDITS_MAX {
+            state.audits.pop_first();
+        }
+        if state.unaudited.len() > AUDITS_MAX
+            && let Some(skipped) = state.unaudited.pop_front()
+        {
+            state.audits.remove(&skipped.position());
+        }
+        self.audit_waits.notify_one();
     }
 
     pub fn is_digesting_up_to(&self, position: Position) -> bool {

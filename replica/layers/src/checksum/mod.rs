@@ -17,7 +17,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Task;
-use stratum_net::Handler;
+use stratum_net::{Handler, Peers};
 use stratum_stack::{
     Applied, Context, Entry, Fault, Layer, LayerTxn, Outcome, Position, Proposal, Read, Roles,
     Rule, View,
@@ -26,8 +26,8 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::comparison::{DigestReply, Hurry, LONE_PATIENCE, Question};
-use self::local_digests::{AUDITS_MAX, LocalDigests, State};
+use self::comparison::{DigestReply, Hurry, LONE_PATIENCE, PATIENCE, Question};
+use self::local_digests::{LocalDigests, State};
 use crate::batching::Batching;
 use crate::liveness::Liveness;
 use crate::sessions::Sessions;
@@ -138,6 +138,29 @@ impl Checksum {
         let digests = comparison::gather(context, Question::Whole(position)).await.into_iter();
         let digests = digests.map(|(node, digest)| (node, digest.map(|d| format!("{d:032x}"))));
         DigestComparison { position, digests: digests.collect() }
+    }
+
+    /// Has a store that awaits an audit digest itself, if it stands at `position`. It is for a
+    /// replica that can play no further, and so can apply no entry that would begin one.
+    pub fn digest_in_place(&self, position: Position) {
+        let context = &self.digests.context;
+        let view = context.condition().borrow().view().ok().cloned();
+        let state = &mut *self.digests.state.lock();
+        // One bad read must not be the last word.
+        if let None | Some(DigestReply::Unknown) = state.audits.get(&position)
+            && let Some(view) =
+                view.filter(|it| it.position() == position && context.is_unaudited())
+        {
+            state.audits.remove(&position);
+            state.urgent_until = state.urgent_until.max(position);
+            self.digests.queue(state, view);
+        }
+    }
+
+    /// Waits for the digest that `node` makes of its whole state at `position`, if it makes one.
+    /// `peers` must be [about](Peers::about) the shard.
+    pub async fn digest_of(peers: &Peers, node: NodeId, position: Position) -> Option<u128> {
+        comparison::ask(peers, node, Question::Whole(position), PATIENCE).await
     }
 
     /// Gives the position of an audit that is later than all that was applied before the call.
@@ -288,9 +311,11 @@ impl Layer for Checksum {
     fn load(&self, view: &View) -> Result<(), Fault> {
         let history = view.get_value(ROLLING)?.into_iter().collect();
         let state = &mut *self.digests.state.lock();
-        // A verdict that is being gathered should still show what this replica found.
-        let mut audits = std::mem::take(&mut state.audits);
-        audits.retain(|_, audit| matches!(audit, DigestReply::Digest(_)));
+        // A verdict that is being gathered should still show what this replica found. But a digest
+        // from before damage must not speak for a store that is tried again.
+        let (mut audits, is_retried) =
+            (std::mem::take(&mut state.audits), self.digests.context.is_unaudited());
+        audits.retain(|_, audit| matches!(audit, DigestReply::Digest(_)) && !is_retried);
         *state =
             State { store: state.store + 1, history, is_saved: true, audits, ..State::default() };
         self.rolled.notify_one();
@@ -314,19 +339,10 @@ impl Layer for Checksum {
 /// Its roles.
 impl Checksum {
     fn played(&self, view: &View) {
-        let mut state = self.digests.state.lock();
-        let Some(position) = state.audit_at.take() else { return };
-        state.audits.entry(position).or_insert(DigestReply::Working);
-        state.unaudited.push_back(view.clone());
-        if state.audits.len() > AUDITS_MAX {
-            state.audits.pop_first();
+        let state = &mut *self.digests.state.lock();
+        if state.audit_at.take().is_some() {
+            self.digests.queue(state, view.clone());
         }
-        if state.unaudited.len() > AUDITS_MAX
-            && let Some(skipped) = state.unaudited.pop_front()
-        {
-            state.audits.remove(&skipped.position());
-        }
-        self.digests.audit_waits.notify_one();
     }
 
     async fn examine(self: Arc<Self>) -> Result<(), String> {

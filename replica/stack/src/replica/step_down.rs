@@ -24,6 +24,11 @@ impl Replica {
         self.shared.store.is_read_overdue()
     }
 
+    /// Whether its store has met damage and was tried again, even if it is not playing now.
+    pub fn awaits_audit(&self) -> bool {
+        self.shared.is_unaudited.load(SeqCst)
+    }
+
     /// Fails while it is stepped down, or its store awaits an audit.
     pub fn check_in_service(&self) -> Result<(), Failure> {
         self.shared.check_in_service()

@@ -17,8 +17,10 @@ use stratum_store::StoreError;
 use stratum_types::{Position, wire};
 
 use super::progress::Point;
+use super::recovery::check_not_condemned;
 use super::{Condition, Replica};
-use crate::{Fault, Skip, View};
+use crate::state::{CURSOR, PLAYER};
+use crate::{Fault, Read, Skip, View};
 
 /// A command hangs if it is still running after so many checks. They are counted, and not timed, so
 /// that a pause of the whole process is no hang.
@@ -115,7 +117,14 @@ impl Replica {
 
     /// How far this replica is known to have applied, even if it is not playing now.
     pub async fn furthest_applied(&self) -> Position {
-        let stored = self.stored_position().await.unwrap_or(Position::ZERO);
+        let store = self.shared.store.clone();
+        let reading = move || {
+            // A store that has met damage counts, as it does once it is tried again.
+            let player = View::new(store.snapshot(), Position::ZERO, PLAYER);
+            check_not_condemned(&player, true).and_then(|()| player.get_value(CURSOR))
+        };
+        let stored = self.shared.peers.host().unblock(reading).await;
+        let stored: Position = stored.ok().flatten().unwrap_or_default();
         stored.max(self.shared.stuck.lock().stored_until)
     }
 

@@ -1244,10 +1244,7 @@ pub fn recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order(
 /// The damaged store is tried again in a `recover` that is cut short. Then a sound one's node starts.
 pub fn recover_prefers_a_sound_store_to_one_that_awaits_an_audit(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
-        scene.fill_shards_on(SECOND_FIVE).await;
-        scene.kill(SECOND_FIVE[0]);
-        scene.lose_three_and_damage_the_last();
-        scene.recover_until_a_store_is_retried().await;
+        scene.retry_a_damaged_store_while_a_sound_one_is_away().await;
         scene.cluster.release_all();
         let caveats = scene.recover().await.caveats;
         scene.assert_no_stray_row().await;
@@ -1278,11 +1275,13 @@ pub fn recover_says_what_only_a_damaged_store_had(sim: &Sim) -> Result<(), Strin
     })
 }
 
-/// A damaged store that has not been tried again does not tell how far it is.
+/// The damaged store has not been tried again.
 pub fn recover_passes_over_a_damaged_store_that_is_further(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.damage_the_further_store_and_lose_its_log().await;
-        scene.recover_without_the_new_rows().await;
+        let (position, caveats) = scene.recover_without_the_new_rows().await;
+        let lacks = format!("{SHARD} lacks its entries from position {position} to ");
+        assert!(caveats.iter().any(|it| it.starts_with(&lacks)), "{caveats:?}");
     })
 }
 
@@ -1292,6 +1291,7 @@ pub fn recover_says_that_it_took_a_damaged_store_over_an_old_one(sim: &Sim) -> R
         scene.damage_the_further_store(true).await;
         scene.recover_until_a_store_is_retried().await;
         scene.cluster.release_all();
+        scene.assert_refused_and_keep(SECOND_FIVE[4]).await;
         let recovered = scene.recover().await;
         let says = format!("{SHARD} goes on from the store of {}, which has met", SECOND_FIVE[4]);
         assert!(recovered.caveats.iter().any(|it| it.starts_with(&says)), "{recovered:?}");
@@ -1299,17 +1299,163 @@ pub fn recover_says_that_it_took_a_damaged_store_over_an_old_one(sim: &Sim) -> R
     })
 }
 
-/// Both stores that are left have met damage, but the first was only misread.
-pub fn recover_finds_the_sound_one_of_two_stores_that_await_an_audit(
+/// The same scene, but the operator would rather lose the new rows.
+pub fn recover_does_not_replace_an_old_store_by_a_damaged_one(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store(true).await;
+        scene.cluster.release_all();
+        scene.assert_refused_and_keep(SECOND_FIVE[0]).await;
+        scene.recover_without_the_new_rows().await;
+    })
+}
+
+/// Both stores that are left have met damage, but the first was only misread. On odd seeds the last
+/// entry is an audit, which both passed.
+pub fn recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ(
     sim: &Sim,
 ) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
+        if !sim.seed().is_multiple_of(2) {
+            scene.node(MEMBERS[0]).verify().await;
+        }
         scene.lose_three_and_damage_the_last();
         scene.report_damage(SECOND_FIVE[0]);
+        scene.assert_refused_and_keep(SECOND_FIVE[0]).await;
         let caveats = scene.recover().await.caveats;
         assert!(caveats.iter().any(|it| it.contains("has met damage")), "{caveats:?}");
         scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Three stores have met damage, and two of them were only misread. The logs of all five are lost.
+pub fn recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[2..4].iter().for_each(|&it| scene.kill(it));
+        scene.damage(SECOND_FIVE[4]);
+        SECOND_FIVE[..2].iter().for_each(|&it| scene.report_damage(it));
+        // Until the stores bear the mark.
+        sim.sleep(ms(500)).await;
+        SECOND_FIVE.iter().for_each(|&it| scene.kill(it));
+        SECOND_FIVE.iter().for_each(|&it| scene.lose_log(it));
+        SECOND_FIVE[2..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.cluster.release_all();
+        let caveats = scene.recover().await.caveats;
+        scene.assert_no_stray_row().await;
+        assert!(caveats.iter().any(|it| it.contains("the same rows as another")), "{caveats:?}");
+        scene.assert_rows().await;
+    })
+}
+
+/// The node of the damaged store is paused just as it is asked for its report.
+pub fn recover_takes_no_store_for_sound_whose_report_is_late(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.retry_a_damaged_store_while_a_sound_one_is_away().await;
+        scene.cluster.release_all();
+        let pausing = async {
+            sim.next_mark("recover.played_out").await;
+            scene.cluster.machine(SECOND_FIVE[4]).pause();
+            sim.sleep(ms(5200)).await;
+            scene.cluster.machine(SECOND_FIVE[4]).resume();
+        };
+        futures::join!(scene.recover(), pausing);
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// As if a `recover` had died between trimming the log and having a store skip the gap.
+pub fn recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.retry_a_damaged_store_while_a_sound_one_is_away().await;
+        let log = scene.node(SECOND_FIVE[4]).log(SHARD).expect("it is open");
+        log.trim(log.chain().live().start).await.expect("it was sealed");
+        drop(log);
+        scene.cluster.release_all();
+        scene.recover().await;
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Two servers were away while the log grew. One returns, and has copied only a part of that when two
+/// others lose their disks and the fifth goes back. On odd seeds more follows the hole, and on half
+/// of the seeds no map has the seals.
+pub fn recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        let (first, _) = append(log(), "first".into()).await.expect("all is well");
+        sim.sleep(ms(3000)).await;
+        let old = scene.cluster.machine(SECOND_FIVE[2]).copy_disk();
+        let is_unsaved = sim.seed() % 4 >= 2;
+        let away = [&SECOND_FIVE[3..4], if is_unsaved { &MEMBERS[3..] } else { &[] }].concat();
+        away.iter().chain(&SECOND_FIVE[4..]).for_each(|&node| scene.kill(node));
+        let mut end = first;
+        for _ in 0..4 {
+            // A server copies a mebibyte at a time.
+            end = append(log(), "x".repeat(600_000)).await.expect("a majority runs").0 + 1;
+        }
+        let mut later = None;
+        if !sim.seed().is_multiple_of(2) {
+            log().reconfigure(Change::because("a test says so")).await.expect("a majority runs");
+            later = append(log(), "later".into()).await;
+        }
+        log().reconfigure(Change::because("a test says so")).await.expect("a majority runs");
+        let copied = sim.marked("copies.backfilled") + 1 + sim.seed() % 2;
+        scene.cluster.release_all();
+        away.iter().for_each(|&node| scene.kill(node));
+        while sim.marked("copies.backfilled") < copied {
+            sim.sleep(ms(1) / 100).await;
+        }
+        SECOND_FIVE.iter().for_each(|&node| scene.kill(node));
+        SECOND_FIVE[..2].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.cluster.machine(SECOND_FIVE[2]).restore_disk(&old);
+        if is_unsaved {
+            scene.lose_saved_maps();
+        }
+        scene.lose_members();
+        sim.sleep(ms(5000)).await;
+
+        let why = scene.node(MEMBERS[4]).recover().await.expect_err("it has a hole").to_string();
+        assert!(why.contains(&format!("`stratum log trim events {end}`")), "{why}");
+        let is_named = |at| why.contains(&format!("has its entry {at},"));
+        let hole = (first.0..end.0).map(Position).find(|&at| is_named(at)).expect(&why);
+        for position in (first.0..=hole.0).map(Position) {
+            let read = sim.host().timeout(ms(5000), log().read(position, 1)).await;
+            assert_eq!(read.is_ok(), position < hole, "at {position}: {why}");
+        }
+        log().trim(end).await.expect("it serves");
+        scene.cluster.expect_health("after the trim").await;
+        if let Some((position, text)) = later {
+            assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+        }
+    })
+}
+
+/// The servers have carried it out, so they no longer have what the members' chain says is kept.
+pub fn recover_repeats_a_trim_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        let trimming = async |_: &Node| {
+            append_and_trim(log()).await;
+            let kept = append(log(), "kept".into()).await;
+            sim.sleep(ms(3000)).await;
+            scene.lose_saved_maps();
+            kept.ok_or("its servers run")
+        };
+        let (position, text) = scene.recover_after(trimming).await;
+        assert_eq!(log().bounds().await.expect("it serves"), position..position + 1);
+        assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
     })
 }
 
@@ -1643,9 +1789,32 @@ impl Scene {
 
     fn lose_three_and_damage_the_last(&self) {
         SECOND_FIVE[1..4].iter().for_each(|&it| self.cluster.machine(it).wipe());
-        let inspector = self.replica(SECOND_FIVE[4]).layer::<Inspector>();
-        inspector.expect("every stack has it").plant_stray_row();
-        self.report_damage(SECOND_FIVE[4]);
+        self.damage(SECOND_FIVE[4]);
+    }
+
+    fn damage(&self, node: NodeId) {
+        self.replica(node).layer::<Inspector>().expect("every stack has it").plant_stray_row();
+        self.report_damage(node);
+    }
+
+    async fn retry_a_damaged_store_while_a_sound_one_is_away(&self) {
+        self.fill_shards_on(SECOND_FIVE).await;
+        self.kill(SECOND_FIVE[0]);
+        self.lose_three_and_damage_the_last();
+        self.recover_until_a_store_is_retried().await;
+    }
+
+    /// `recover` must not choose between the first store and the last. The operator then does.
+    async fn assert_refused_and_keep(&self, kept: NodeId) {
+        let (sim, rivals) = (&self.cluster.sim, [SECOND_FIVE[0], SECOND_FIVE[4]]);
+        sim.sleep(ms(5000)).await;
+        let why = self.node(MEMBERS[0]).recover().await.expect_err("it cannot tell").to_string();
+        assert!(rivals.iter().all(|it| why.contains(&format!("that of {it} is at"))), "{why}");
+        // Neither store goes while the operator thinks.
+        sim.sleep(ms(60_000)).await;
+        for node in rivals.into_iter().filter(|&it| it != kept) {
+            self.replace_file(node, "store-s1", &DiskCopy::default());
+        }
     }
 
     async fn recover_until_a_store_is_retried(&self) {
@@ -1689,7 +1858,11 @@ impl Scene {
         // Until the store bears the mark. Meanwhile the emptied nodes must not copy its log.
         SECOND_FIVE[1..4].iter().for_each(|&it| self.cluster.hold_down(it, ms(2000)));
         self.cluster.sim.sleep(ms(1000)).await;
-        let (machine, empty) = (self.cluster.machine(SECOND_FIVE[4]), DiskCopy::default());
+        self.lose_log(SECOND_FIVE[4]);
+    }
+
+    fn lose_log(&self, node: NodeId) {
+        let (machine, empty) = (self.cluster.machine(node), DiskCopy::default());
         let is_log = |path: &Path| path.starts_with("log");
         machine.restore_disk(&machine.copy_disk().with_files_of(&empty, is_log));
     }

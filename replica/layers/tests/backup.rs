@@ -381,15 +381,105 @@ fn a_moment_between_such_a_rollback_and_the_next_snapshot_is_refused() {
     });
 }
 
-/// An open bug: see `journal/bug-new-backup-hole-after-a-move.md`.
 #[test]
-#[should_panic = "it is given from the lost history"]
 fn a_note_of_a_lost_history_does_not_join_a_backup_to_it() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
         let rig = gone_back_and_trimmed_to_the_archives_end(&sim, true).await;
         let recipe = rig.catalog().await.recipe(rig.rung[50]);
         assert!(recipe.is_err(), "it is given from the lost history");
+    });
+}
+
+/// The nodes that are `away` keep their stores and notes, while the others begin another history, and
+/// trim it at the archive's very end. It is written to again before the backup looks. Returns one of
+/// that history's moments.
+async fn gone_back_without(
+    rig: &mut Rig,
+    away: u32,
+    before_the_look: impl AsyncFnOnce(&mut Rig),
+) -> WallTime {
+    rig.write_for(1, 10).await;
+    rig.sim.sleep(5 * SECOND).await;
+    let (end, old) = (rig.shard.log.tail(), rig.shard.machine(away).copy_disk());
+    (1..=3).for_each(|node| rig.shard.machine(node).wipe());
+    rig.shard = TestShard::start(&rig.sim, 3, rig.stack).await;
+    rig.shard.machine(away).restore_disk(&old);
+    rig.rung.clear();
+    while rig.shard.log.tail() < end {
+        rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
+    }
+    rig.sim.sleep(5 * SECOND).await;
+    assert_eq!(rig.shard.log.trimmed(), end);
+    before_the_look(rig).await;
+    (1..=3).for_each(|node| rig.assign(node));
+    rig.write_for(1, 10).await;
+    rig.rung[50]
+}
+
+#[test]
+fn a_replica_that_was_down_throughout_does_not_join_a_backup_to_the_history_that_it_has() {
+    for leader in [1, 3] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+            let returning = async |rig: &mut Rig| {
+                rig.shard.restart(3).await;
+                rig.shard.log.set_leader(NodeId(leader));
+            };
+            let moment = gone_back_without(&mut rig, 3, returning).await;
+            assert!(
+                rig.catalog().await.recipe(moment).is_err(),
+                "it is given from the lost history"
+            );
+            rig.write_for(1, 70).await;
+            rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+        });
+    }
+}
+
+/// Its store is found out and replaced, and it loses power at any point of that.
+#[test]
+fn a_note_of_a_lost_history_does_not_outlast_its_store() {
+    for disk_calls in 0..16 {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+            let returning = async |rig: &mut Rig| {
+                // The log stays as it is trimmed, while no replica leads.
+                rig.shard.log.set_leader(NodeId(4));
+                rig.shard.restart(3).await;
+                rig.shard.machine(3).lose_power_after_disk_calls(disk_calls);
+                sim.sleep(10 * SECOND).await;
+                rig.shard.machine(3).lose_power();
+                rig.shard.restart(3).await;
+                sim.sleep(10 * SECOND).await;
+                assert_replicas_agree(&rig.shard, 3).await;
+                rig.shard.log.set_leader(NodeId(1));
+            };
+            let moment = gone_back_without(&mut rig, 3, returning).await;
+            assert!(
+                rig.catalog().await.recipe(moment).is_err(),
+                "it is given from the lost history"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_newcomer_copies_no_note_of_a_lost_history() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        let returning = async |rig: &mut Rig| {
+            rig.shard.restart(3).await;
+            rig.assign(2);
+            sim.sleep(SECOND).await;
+            rig.shard.machine(3).wipe();
+            rig.shard.restart(3).await;
+        };
+        let moment = gone_back_without(&mut rig, 3, returning).await;
+        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
     });
 }
 

@@ -148,12 +148,27 @@ impl<S: Service> Context<S> {
         Ok(())
     }
 
+    /// Waits for every layer that is on to [confirm](crate::Roles::confirms_history) that this replica's
+    /// store is of the shard's history. After more rollbacks than are tolerated, it may never be.
+    pub async fn until_history_is_confirmed(&self) {
+        let Some(levels) = self.shared.levels.get().and_then(Weak::upgrade) else {
+            return std::future::pending().await;
+        };
+        for confirm in levels.switched_on(&levels.hooks.confirm_history) {
+            confirm().await;
+        }
+    }
+
     /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which
     /// then plays on.
     pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
         let shared = self.shared.clone();
-        let installing =
-            move || checkpoint.install().map(|()| shared.is_unaudited.store(false, SeqCst));
+        let installing = move || {
+            if let Some(levels) = shared.levels.get().and_then(Weak::upgrade) {
+                levels.rewind(Position::ZERO)?;
+            }
+            checkpoint.install().map(|()| shared.is_unaudited.store(false, SeqCst))
+        };
         self.shared.rescue(installing).await
     }
 

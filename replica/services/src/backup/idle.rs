@@ -1,19 +1,29 @@
 //! The log of an idle shard is trimmed to the archive's very end, so a new leader has no entry by
 //! which to tell that the archive has this log. Each replica therefore notes the log's time there
 //! before it lets that entry go. The note is a file, since all may restart before the next shipment.
+//!
+//! A note does not name its history. It is kept only with the store that it speaks of, and believed
+//! only once that store is confirmed to be of the shard's history.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_net::{Message, Request};
+use stratum_net::{Handler, Message, Request};
 use stratum_stack::{Position, WallTime};
 use stratum_types::wire;
+use tokio::sync::watch;
 
 use super::{Backup, Job};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// After a restart of all, the others may be long in opening their stores.
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(60);
 
 /// No entry before `position` has a later time than this.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -33,45 +43,92 @@ impl Request for AskIdleNote {
     type Reply = Option<IdleNote>;
 }
 
+/// Where this replica last saw that all was shipped, under any job.
+#[derive(Default)]
+pub(super) struct IdleFile {
+    note: Mutex<Option<IdleNote>>,
+    /// Counts the store's rewinds. What was found before one is not written after it.
+    rewinds: watch::Sender<u64>,
+    /// Held while the disk is used, and so never by the control thread.
+    busy: Mutex<()>,
+}
+
 impl Backup {
-    pub(super) async fn load_idle_note(&self) {
+    /// Loads the note, or deletes it if the store may now come to other entries before its position.
+    pub(super) fn rewind_idle_note(&self, position: Position) -> io::Result<()> {
         let (disk, path) = (self.context.host().disk(), self.idle_note_path());
-        let read = self.context.host().unblock(move || disk.read_whole(&path)).await;
-        *self.idle_note.lock() = read.ok().flatten().and_then(|it| wire::decode(&it).ok());
+        let _busy = self.idle.busy.lock();
+        self.idle.rewinds.send_modify(|count| *count += 1);
+        let read = disk.read_whole(&path);
+        let note = read.iter().flatten().find_map(|it| wire::decode::<IdleNote>(it).ok());
+        let note = note.filter(|note| note.position <= position);
+        *self.idle.note.lock() = note;
+        if note.is_some() || matches!(read, Ok(None)) {
+            return Ok(());
+        }
+        match disk.remove(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| disk.sync_dir(Path::new(""))),
+        }
     }
 
     pub(super) fn has_noted_idle_at(&self, position: Position) -> bool {
-        self.idle_note.lock().is_some_and(|note| note.position == position)
+        self.idle.note.lock().is_some_and(|note| note.position == position)
     }
 
-    /// This replica must stand at `position`. If the write fails, nothing is noted.
+    /// Only if this replica stands at `position`. If the write fails, nothing is noted.
     pub(super) async fn note_idle_at(&self, job: &Job, position: Position) {
-        self.keep_idle_note(IdleNote { position, time: (job.latest_before)(position) }).await;
+        let rewinds = *self.idle.rewinds.borrow();
+        if self.context.view().is_ok_and(|view| view.position() == position) {
+            let note = IdleNote { position, time: (job.latest_before)(position) };
+            self.keep_idle_note(note, rewinds).await;
+        }
     }
 
     /// A newcomer's store may be past the trim point, and those who noted that may all be about to
     /// leave. They are still there when it first plays.
-    pub(super) async fn find_idle_note(&self) -> Option<IdleNote> {
-        let _ = self.context.condition().wait_for(|now| now.view().is_ok()).await;
-        let trimmed = self.context.log().trimmed();
-        if trimmed == Position::ZERO || self.has_noted_idle_at(trimmed) {
-            return None;
+    pub(super) async fn keep_inheriting_idle_notes(&self) {
+        let mut rewound = self.idle.rewinds.subscribe();
+        loop {
+            let _ = self.context.condition().wait_for(|now| now.view().is_ok()).await;
+            let (rewinds, trimmed) = (*rewound.borrow_and_update(), self.context.log().trimmed());
+            if trimmed > Position::ZERO
+                && !self.has_noted_idle_at(trimmed)
+                && self.context.view().is_ok_and(|view| view.position() >= trimmed)
+                && let Some(note) = self.others_idle_note(|it| it.position == trimmed).await
+            {
+                self.keep_idle_note(note, rewinds).await;
+            }
+            let _ = rewound.changed().await;
         }
-        self.others_idle_notes().await.find(|note| note.position == trimmed)
     }
 
-    pub(super) async fn inherit_idle_note(&self, note: IdleNote) {
-        if self.idle_note.lock().is_none_or(|own| own.position < note.position) {
-            self.keep_idle_note(note).await;
-        }
-    }
-
-    async fn keep_idle_note(&self, note: IdleNote) {
+    async fn keep_idle_note(&self, note: IdleNote, rewinds: u64) {
         let (disk, path) = (self.context.host().disk(), self.idle_note_path());
-        let writing = move || disk.replace_whole(&path, &wire::encode(&note));
-        if self.context.host().unblock(writing).await.is_ok() {
-            *self.idle_note.lock() = Some(note);
-        }
+        let idle = self.idle.clone();
+        let writing = move || {
+            let _busy = idle.busy.lock();
+            let is_newer = idle.note.lock().is_none_or(|own| own.position < note.position);
+            let is_same_store = *idle.rewinds.borrow() == rewinds;
+            if is_newer && is_same_store && disk.replace_whole(&path, &wire::encode(&note)).is_ok()
+            {
+                *idle.note.lock() = Some(note);
+            }
+        };
+        self.context.host().unblock(writing).await;
+    }
+
+    pub(super) fn serve_idle_note(self: Arc<Self>) -> Handler {
+        self.context.peers().clone().serve(move |_, AskIdleNote, responder| {
+            let backup = self.clone();
+            let replying = async move {
+                let trimmed = backup.context.log().trimmed();
+                let is_wanted = backup.idle.note.lock().is_some_and(|it| it.position >= trimmed);
+                let is_true = is_wanted && backup.is_history_confirmed(ANSWER_WAIT).await;
+                responder.reply(&backup.idle.note.lock().filter(|_| is_true));
+            };
+            self.context.host().spawn(replying).detach();
+        })
     }
 
     /// Whether this replica or another knows that no entry before `position` is later than `time`.
@@ -83,16 +140,29 @@ impl Backup {
         time: WallTime,
     ) -> bool {
         let shows_it = |note: IdleNote| note.position == position && note.time <= time;
-        if (job.latest_before)(position) <= time || self.idle_note.lock().is_some_and(shows_it) {
-            return true;
-        }
-        self.others_idle_notes().await.any(shows_it)
+        let knows_it =
+            || (job.latest_before)(position) <= time || self.idle.note.lock().is_some_and(shows_it);
+        // The store may be replaced meanwhile, or play on.
+        let (knew_it, rewinds) = (knows_it(), *self.idle.rewinds.borrow());
+        let is_confirmed = self.is_history_confirmed(CONFIRMATION_WAIT).await;
+        is_confirmed && (knows_it() || knew_it && *self.idle.rewinds.borrow() == rewinds)
+            || self.others_idle_note(shows_it).await.is_some()
     }
 
-    async fn others_idle_notes(&self) -> impl Iterator<Item = IdleNote> + use<> {
+    async fn is_history_confirmed(&self, wait: Duration) -> bool {
+        self.context.host().timeout(wait, self.context.until_history_is_confirmed()).await.is_ok()
+    }
+
+    async fn others_idle_note(&self, is_wanted: impl Fn(IdleNote) -> bool) -> Option<IdleNote> {
         let others = self.context.log().members().replicas;
         let ask = |&node| self.context.peers().call(node, &AskIdleNote, ANSWER_WAIT);
-        join_all(others.iter().map(ask)).await.into_iter().flatten().flatten()
+        let mut answers = FuturesUnordered::from_iter(others.iter().map(ask));
+        while let Some(answer) = answers.next().await {
+            if let Some(note) = answer.ok().flatten().filter(|&note| is_wanted(note)) {
+                return Some(note);
+            }
+        }
+        None
     }
 
     fn idle_note_path(&self) -> PathBuf {

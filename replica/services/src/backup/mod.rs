@@ -16,22 +16,20 @@ mod shipper;
 mod vault;
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
 use stratum_net::Message;
-use stratum_stack::{Context, Position, Rule, Service, WallTime};
+use stratum_stack::{Context, Position, Roles, Rule, Service, WallTime};
 use stratum_types::LogId;
 use tokio::sync::watch;
 
 pub use self::archive::{Archive, MemoryArchive};
 pub use self::catalog::{Catalog, Reach};
-use self::idle::{AskIdleNote, IdleNote};
+use self::idle::IdleFile;
 pub use self::restore::Recipe;
 use self::shipper::just_before;
 pub use self::vault::{BackupError, BackupId, Vault};
@@ -80,8 +78,7 @@ pub struct Backup {
     /// Up to where some leader has shipped this job's log, as this replica last heard since it
     /// started.
     heard_shipped: watch::Sender<Position>,
-    /// Where this replica last saw that all was shipped, under any job. It is on disk too.
-    idle_note: Mutex<Option<IdleNote>>,
+    idle: Arc<IdleFile>,
     /// While this replica leads: when the archive should next be up to date.
     due: Mutex<Option<Instant>>,
     /// Since when each other part that a restore needs has been failing.
@@ -90,9 +87,9 @@ pub struct Backup {
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (idle_note, due, held_up) = Default::default();
+        let (idle, due, held_up) = Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
-        Self { context, job: watch::Sender::new(None), heard_shipped, idle_note, due, held_up }
+        Self { context, job: watch::Sender::new(None), heard_shipped, idle, due, held_up }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -134,21 +131,16 @@ impl Backup {
     async fn keep_pinning(&self, job: &Job) {
         let told = self.heard_shipped.clone();
         let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
-        let mut finding = pin!(self.find_idle_note().fuse());
         loop {
             let shipped = *self.heard_shipped.borrow();
             let applied = self.context.view().ok().map(|view| view.position());
             let is_noted = self.has_noted_idle_at(shipped);
             let needed = if is_noted { shipped } else { just_before(shipped) };
             let _pin = applied.map(|_| self.context.pin(needed.max(self.context.log().trimmed())));
-            if applied == Some(shipped) && !is_noted {
+            if !is_noted && shipped > Position::ZERO {
                 self.note_idle_at(job, shipped).await;
             }
-            tokio::select! {
-                biased;
-                Some(note) = &mut finding => self.inherit_idle_note(note).await,
-                () = self.context.host().sleep(TICK) => {}
-            }
+            self.context.host().sleep(TICK).await;
         }
     }
 
@@ -195,12 +187,12 @@ impl Service for Backup {
     const RULES: &'static [Rule] =
         &[Rule::Needs("time", "a restore stops at the first entry whose time is after its moment")];
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.follows_rewinds(Self::rewind_idle_note);
+    }
+
     async fn run(self: Arc<Self>) {
-        self.load_idle_note().await;
-        let backup = self.clone();
-        let _serving = self.context.peers().serve(move |_, AskIdleNote, responder| {
-            responder.reply(&*backup.idle_note.lock());
-        });
+        let _serving = self.clone().serve_idle_note();
         let mut jobs = self.job.subscribe();
         loop {
             let job = jobs.borrow_and_update().clone();
@@ -208,7 +200,8 @@ impl Service for Backup {
             self.heard_shipped.send_replace(Position::ZERO);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
-                futures::join!(self.keep_pinning(job), self.ship_while_leading(job));
+                let inheriting = self.keep_inheriting_idle_notes();
+                futures::join!(self.keep_pinning(job), inheriting, self.ship_while_leading(job));
             };
             tokio::select! {
                 biased;

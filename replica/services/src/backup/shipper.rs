@@ -62,7 +62,7 @@ impl Backup {
                 // A shard that went back wrote those entries after the archive last heard of it.
                 true => {
                     self.is_older_than(job, end, catalog.last_reach()).await
-                        || ends_in_first_format(job, catalog, end).await?
+                        || position > end && ends_in_first_format(job, catalog, end).await?
                 }
                 false => self.has_last_entry_of(job, catalog, end).await?,
             };

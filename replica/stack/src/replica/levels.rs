@@ -11,7 +11,8 @@ use std::sync::atomic::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stratum_types::wire;
+use stratum_store::StoreError;
+use stratum_types::{Position, wire};
 use tokio::sync::Notify;
 
 use super::progress::Progress;
@@ -75,6 +76,10 @@ impl Levels {
     /// Those of one role's hooks whose levels are on.
     pub fn switched_on<'a, F>(&'a self, hooks: &'a [(usize, F)]) -> impl Iterator<Item = &'a F> {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
+    }
+
+    pub fn rewind(&self, position: Position) -> Result<(), StoreError> {
+        Ok(self.hooks.rewind.iter().try_for_each(|(_, rewind)| rewind(position))?)
     }
 
     /// Does the background work at this index of the hooks whenever its level is switched on.

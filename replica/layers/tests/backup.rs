@@ -173,6 +173,24 @@ fn an_archive_that_stays_down_holds_the_log_only_so_long_and_the_hole_is_refused
 }
 
 #[test]
+fn a_hole_costs_no_moment_at_which_the_shard_was_idle_before_it() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(30 * SECOND).await;
+        rig.archive.is_down.store(true, Relaxed);
+        let offered = rig.rung[49] + 25 * SECOND;
+        rig.write_for(1, 60).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
+        assert!(rig.catalog().await.windows()[0].contains(&offered));
+        rig.check_restore(offered).await;
+    });
+}
+
+#[test]
 fn only_the_leader_tells_of_a_delay_and_only_while_it_lasts() {
     let sim = Sim::new(1);
     sim.clone().run(async move {

@@ -3,7 +3,7 @@
 //! ```text
 //! s1/rows/TIME-POSITION-PART     some of a base's rows
 //! s1/base/TIME-POSITION          how many parts it has; written last
-//! s1/log/FROM-UNTIL-TIME         those entries, and a Reach
+//! s1/log/FROM-UNTIL-TIME         those entries, and a Reach; with none, what the head was before a hole
 //! s1/forks/CHILD-TIME            it gave rows to that shard, and had not yet at that time
 //! s1/head                        the latest Reach, which moves on while the shard is idle too
 //! ```
@@ -101,7 +101,7 @@ pub struct Catalog {
     pub(super) segments: Vec<Segment>,
     pub(super) forks: Vec<Fork>,
     /// Or why there is none, which matters only to a restore of the latest moment.
-    head: Result<Reach, BackupError>,
+    pub(super) head: Result<Reach, BackupError>,
 }
 
 impl Catalog {
@@ -187,6 +187,11 @@ impl Catalog {
     pub(super) fn end(&self) -> Option<Position> {
         let bases = self.bases.iter().map(|base| base.position);
         self.segments.iter().map(|segment| segment.reach.until).chain(bases).max()
+    }
+
+    /// One whose last entry is the one before `end`.
+    pub(super) fn segment_before(&self, end: Position) -> Option<Segment> {
+        self.segments.iter().copied().rfind(|it| it.from < end && it.reach.until == end)
     }
 
     /// Fails unless all of `base` is there, and the log from it to `until`.

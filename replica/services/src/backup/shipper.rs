@@ -29,6 +29,9 @@ impl Backup {
         job.vault.check().await?;
         let catalog = Catalog::read(&job.vault, job.shard).await?;
         let from = self.starting_point(job, &catalog).await?;
+        if catalog.end() != Some(from) {
+            self.keep_head(job, &catalog).await?;
+        }
         let forks = self.noted_forks(job, &catalog).await?;
         let mut latest = catalog.bases.last().copied();
         if let Some(base) = latest
@@ -79,6 +82,15 @@ impl Backup {
         Ok(just_before(position).max(trimmed))
     }
 
+    /// Only the head may show that the shard was idle since its last segment, and it is about to move
+    /// past a hole. A segment with no entries goes on showing that.
+    async fn keep_head(&self, job: &Job, catalog: &Catalog) -> Result<(), BackupError> {
+        let Ok(reach) = catalog.head else { return Ok(()) };
+        let name = Segment { from: reach.until, reach }.name(job.shard);
+        let object = job.vault.seal(&name, self.context.format(), &Vec::<Bytes>::new());
+        job.vault.put_sealed(&name, object).await
+    }
+
     /// Entries carry their time and their proposer's numbers, so one stands for all before it.
     async fn has_last_entry_of(
         &self,
@@ -86,8 +98,7 @@ impl Backup {
         catalog: &Catalog,
         end: Position,
     ) -> Result<bool, BackupError> {
-        let last = catalog.segments.iter().rfind(|segment| segment.reach.until == end);
-        let Some(segment) = last else { return Ok(false) };
+        let Some(segment) = catalog.segment_before(end) else { return Ok(false) };
         let own = self.read_log(just_before(end), 1).await?;
         match job.vault.get::<Vec<Bytes>>(&segment.name(job.shard)).await {
             Ok(entries) => Ok(entries.last() == own.first()),
@@ -171,9 +182,8 @@ async fn ends_in_first_format(
     catalog: &Catalog,
     end: Position,
 ) -> Result<bool, BackupError> {
-    let segment = catalog.segments.iter().rfind(|segment| segment.reach.until == end);
     let rows = catalog.bases.last().map(|base| base.part_name(job.shard, 0));
-    match segment.map(|segment| segment.name(job.shard)).or(rows) {
+    match catalog.segment_before(end).map(|segment| segment.name(job.shard)).or(rows) {
         Some(name) => job.vault.is_in_first_format(&name).await,
         None => Ok(false),
     }

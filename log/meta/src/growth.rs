@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use stratum_host::{Disk, Host, Instant};
 use stratum_net::Peers;
 use stratum_types::{ClusterId, DataOwner, NodeId};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::raft::{Address, MemberId, Membership};
@@ -101,6 +101,7 @@ pub struct Growth {
     grown_at: Mutex<Option<u64>>,
     /// The same, of those that were committed and did not have this node.
     outside_at: Mutex<Option<u64>>,
+    enlisted: Notify,
     /// The place in the log of the membership in which this node's member has gone on alone.
     alone_at: Mutex<Option<u64>>,
     /// Whether this node's member is a lone voter that has not been able to confirm that it is.
@@ -129,6 +130,7 @@ impl Growth {
             failure: Mutex::default(),
             grown_at: Mutex::new(grown_at),
             outside_at: Mutex::new(grown_at),
+            enlisted: Notify::new(),
             alone_at: Mutex::default(),
             is_doubted: AtomicBool::new(false),
             has_forked: watch::Sender::new(false),
@@ -203,24 +205,34 @@ impl Growth {
     /// Sees that a node which is no member still knows of the growth after a restart.
     pub async fn keep_note(self: Arc<Self>, me: NodeId, mut views: watch::Receiver<View>) {
         let mut written = self.outside_at();
-        while views.changed().await.is_ok() {
-            let view = views.borrow_and_update().clone();
-            if let Some((cluster, at)) = view.cluster.zip(view.voters_since)
-                && Some(at) > written
-                && Some(at) <= *self.grown_at.lock()
-                && !view.nodes().contains(&me)
-            {
-                *self.outside_at.lock() = Some(at);
-                let (disk, note) = (self.host.disk(), format!("{cluster} {at}"));
+        loop {
+            let kept = tokio::select! {
+                biased;
+                () = self.enlisted.notified() => None,
+                Ok(()) = views.changed() => self.outside_at(),
+            };
+            let (view, grown_at) = (views.borrow_and_update().clone(), *self.grown_at.lock());
+            let is_outside = view.voters_since <= grown_at && !view.nodes().contains(&me);
+            let outside_at = kept.max(view.voters_since.filter(|_| is_outside));
+            *self.outside_at.lock() = outside_at;
+            if outside_at != written {
+                let note = view.cluster.zip(outside_at).map(|(id, at)| format!("{id} {at}"));
+                let (disk, note) = (self.host.disk(), note.unwrap_or_default());
                 let writing = move || disk.replace_whole(Path::new(GROWN_PATH), note.as_bytes());
                 if self.host.unblock(writing).await.is_ok() {
-                    written = Some(at);
+                    written = outside_at;
                 } else {
                     self.host.sleep(RETRY_PAUSE).await;
                     views.mark_changed();
                 }
             }
         }
+    }
+
+    /// A leader or an operator wants this node as a member. What it heard before this start may be
+    /// of a history that was given up, and would then keep it from ever voting.
+    pub fn note_enlisting(&self) {
+        self.enlisted.notify_one();
     }
 
     pub fn outside_at(&self) -> Option<u64> {

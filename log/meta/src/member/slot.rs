@@ -160,6 +160,7 @@ impl MemberSlot {
             && !matches!(*self.node.standing.borrow(), Standing::Failed(_))
             && !self.node.peers.host().has_bad_disk()
         {
+            self.node.directory.growth().note_enlisting();
             responder.reply(&taken.id);
         }
     }
@@ -181,6 +182,7 @@ impl MemberSlot {
     fn replace_state(self: &Arc<Self>, (contents, confirm): Replacement) {
         let taken = self.take(Contents::blank(contents.founding, self.fresh), Admission::Full);
         if let Some(taken) = taken.filter(|taken| taken.id == contents.me) {
+            self.node.directory.growth().note_enlisting();
             let _ = taken.replace_state.try_send((contents, confirm));
         }
     }

@@ -188,3 +188,61 @@ fn former_members_do_not_bring_back_the_store_that_they_had() {
         assert_eq!(cluster.read(2, "k").await.unwrap().value, "acknowledged");
     });
 }
+
+/// Only the members are put back, so the others have heard of a place that the log no longer has.
+#[test]
+fn nodes_that_heard_of_a_history_which_was_given_up_can_become_members() {
+    for_seeds(0..10, 7, async |cluster| {
+        cluster.found(3).await;
+        let stamp = cluster.peers(1).owner().cluster();
+        let start_all = async || {
+            (1..=7).for_each(|node| cluster.machine(node).kill());
+            for node in 1..=7 {
+                cluster.boot_stamped(node, stamp).await;
+            }
+            cluster.until_caught_up(1..=7).await;
+        };
+        let old = [1, 2, 3].map(|node| (node, cluster.machine(node).copy_disk()));
+        for _ in 0..100 {
+            cluster.put(1, "k", "given up").await.unwrap();
+        }
+        set_members(&cluster, &[1, 2]).await.unwrap();
+        set_members(&cluster, &[1, 2, 3]).await.unwrap();
+        cluster.sim.sleep(millis(10_000)).await;
+        old.iter().for_each(|(node, copy)| cluster.machine(*node).restore_disk(copy));
+        start_all().await;
+
+        set_members(&cluster, &[4, 5, 6]).await.unwrap();
+        start_all().await;
+    });
+}
+
+/// The first rebuilding, with a clock that is ahead, replaces two members. Only their disks outlast
+/// it, and those are from before.
+#[test]
+fn members_that_a_lost_history_had_replaced_vote_in_a_rebuilt_store() {
+    for_seeds(0..10, 7, async |cluster| {
+        cluster.found(5).await;
+        let stamp = cluster.peers(1).owner().cluster();
+        let start = async |nodes: &[u32]| {
+            for &node in nodes {
+                cluster.boot_stamped(node, stamp).await;
+            }
+            cluster.sim.sleep(millis(10_000)).await;
+        };
+        [4, 5].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(3).wipe();
+        start(&[1, 2, 3]).await;
+        cluster.machine(1).step_wall_clock(3_600_000);
+        cluster.rebuild(1).await.unwrap();
+        cluster.until_caught_up([1, 2, 3]).await;
+        set_members(&cluster, &[1, 2, 3, 6, 7]).await.unwrap();
+        start(&[4, 5]).await;
+
+        (1..=7).for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(3).wipe();
+        start(&[3, 4, 5]).await;
+        cluster.rebuild(4).await.unwrap();
+        cluster.until_caught_up([3, 4, 5]).await;
+    });
+}

@@ -6,6 +6,7 @@
 //! seal needs to know.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,9 @@ pub(crate) struct SegmentCopy {
     received: Mutex<Offset>,
     committed: watch::Sender<Offset>,
     phase: watch::Sender<Phase>,
+    /// Whether all the stores that it took before its seal are durable. Storage cannot say: it also
+    /// calls a segment sealed once a later one is.
+    has_drained: AtomicBool,
     grew: Notify,
 }
 
@@ -66,6 +70,7 @@ impl SegmentCopy {
             received: Mutex::new(durable.tail.max(committed)),
             committed: watch::Sender::new(committed),
             phase: watch::Sender::new(phase),
+            has_drained: AtomicBool::new(phase == Phase::Sealed),
             grew: Notify::new(),
             id,
             storage,
@@ -169,10 +174,14 @@ impl SegmentCopy {
         let _unchanging = self.received.lock();
         self.enter(Phase::Sealed);
         // If a repeat took another sync, a disk that is slower than its caller's limit would never answer.
-        if self.storage.summary(self.id).sealed {
+        if self.has_drained.load(SeqCst) && self.storage.summary(self.id).sealed {
             _ = tell.send(!self.storage.has_failed());
         } else {
-            self.storage.write(Write::Seal { loglet: self.id }, |it| _ = tell.send(it.is_ok()));
+            let copy = Arc::downgrade(self);
+            self.storage.write(Write::Seal { loglet: self.id }, move |it| {
+                copy.upgrade().inspect(|copy| _ = copy.has_drained.fetch_or(it.is_ok(), SeqCst));
+                _ = tell.send(it.is_ok());
+            });
         }
         let copy = self.clone();
         async move { (durable.await == Ok(true)).then(|| copy.progress()) }

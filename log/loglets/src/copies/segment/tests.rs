@@ -95,3 +95,16 @@ fn tail_after_refused_records(seed: u64) -> Offset {
         tail
     })
 }
+
+/// Storage then calls this segment sealed too, though the copy has gone on taking stores.
+#[test]
+fn the_seal_of_a_later_segment_does_not_pass_for_this_ones() {
+    with_copy(async |copy| {
+        let later = LogletId { segment: SegmentNumber(1), ..copy.id };
+        Arc::new(SegmentCopy::load(later, copy.storage.clone(), Arc::default())).seal().await;
+        let (early, seal, repeat) = (store(&copy, 0, 2, 0), copy.seal(), copy.seal());
+        assert_eq!(repeat.await.unwrap().tail, Offset(2));
+        assert_eq!(seal.await.unwrap().tail, Offset(2));
+        assert_eq!(early.await, Ok(2));
+    });
+}

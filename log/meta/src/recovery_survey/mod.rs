@@ -190,11 +190,11 @@ impl RecoverySurvey {
 /// The newest value of each register, and of equals the last. A copy from before a rebuild is left
 /// out, since what that rebuild lost may have been made anew, at a lower version.
 fn newest_of(copies: &[&BTreeMap<String, Versioned>]) -> BTreeMap<String, Versioned> {
-    let rebuilds =
-        |copy: &BTreeMap<_, Versioned>| copy.values().map(|it| it.version.0 / LEAP).max();
-    let most = copies.iter().filter_map(|copy| rebuilds(copy)).max();
+    let top = |copy: &BTreeMap<_, Versioned>| copy.values().map(|it| it.version.0).max();
+    let least =
+        copies.iter().filter_map(|copy| top(copy)).max().map(|it| it.saturating_sub(LEAP / 2));
     let mut newest = BTreeMap::<_, Versioned>::new();
-    for (key, register) in copies.iter().copied().filter(|copy| rebuilds(copy) == most).flatten() {
+    for (key, register) in copies.iter().copied().filter(|copy| top(copy) >= least).flatten() {
         if newest.get(key).is_none_or(|held| held.version <= register.version) {
             newest.insert(key.clone(), register.clone());
         }
@@ -212,15 +212,23 @@ mod tests {
 
     use super::*;
 
+    fn copy(versions: &[(&str, u64)]) -> BTreeMap<String, Versioned> {
+        let register = |version| Versioned { version: Version(version), ..Default::default() };
+        BTreeMap::from_iter(versions.iter().map(|&(key, it)| (key.to_owned(), register(it))))
+    }
+
     #[test]
     fn a_copy_from_before_a_rebuild_brings_nothing_back() {
-        let copy = |versions: &[(&str, u64)]| {
-            let register = |version| Versioned { version: Version(version), ..Default::default() };
-            BTreeMap::from_iter(versions.iter().map(|&(key, it)| (key.to_owned(), register(it))))
-        };
         let (old, newer) = (copy(&[("kept", 1), ("lost", 1)]), copy(&[("kept", 2), ("anew", 3)]));
         assert_eq!(newest_of(&[&newer, &old]), copy(&[("kept", 2), ("lost", 1), ("anew", 3)]));
         let rebuilt = copy(&[("kept", LEAP + 1), ("anew", 1)]);
         assert_eq!(newest_of(&[&old, &rebuilt, &newer]), rebuilt);
+    }
+
+    /// A rebuild leaps by the clock, so it may leave the versions just short of any number.
+    #[test]
+    fn copies_of_one_history_all_count() {
+        let (busy, quiet) = (("busy", 7 * LEAP + 5), ("quiet", 7 * LEAP - 5));
+        assert_eq!(newest_of(&[&copy(&[busy]), &copy(&[quiet])]), copy(&[busy, quiet]));
     }
 }

@@ -15,5 +15,5 @@ No fix. One would change whom a restarted member may believe, which is a change 
 
 ## Test
 `a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back` is expected to fail. It first ran that seed, which any change of timing could have taken elsewhere.
-It now scripts the same faults on a MetaStore alone, and must fail on each of ten seeds: after a minute the rebooted member still awaits the dead one and the spare, by name.
+It now scripts the same faults on a MetaStore alone, and must fail on each of ten seeds: after 55 s the rebooted member still awaits the dead one and the spare, by name.
 Once the dead one is back, all go on and nothing is lost. `a_reboot_does_not_wait_for_a_new_member_that_reboots_too` is the same scene with the spare's disk left alone, and passes.

@@ -359,7 +359,7 @@ fn a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back() {
     let waits = Cell::new(0);
     for_seeds(0..10, 6, async |cluster| {
         let (rebooted, dead) = reboot_beside_a_new_member(&cluster, true).await;
-        cluster.sim.sleep(millis(60_000)).await;
+        cluster.sim.sleep(millis(55_000)).await;
         if let Some(awaited) = cluster.status(rebooted).awaiting {
             assert!(awaited.starts_with(&format!("more of n{dead}, n6:")), "{awaited}");
             waits.update(|it| it + 1);

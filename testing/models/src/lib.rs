@@ -18,6 +18,7 @@ pub mod growth;
 pub mod lease;
 pub mod log;
 pub mod meta_store;
+pub mod old_members;
 mod quorum;
 mod set;
 pub mod tokens;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stratum_models::{check, growth, lease, log, meta_store, tokens};
+use stratum_models::{check, growth, lease, log, meta_store, old_members, tokens};
 
 /// Searches a protocol model for a run that breaks a promise.
 #[derive(Parser)]
@@ -21,6 +21,13 @@ enum Command {
         bounds: growth::Bounds,
         #[arg(long)]
         weaken: Option<growth::Weakening>,
+    },
+    /// The same, for members that the store has gone on without.
+    OldMembers {
+        #[command(flatten)]
+        bounds: old_members::Bounds,
+        #[arg(long)]
+        weaken: Option<old_members::Weakening>,
     },
     /// The tokens that confirm a MetaStore member's proof.
     Tokens {
@@ -51,6 +58,9 @@ fn main() -> ExitCode {
             check(meta_store::MetaStore { bounds, weakening: weaken })
         }
         Command::Growth { bounds, weaken } => check(growth::Growth { bounds, weakening: weaken }),
+        Command::OldMembers { bounds, weaken } => {
+            check(old_members::OldMembers { bounds, weakening: weaken })
+        }
         Command::Tokens { bounds, weaken } => check(tokens::Tokens { bounds, weakening: weaken }),
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),

@@ -37,4 +37,5 @@ mod growth;
 mod lease;
 mod log;
 mod meta_store;
+mod old_members;
 mod tokens;

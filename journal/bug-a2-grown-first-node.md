@@ -62,6 +62,7 @@ start again once that node has stopped.
 restarted; in the other it grew, and was then put back to that moment. The node reads the same bytes in both, and hears the same silence.
 So it acts alike in both, and if it never serves, no cluster of one can restart by itself. Only something off that machine can tell it.
 Listing the five in its `seeds` does so, if the config is not put back as well.
+A later helper tested that argument, and it holds. The machine's watermarks could tell if it stayed up, but a whole machine that goes back has lost those too.
 
 **Held.**
 - Run: the simulation `troubled-growth`, which is `growth` with every fault that loses no data while it grows. 300 seeds passed.

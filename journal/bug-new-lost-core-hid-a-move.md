@@ -32,7 +32,7 @@ It is new for two that were away for three to ten seconds, which e51ed8b had not
 the member has collected its new tokens.
 
 ## What is left
-After `stratum recover` without two of the core, those two may return while the third goes back to before it, and the rest are down. They are then the whole core, and go on
+After `stratum recover` without two of the core, those two may return while the third goes back to before it and reboots, and the rest are down. They are then the whole core, and go on
 with the old store until another member answers. What they acknowledge meanwhile is lost. It takes only one old disk, though one from across a recovery.
 `a_core_that_an_operator_went_on_without_does_not_go_on_when_it_returns` shows it, and is expected to fail.
 
@@ -41,6 +41,9 @@ they merely lost power at that instant, they would have the very same, and [prom
 has them serve: three are enough, "however they restarted, if they had been serving without the others". So it did at e51ed8b. Whatever `recover` might write is on the two that are
 down, or goes back with the third. So it could only refuse until it has reached the disk of a second of the core, and then it is no way on when those are gone for good, as
 [the runbook](../docs/runbook.md) promises. To demand an empty node in place of one does not help: the old disk can return all the same, and would only be counted as a second rollback.
+
+A helper who had no part in this tested that argument. It holds if the third's machine reboots: the disks, the memories and who answers are then the same, and the clocks show only a longer outage.
+A file outside the data folder would help only until the whole machine goes back. With no reboot it did not hold, and [that is mended](bug-new-old-core-on-a-running-machine.md).
 
 ## Attacked
 Its author ran a temporary variant of `no_write_is_forgotten_while_the_quorums_shift`, which moved a member before or after the narrowing, wiped the rest of its

@@ -42,3 +42,7 @@ Three more costs were mended later:
 ## Attacked
 Run by that helper, and held: the two scenes above. Only read, since the simulation has no cluster of under five nodes: the known nodes are this one, the seeds, all that any surviving map has,
 and all that have called a member. So a cluster of one to four nodes that never had others counts as before. The costs to small logs were found by that reading.
+
+**The replacements were checked by a helper who wrote neither them nor the fix: they are as strict, and catch more.** The last assertion and the lost disks are the same. On seeds 0 to 31, each
+new test fails on all 32 without its half of the fix, and passes with it. There the survivors' files had the later entry and not the one before, which is the bug. The first versions showed that on 4 seeds and on none.
+In each of their 34 other failures, with the fix or without, no disk had the later entry, and the one before was there. So four seeds of the new tests ask for more than 32 of the old.

@@ -344,3 +344,24 @@ fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of
         assert_eq!(cluster.read(d, "k").await.unwrap().value, "acknowledged");
     });
 }
+
+#[test]
+fn a_rebuilding_leaps_ahead_though_its_clock_is_decades_off() {
+    const YEAR: i64 = 365 * 24 * 3600 * 1000;
+    for_seeds(0..5, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "v").await.unwrap();
+        for years in [-50, 250, -200] {
+            let before = cluster.read(1, "k").await.unwrap().version;
+            cluster.machine(1).step_wall_clock(years * YEAR);
+            (3..=5).for_each(|node| cluster.machine(node).wipe());
+            for node in 3..=5 {
+                cluster.boot(node).await;
+            }
+            cluster.sim.sleep(millis(10_000)).await;
+            cluster.rebuild(1).await.unwrap();
+            cluster.until_caught_up(1..=5).await;
+            assert!(cluster.read(2, "k").await.unwrap().version > before + 1_000_000);
+        }
+    });
+}

@@ -1,0 +1,28 @@
+# An old core went on, though a machine had seen the store go on without it
+
+## How it showed
+By testing the arguments that [two](bug-new-lost-core-hid-a-move.md#what-is-left) [known issues](bug-new-core-given-up-in-error.md#what-is-left) cannot be mended, and then in the simulation. Both rest on a reboot.
+But the old MetaStore served just the same if the last of the core had its folder put back on a machine that stayed up. That does not look like a loss of power.
+
+## Cause
+The machine knew only that the file had gone back, and a core outlasts one such member. It could not tell whether what the file lacked had been committed.
+
+## Fix
+**This tightens the restart rule**, with no new message. A third watermark holds the index of the entry that the member last applied. If the best log of its poll has a core and ends before that,
+the member waits until a longer log answers, or all the voters have. The rest of the core are no majority without it.
+
+## Tests
+`a_core_that_an_operator_went_on_without_does_not_go_on_if_a_machine_saw_that` and `a_core_that_was_given_up_does_not_go_on_if_a_machine_saw_the_store_go_on` lost the write without the fix.
+`one_of_the_core_may_go_back_in_mid_write_on_a_machine_that_stays_up` holds it to its cost.
+
+The model `old_members` came after the code. It breaks with `OutdatedCoreGoesOn`, and `AppendedCounts` shows why the entry must have been applied. No log is refused that has every committed entry (228,072 states).
+Its polls are whole, and it applies an entry as it is committed.
+
+## Cost
+One more file in `/dev/shm`, which older builds ignore, and a store to memory for each entry.
+
+## What is left
+The two known issues: that machine reboots too, or the node comes back on another. The model shows that as `MachineForgets`. The same holds if it ran an older build, or goes back before it has applied anything of the new store.
+
+## Attacked
+Only by its author's [random scenes](attacking-the-meta-store.md).

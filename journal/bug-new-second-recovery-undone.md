@@ -1,0 +1,27 @@
+# A second recovery was undone by nodes of the first
+
+## How it showed
+By reading, and then in the simulation. An operator recovered without two members, and later with just those two and an empty node. When the others returned, their MetaStore replaced the one that served on 7 of 20 seeds,
+and acknowledged writes were lost. On 6 more, a member never caught up. No disk had gone back. On five real processes the shard then stopped on every node, in one of two runs.
+
+## Cause
+A rebuilding added a billion to the term, the index and the versions of the best disk. Two that began from the same disks came to about the same place, so the earlier could look the newer. e51ed8b has the same leap.
+
+## Fix
+The index leaps to the wall clock's microseconds if that is further, and the rest leap as far.
+
+## Tests
+`members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it` lost the write without the fix. In `a_rebuilding_leaps_ahead_though_its_clock_is_decades_off` the clock is 50 years behind, 200 ahead, and right again.
+On real processes the returning nodes now raise [their alarm](../docs/runbook.md#lost-entries), and the other three serve on.
+
+## Cost
+After `recover` the MetaStore's term, which status and `meta_term` show, is about 2 × 10<sup>15</sup>. A double still counts that exactly. Versions and revisions stay among the nodes, as 64 bits.
+
+## What is left
+- The second recovery must be given on this build, with a clock that is past that of the first. Else it leaps as before.
+- **A shard's positions still leap by a fixed gap**, so both recoveries use the same. A node of the first is stopped by its log files, which contradict the chain, or by a store that is past the log's end. With neither, its store plays on
+  in the other history, and gives wrong rows until the checksum layer notices. That took 5 s. [`store_of_an_earlier_recovery`](../testing/defects/store_of_an_earlier_recovery.py) shows it, and is expected to fail.
+  It was found in the round's last half hour, and **no fix was tried**. One is left to try: to let the gap follow the clock too. Rows' versions, etcd's revisions and zxids would then follow it, and clients see those.
+
+## Attacked
+Only by its author's [random scenes](attacking-the-meta-store.md), which had not found the bug.

@@ -258,6 +258,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` believed an intact server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md)
 - [`recover` believed servers that were still copying a segment](bug-new-recover-sure-of-a-wrong-end.md)
 - [`recover` counted a lost server as a witness, because a segment had left it out](bug-new-recover-counted-a-lost-server.md)
+- [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)

@@ -24,7 +24,7 @@ use stratum_log::{
 };
 use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
-use stratum_net::{Handler, Message, Request};
+use stratum_net::{CallError, Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
 use super::store_times::stamp_of;
@@ -129,7 +129,15 @@ impl Node {
         let live = |shard| Some((shard, map.chains.get(&shard)?.live().number));
         let logs = shards.into_iter().filter_map(live);
         let recent = Vec::from_iter(map.chains.values().map(|chain| chain.live().clone()));
-        for (shard, copies) in self.find_copies(logs.collect()).await {
+        let (found, unheard) = self.survey_copies(logs.collect()).await;
+        if !unheard.is_empty() {
+            caveats.push(format!(
+                "{} did not list their segments, being slow or of an earlier build. If no map had \
+                 a log's last seal, the later entries that only they hold are left out",
+                Vec::from_iter(unheard.iter().map(NodeId::to_string)).join(", ")
+            ));
+        }
+        for (shard, copies) in found {
             let (chain, Some(mut record)) = (&map.chains[&shard], map.shards.get(&shard).cloned())
             else {
                 continue;
@@ -156,14 +164,31 @@ impl Node {
         &self,
         logs: Vec<(LogId, SegmentNumber)>,
     ) -> BTreeMap<LogId, Copies> {
+        self.survey_copies(logs).await.0
+    }
+
+    /// The same, and the nodes that run and yet did not say.
+    async fn survey_copies(
+        &self,
+        logs: Vec<(LogId, SegmentNumber)>,
+    ) -> (BTreeMap<LogId, Copies>, Vec<NodeId>) {
         let (request, mut found) = (ListSegments(logs), BTreeMap::<_, Copies>::new());
         let ask = async |&node| (node, self.peers().call(node, &request, ANSWER_WAIT).await);
+        let mut unheard = Vec::new();
         for (node, held) in join_all(self.all_nodes().await.iter().map(ask)).await {
+            // A blank node does not serve the request either, but it is not sound and holds nothing.
+            if let Err(CallError::Unhandled(_) | CallError::TimedOut(_)) = held
+                && !request.0.is_empty()
+                && !self.peers().health(node).is_down()
+                && self.is_sound(node, ANSWER_WAIT).await
+            {
+                unheard.push(node);
+            }
             for (log, number, summary) in held.into_iter().flatten() {
                 found.entry(log).or_default().entry(number).or_default().insert(node, summary);
             }
         }
-        found
+        (found, unheard)
     }
 
     /// `known` with all of `copies` that can be placed, and then an empty segment on the servers

@@ -467,6 +467,25 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
     })
 }
 
+/// The shard's servers run e51ed8b, which does not know the request, so no seal can be found.
+pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        let sealed =
+            scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
+        sealed.expect("a majority runs");
+        scene.write_last_rows_and_lose_maps(ms(1)).await;
+        scene.reboot_without_members().await;
+        for node in SECOND_FIVE {
+            // It takes the place of the node's own, and then none is left.
+            drop(scene.node(node).peers().serve(|_, ListSegments(_), _| {}));
+        }
+        let caveats = scene.recover().await.caveats;
+        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
+        assert!(caveats.iter().any(is_told), "{caveats:?}");
+    })
+}
+
 /// What `recover` asks every node.
 #[derive(Serialize, Deserialize)]
 struct ListSegments(Vec<(LogId, SegmentNumber)>);

@@ -1,7 +1,13 @@
 //! The member's file.
 
-use crate::cluster::{Cluster, for_seeds, millis};
+use std::sync::Arc;
+use std::time::Duration;
+
 use stratum_log::{MetaStore, Swap};
+use stratum_meta::Meta;
+use stratum_types::NodeId;
+
+use crate::cluster::{Cluster, for_seeds, millis};
 
 const LOG: &str = "meta/log";
 
@@ -198,24 +204,22 @@ fn an_operator_rebuilds_the_store_from_one_member_and_the_absent_catch_up_later(
 /// A few such syncs in a row exceed the time limits that an election or a write begins with.
 #[test]
 fn slow_disks_cost_only_time() {
-    for sync in [900, 1500, 2500].map(millis) {
+    write_restart_and_elect_with_syncs_of(&[900, 1500, 2500]);
+}
+
+#[test]
+fn disks_so_slow_that_they_all_seem_to_hang_cost_only_time() {
+    write_restart_and_elect_with_syncs_of(&[3500, 5500, 8000]);
+}
+
+fn write_restart_and_elect_with_syncs_of(milliseconds: &[u64]) {
+    for sync in milliseconds.iter().copied().map(millis) {
         for_seeds(0..10, 5, async |cluster| {
             let leader = cluster.found(5).await;
             let [dead, restarted, a, b] = cluster.others(&[leader]);
             (1..=5)
                 .for_each(|node| cluster.machine(node).set_disk_latency(sync..sync + millis(50)));
-            let write_through = async |node, value: &'static str| {
-                let began = cluster.sim.elapsed();
-                loop {
-                    let writing = cluster.on(node, async move |meta| {
-                        meta.swap("k", meta.read("k").await?.version, value.into()).await
-                    });
-                    match writing.await {
-                        Ok(Swap::Done(_)) => break,
-                        other => assert!(cluster.sim.elapsed() - began < sync * 50, "{other:?}"),
-                    }
-                }
-            };
+            let write_through = |node, value| write_within(&cluster, node, value, sync * 50);
             write_through(a, "before").await;
             cluster.boot(restarted).await;
             write_through(restarted, "after a restart").await;
@@ -224,6 +228,68 @@ fn slow_disks_cost_only_time() {
             write_through(b, "after two deaths").await;
         });
     }
+}
+
+async fn write_within(cluster: &Cluster, node: u32, value: &'static str, limit: Duration) {
+    let began = cluster.sim.elapsed();
+    loop {
+        let writing = cluster.on(node, async move |meta| {
+            meta.swap("k", meta.read("k").await?.version, value.into()).await
+        });
+        match writing.await {
+            Ok(Swap::Done(_)) => break,
+            other => assert!(cluster.sim.elapsed() - began < limit, "{value}: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_crawls_is_waited_for_if_it_completes_the_majority() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        let [dead, also_dead, crawling, restarted, a] = cluster.others(&[]);
+        cluster.machine(crawling).set_disk_latency(millis(5000)..millis(6000));
+        [dead, also_dead].into_iter().for_each(|node| cluster.machine(node).kill());
+        write_within(&cluster, a, "after two deaths", millis(120_000)).await;
+        cluster.boot(restarted).await;
+        write_within(&cluster, a, "after a restart", millis(240_000)).await;
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_alone_crawls_is_replaced_and_then_holds_no_write_up() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, ..] = cluster.others::<4>(&[leader]);
+        cluster.machine(leader).set_disk_latency(millis(5000)..millis(6000));
+        cluster.until("another leads", || cluster.leader(a) != leader).await;
+        for _ in 0..100 {
+            cluster.sim.sleep(millis(700)).await;
+            let began = cluster.sim.elapsed();
+            cluster.put(a, "k", "v").await.unwrap();
+            assert!(cluster.sim.elapsed() - began < millis(1000));
+        }
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_again_just_after_a_thaw_is_replaced_as_soon() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, ..] = cluster.others::<4>(&[leader]);
+        (1..=5).for_each(|node| cluster.machine(node).set_disk_hung(true));
+        cluster.sim.sleep(millis(20_000)).await;
+        (1..=5).for_each(|node| cluster.machine(node).set_disk_hung(false));
+        cluster.sim.sleep(millis(6000)).await;
+        assert_eq!(cluster.leader(a), leader);
+        cluster.machine(leader).set_disk_hung(true);
+        let took = cluster.until("another leads", || cluster.leader(a) != leader).await;
+        assert!(took < millis(5500), "{took:?}");
+        cluster.put(a, "later", "heard").await.unwrap();
+        let watch = cluster.meta(leader).watch("later");
+        let took = cluster.until("its own watches go on", || watch.borrow().value == "heard").await;
+        assert!(took < millis(1000), "{took:?}");
+    });
 }
 
 #[test]
@@ -238,4 +304,43 @@ fn a_founding_outlasts_a_disk_that_stalls() {
             tokio::join!(biased; stalling, cluster.found(members));
         });
     }
+}
+
+/// An operator goes on without two members, and later with just those two. Then the others return.
+#[test]
+fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "old").await.unwrap();
+        let [a, b, emptied, d, e] = cluster.others(&[]);
+        let go_on_with = async |present: [u32; 2], absent: [u32; 2]| {
+            absent.iter().for_each(|&node| cluster.machine(node).lose_power());
+            cluster.machine(emptied).wipe();
+            for node in [present[0], present[1], emptied] {
+                cluster.boot(node).await;
+            }
+            cluster.sim.sleep(millis(10_000)).await;
+            cluster.rebuild(present[0]).await.unwrap();
+            cluster.until_caught_up([present[0], present[1], emptied]).await;
+        };
+        let hand_over = async |node| {
+            let handing =
+                async move |meta: Arc<Meta>| meta.hand_over_leadership(NodeId(node)).await;
+            cluster.on(node, handing).await.unwrap();
+        };
+        go_on_with([a, b], [d, e]).await;
+        for node in [a, b, a] {
+            hand_over(node).await;
+            cluster.put(node, "k", "given up").await.unwrap();
+        }
+        go_on_with([d, e], [a, b]).await;
+        cluster.put(d, "k", "acknowledged").await.unwrap();
+
+        for node in [a, b] {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=5).await;
+        hand_over(a).await;
+        assert_eq!(cluster.read(d, "k").await.unwrap().value, "acknowledged");
+    });
 }

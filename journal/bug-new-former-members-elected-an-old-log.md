@@ -10,18 +10,21 @@ By reading, e51ed8b does the same.
 
 ## Fix
 **This tightens the rule of elections**, with no new message. A node that is no member already kept [a note](bug-a2-grown-first-node.md#attacked) of the newest membership that it had heard of. That is now only ever a committed one.
-It neither stands with a log that ends before that entry, nor supports a candidate that does.
+It neither stands with a log that ends before that entry, nor supports a candidate that does. It drops the note when a leader enlists it, or an operator rebuilds the store on it.
 
 ## Tests
 `former_members_do_not_bring_back_the_store_that_they_had` lost the write without the fix.
 
-The model `old_members` came after the code. It breaks with `FormerMemberVotes` and with `NoNote`. No log is refused that has every committed entry (3,222,077 states).
+The model `old_members` came after the code. It breaks with `FormerMemberVotes` and with `NoNote`. No log is refused that has every committed entry (619,586 states).
 
 ## Cost
-If an operator puts the whole cluster back but for a node that is no member, that node's note is ahead of the store. Made a member, it supports nobody until the log has passed that entry. Put it back too, or empty it (reasoned, not run).
+None that is known.
 
 ## What is left
-A former member that runs an older build votes as before.
+- A former member that runs an older build votes as before.
+- A node that is enlisted again has no note, and its old log, until it is fed. If the store is moved back to several such nodes and they are cut off just then, one rollback that was never made up for can still elect an old log.
+  The model shows that as `EnlistedIsNotFed`. It has no test of the code.
 
 ## Attacked
-Only by its author's [random scenes](attacking-the-meta-store.md), which had not found the bug.
+Another helper **broke it**. The note outlived its history, as when only the members were put back, or a second recovery leapt less far than the first. A store that was then moved to such nodes had no leader for good. The model has no such history.
+That is why the note is dropped: `nodes_that_heard_of_a_history_which_was_given_up_can_become_members` and `members_that_a_lost_history_had_replaced_vote_in_a_rebuilt_store` failed without that.

@@ -12,7 +12,7 @@ The index leaps to the wall clock's microseconds if that is further, and the res
 
 ## Tests
 `members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it` lost the write without the fix. In `a_rebuilding_leaps_ahead_though_its_clock_is_decades_off` the clock is 50 years behind, 200 ahead, and right again.
-On real processes the returning nodes now raise [their alarm](../docs/runbook.md#lost-entries), and the other three serve on.
+On real processes the returning nodes now raise [their alarm](../docs/runbook.md#lost-entries), and the other three serve on. In a cluster with three nodes of e51ed8b, those followed the new term, and one of them recovered again from it.
 
 ## Cost
 After `recover` the MetaStore's term, which status and `meta_term` show, is about 2 × 10<sup>15</sup>. A double still counts that exactly. Versions and revisions stay among the nodes, as 64 bits.
@@ -21,7 +21,7 @@ After `recover` the MetaStore's term, which status and `meta_term` show, is abou
 - The second recovery must be given on this build, with a clock that is past that of the first. Else it leaps as before.
 - **A shard's positions still leap by a fixed gap**, so both recoveries use the same. A node of the first is stopped by its log files, which contradict the chain, or by a store that is past the log's end. With neither, its store plays on
   in the other history, and gives wrong rows until the checksum layer notices. That took 5 s. [`store_of_an_earlier_recovery`](../testing/defects/store_of_an_earlier_recovery.py) shows it, and is expected to fail.
-  It was found in the round's last half hour, and **no fix was tried**. One is left to try: to let the gap follow the clock too. Rows' versions, etcd's revisions and zxids would then follow it, and clients see those.
+  It was found in the round's last half hour, and **no fix was tried**. One is left to try: to let the gap follow the clock too. Rows' versions, etcd's revisions and zxids would then follow it, and clients see those. Shards that were made after each recovery would still share their IDs.
 
 ## Attacked
 Only by its author's [random scenes](attacking-the-meta-store.md), which had not found the bug.

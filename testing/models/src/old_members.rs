@@ -39,6 +39,8 @@ pub enum Weakening {
     FormerMemberVotes,
     /// It forgets at a restart that it is one.
     NoNote,
+    /// It is wanted back, and so drops its note, but is cut off before it is fed. That can happen.
+    EnlistedIsNotFed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +48,7 @@ pub enum Step {
     Propose { member: u8 },
     GoOn { holders: Set },
     Heal,
+    Enlist { member: u8 },
     Restart { member: u8, is_rolled_back: bool, is_rebooted: bool },
     Poll { member: u8, answers: Set },
     Elect { candidate: u8, voters: Set },
@@ -109,7 +112,8 @@ impl OldMembers {
     }
 
     fn propose(&self, state: &mut State, member: u8) -> Option<()> {
-        require(state.committed == Log::Old && !state.member(member).is_polling)?;
+        require(self.bounds.narrow && state.committed == Log::Old)?;
+        require(!state.member(member).is_polling)?;
         state.member(member).log = Log::Proposed;
         if self.has(Weakening::AppendedCounts) {
             state.member(member).applied = Log::Proposed;
@@ -140,6 +144,16 @@ impl OldMembers {
         }
     }
 
+    /// The store wants a former member back, which drops its note.
+    fn enlist(&self, state: &mut State, member: u8) -> Option<()> {
+        require(state.member(member).outside_at == Log::New)?;
+        state.member(member).outside_at = Log::Old;
+        if !self.has(Weakening::EnlistedIsNotFed) {
+            state.member(member).log = Log::New;
+        }
+        Some(())
+    }
+
     fn restart(&self, state: &mut State, id: u8, goes_back: bool, reboots: bool) -> Option<()> {
         spend(&mut state.restarts)?;
         require(!goes_back || *state.gone_back.get_or_insert(id) == id)?;
@@ -155,7 +169,8 @@ impl OldMembers {
         if goes_back || self.has(Weakening::NoNote) {
             member.outside_at = Log::Old;
         }
-        if reboots {
+        // Only a core heeds its machines.
+        if reboots || !self.bounds.narrow {
             member.applied = Log::Old;
         }
         Some(())
@@ -202,7 +217,7 @@ impl Model for OldMembers {
         steps.push(Step::Heal);
         steps.extend(majorities().map(|holders| Step::GoOn { holders }));
         for member in 0..SERVERS as u8 {
-            steps.push(Step::Propose { member });
+            steps.extend([Step::Propose { member }, Step::Enlist { member }]);
             for is_rolled_back in [false, true] {
                 let restart = |is_rebooted| Step::Restart { member, is_rolled_back, is_rebooted };
                 steps.extend([false, true].map(restart));
@@ -220,6 +235,7 @@ impl Model for OldMembers {
             Step::Propose { member } => self.propose(&mut next, member)?,
             Step::GoOn { holders } => self.go_on(&mut next, holders)?,
             Step::Heal => self.heal(&mut next),
+            Step::Enlist { member } => self.enlist(&mut next, member)?,
             Step::Restart { member, is_rolled_back, is_rebooted } => {
                 self.restart(&mut next, member, is_rolled_back, is_rebooted)?
             }

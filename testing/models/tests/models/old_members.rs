@@ -9,5 +9,6 @@ cases! { OldMembers:
     former_members = Bounds { narrow: false, restarts: 4 } => {
         former_member_votes: FormerMemberVotes breaks NO_OLD_LEADER,
         no_note: NoNote breaks NO_OLD_LEADER,
+        enlisted_is_not_fed: EnlistedIsNotFed breaks NO_OLD_LEADER,
     }
 }

@@ -230,6 +230,11 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)
 - [A ZooKeeper Connect that landed late took the session back](bug-new-late-connect.md)
 - [One client's longest writes, on many shards, ended a node](bug-new-long-writes-on-many-shards.md)
+- [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
+- [Former members of the MetaStore brought back the store that they had](bug-new-former-members-elected-an-old-log.md)
+- [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
+- [A split that began during `recover` left its child down (open)](bug-new-split-during-recovery.md)
+- [Random scenes against the MetaStore and the log](attacking-the-meta-store.md)
 - [A core that was given up hid a move to another machine](bug-new-lost-core-hid-a-move.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
 - [New: the search of the MetaStore's model missed runs by chance](bug-new-model-search-missed-runs.md)
@@ -258,6 +263,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` believed an intact server that had been repaired on another machine](bug-new-recover-missed-a-repair-elsewhere.md)
 - [`recover` believed servers that were still copying a segment](bug-new-recover-sure-of-a-wrong-end.md)
 - [`recover` counted a lost server as a witness, because a segment had left it out](bug-new-recover-counted-a-lost-server.md)
+- [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)

@@ -176,9 +176,11 @@ impl Node {
         let ask = async |&node| (node, self.peers().call(node, &request, ANSWER_WAIT).await);
         let mut unheard = Vec::new();
         for (node, held) in join_all(self.all_nodes().await.iter().map(ask)).await {
+            // A blank node does not serve the request either, but it is not sound and holds nothing.
             if let Err(CallError::Unhandled(_) | CallError::TimedOut(_)) = held
-                && !self.peers().health(node).is_down()
                 && !request.0.is_empty()
+                && !self.peers().health(node).is_down()
+                && self.is_sound(node, ANSWER_WAIT).await
             {
                 unheard.push(node);
             }

@@ -102,9 +102,9 @@ impl Member {
             return Err(absent(voters).collect());
         }
         // A core that lacks a committed entry is an old one, which the store has gone on without.
-        let applied = self.storage.last_applied().get();
+        let applied = self.storage.last_applied();
         let is_outdated = Narrowing::of(membership.membership()).is_some()
-            && reports.iter().all(|report| report.last_log.map(|id| id.index) < applied);
+            && reports.iter().all(|report| applied.is_missing_from(report.last_log));
         if is_outdated && !voters.iter().all(|&id| answers(id)) {
             return Err(absent(voters).collect());
         }

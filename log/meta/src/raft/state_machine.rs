@@ -46,7 +46,7 @@ impl StateMachine {
 
     fn apply_entry(&mut self, entry: Entry) -> Option<Swap> {
         self.applied.last_log_id = Some(entry.log_id);
-        self.storage.last_applied().set(entry.log_id.index);
+        self.storage.last_applied().set(entry.log_id);
         self.entries_since_snapshot += 1;
         match entry.payload {
             EntryPayload::Blank => None,

@@ -9,10 +9,10 @@ use std::sync::Arc;
 pub use contents::{Change, Contents, Founding, Snapshot, Tokens};
 pub use file::{Loaded, check_format, load};
 use parking_lot::Mutex;
-use stratum_host::{Host, Watermark};
+use stratum_host::Host;
 use tokio::sync::{Notify, oneshot};
 
-use self::file::LogFile;
+use self::file::{LastApplied, LogFile};
 use crate::raft::Membership;
 
 /// Of those that compaction has taken out of the log.
@@ -36,7 +36,7 @@ struct State {
     rewrite: bool,
     /// `None` once the disk has failed.
     waiters: Option<Vec<Waiter>>,
-    last_applied: Watermark,
+    last_applied: LastApplied,
 }
 
 impl Storage {
@@ -59,9 +59,8 @@ impl Storage {
         [&state.past_memberships[..], &state.contents.memberships()].concat()
     }
 
-    /// The index of the entry that this member last applied on this machine, whatever has become of
-    /// its file since. It is known from the first flush on.
-    pub fn last_applied(&self) -> Watermark {
+    /// It is known from the first flush on.
+    pub fn last_applied(&self) -> LastApplied {
         self.state.lock().last_applied.clone()
     }
 

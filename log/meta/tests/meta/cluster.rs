@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use stratum_host::Host;
 use stratum_host::sim::{Sim, SimMachine};
-use stratum_log::{MetaError, MetaStore, Swap, Versioned};
+use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
 use stratum_meta::{AdminError, Meta, Settings, Status};
 use stratum_net::{Identity, Peers};
 use stratum_types::{BootId, ClusterId, DiskId, Incarnation, NodeId};
@@ -171,6 +172,14 @@ impl Cluster {
             Ok(())
         })
         .await
+    }
+
+    /// Cuts the leader off, and has it append twenty entries that it cannot commit.
+    pub async fn write_in_vain(&self, leader: u32) {
+        self.sim.isolate(&name(leader));
+        let swap = async |meta: Arc<Meta>| meta.swap("i", Version::ZERO, "v".into()).await;
+        let outcomes = join_all((0..20).map(|_| self.on(leader, swap))).await;
+        assert!(outcomes.iter().all(Result::is_err));
     }
 
     /// Waits until `holds`, and returns how long that took.

@@ -417,6 +417,29 @@ fn a_core_that_was_given_up_does_not_go_on_if_a_machine_saw_the_store_go_on() {
     });
 }
 
+/// Its leader was cut off in mid-write, so its log is longer than that of the store that went on.
+#[test]
+fn entries_that_were_never_committed_do_not_make_an_old_core_look_new() {
+    for_seeds(0..20, 3, async |cluster| {
+        let mistaken = cluster.found(3).await;
+        let [kept, away] = cluster.others(&[mistaken, 4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        cluster.write_in_vain(mistaken).await;
+        let [old, own] = [kept, mistaken].map(|node| cluster.machine(node).copy_disk());
+        cluster.machine(mistaken).wipe();
+        cluster.sim.heal_all();
+        cluster.machine(away).resume();
+        cluster.boot(mistaken).await;
+        cluster.sim.next_mark("meta.core_given_up").await;
+        cluster.machine(mistaken).restore_disk(&own);
+        cluster.sim.sleep(millis(2_000)).await;
+        cluster.put(kept, "j", "acknowledged").await.unwrap();
+        cluster.machine(away).lose_power();
+        cluster.machine(kept).restore_disk(&old);
+        check_that_the_old_core_waits(&cluster, &[kept, mistaken], &[away]).await;
+    });
+}
+
 #[test]
 fn a_core_that_an_operator_went_on_without_does_not_go_on_if_a_machine_saw_that() {
     for_seeds(0..20, 5, async |cluster| {

@@ -86,7 +86,9 @@ impl Member {
     /// Stands for election if a pre-vote says that this member would win. `None` if it did not.
     pub(super) async fn campaign(&self, invited_by: Option<Ballot>) -> Option<()> {
         let me = self.report().await?;
-        if !self.may_elect(me.last_log, &me) {
+        if me.last_log < self.gate.admission().least_electable(me.last_log)?
+            || self.is_outlived(&me)
+        {
             self.host().mark("meta.too_far_behind_to_stand");
             return None;
         }
@@ -137,7 +139,12 @@ impl Member {
     /// Gives this member's stamp to a candidate that it would vote for.
     pub(super) async fn answer_pre_vote(&self, pre_vote: PreVote) -> Option<Support> {
         let me = self.report().await?;
-        if !self.may_elect(pre_vote.last_log, &me) {
+        if pre_vote.last_log < self.gate.admission().least_electable(me.last_log)? {
+            return None;
+        }
+        if self.is_outlived(&me)
+            && self.is_outlived(&self.call(pre_vote.candidate, Probe, PROBE_TIME_MAX).await?)
+        {
             return None;
         }
         let is_free =
@@ -160,10 +167,9 @@ impl Member {
     }
 
     /// Nobody feeds a former member, so its log never makes up for a rollback. But it has heard of a
-    /// committed entry, and a log that ends before that is not one to lead with.
-    fn may_elect(&self, log: Option<LogId>, me: &Report) -> bool {
-        self.gate.admission().least_electable(me.last_log).is_some_and(|least| log >= least)
-            && log.map(|id| id.index) >= self.growth().outside_at()
+    /// committed membership, and a log without that is not one to lead with, however long it is.
+    fn is_outlived(&self, report: &Report) -> bool {
+        report.membership.log_id().map(|id| id.index) < self.growth().outside_at()
     }
 
     /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.

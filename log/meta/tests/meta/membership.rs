@@ -5,6 +5,7 @@ use stratum_log::{MetaStore, Version};
 use stratum_meta::{AdminError, Meta};
 
 use crate::cluster::{Cluster, for_seeds, ids, millis, name};
+use stratum_types::NodeId;
 
 async fn set_members(cluster: &Cluster, nodes: &[u32]) -> Result<(), AdminError> {
     let nodes = ids(nodes.to_vec());
@@ -157,14 +158,21 @@ fn a_learner_with_the_longest_log_does_not_block_elections() {
 }
 
 /// Two were down when they were replaced. The disks of two more go back, with full health in between.
-#[test]
-fn former_members_do_not_bring_back_the_store_that_they_had() {
+fn check_that_former_members_stay_out(was_in_mid_write: bool) {
     for_seeds(0..20, 7, async |cluster| {
         let sim = &cluster.sim;
         cluster.found(5).await;
         let stamp = cluster.peers(1).owner().cluster();
         let old = [2, 3].map(|node| cluster.machine(node).copy_disk());
-        [4, 5].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(5).lose_power();
+        if was_in_mid_write {
+            let hand_over = async |meta: Arc<Meta>| meta.hand_over_leadership(NodeId(4)).await;
+            cluster.on(4, hand_over).await.unwrap();
+            sim.sleep(millis(1_000)).await;
+            cluster.write_in_vain(4).await;
+        }
+        cluster.machine(4).lose_power();
+        sim.heal_all();
         set_members(&cluster, &[1, 6, 7]).await.unwrap();
         cluster.put(1, "k", "acknowledged").await.unwrap();
         cluster.machine(3).restore_disk(&old[1]);
@@ -187,6 +195,16 @@ fn former_members_do_not_bring_back_the_store_that_they_had() {
         cluster.until_caught_up(1..=7).await;
         assert_eq!(cluster.read(2, "k").await.unwrap().value, "acknowledged");
     });
+}
+
+#[test]
+fn former_members_do_not_bring_back_the_store_that_they_had() {
+    check_that_former_members_stay_out(false);
+}
+
+#[test]
+fn a_former_member_does_not_stand_with_a_log_that_is_long_but_old() {
+    check_that_former_members_stay_out(true);
 }
 
 /// Only the members are put back, so the others have heard of a place that the log no longer has.

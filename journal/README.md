@@ -259,6 +259,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` believed servers that were still copying a segment](bug-new-recover-sure-of-a-wrong-end.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
+- [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)

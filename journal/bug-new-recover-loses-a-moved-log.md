@@ -153,7 +153,7 @@ Read by a fourth helper, who wrote none of it: the three tests that changed with
 `recover_takes_a_segments_end_from_three_servers_that_have_rebooted` have the same faults, waits and seeds, still demand every row, and now fail on a warning of lost entries. The warning is still demanded by their two harder
 siblings, which are expected to fail. `recover_says_where_it_had_to_guess_a_position` has the same assertions and seeds, and only more faults: the lost file, and the kill that precedes its removal.
 
-Run by that helper, on four seeds, and not looked into: two of five servers were lost while the other three had copied only part of the last segment, and one of those had gone back. `recover` ended, but all five then
+Run by that helper, on four seeds, and [since looked into](bug-new-recover-left-a-hole.md): two of five servers were lost while the other three had copied only part of the last segment, and one of those had gone back. `recover` ended, but all five then
 awaited a record that none had, and the log was not healthy within the scene's limit. That scene was not kept.
 
 Run, and a limit: a seal cut off all of a log's first segment, which was therefore dropped like a trimmed one. The guess was one entry too long, on 2 seeds of 8.

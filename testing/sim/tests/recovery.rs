@@ -27,6 +27,7 @@ stories!(
     recover_takes_no_store_for_sound_whose_report_is_late,
     recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all,
     recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
+    recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed,
     recover_repeats_a_trim_that_no_map_knows_of,
     recover_finds_the_stores_that_no_map_knows_of,
     recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map,

@@ -4,89 +4,108 @@
 //! and its readers and servers would wait at the hole for good. Only an operator can know whether a
 //! disk may return, or the entries before the hole are still wanted.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
-use futures::future::join_all;
+use futures::TryFutureExt;
+use futures::future::{select_ok, try_join_all};
 use stratum_log::{Chain, LogletId, MetaStore, Offset, Segment, Swap, chain_key};
 use stratum_types::{LogId, NodeId, Position};
 
+use super::lost_segments::Copies;
 use super::recovery::PROBE_WAIT;
 use super::{AdminError, unavailable};
+use crate::placement::union;
 use crate::{Node, Purpose};
 
 impl Node {
     /// Fails if any bare log has a hole. That may be left from a recovery that was cut short.
     pub(super) async fn check_no_holes(&self) -> Result<(), AdminError> {
-        let logs = Vec::from_iter(self.map().shards.iter().filter_map(|(&id, record)| {
+        self.refresh_own_map().await?;
+        let names = Vec::from_iter(self.map().shards.iter().filter_map(|(&id, record)| {
             let Purpose::Bare(name) = &record.purpose else { return None };
             Some((id, name.clone()))
         }));
-        let mut complaints = Vec::new();
-        let holes = join_all(logs.iter().map(|&(id, _)| self.find_holes(id))).await;
-        for ((id, name), holes) in logs.iter().zip(holes) {
-            complaints.extend(holes?.map(|Range { start, end }| {
+        let logs = names.into_iter().map(async |(id, name)| {
+            self.trim_chain(id, Position::ZERO).await.map(|chain| (id, name, chain))
+        });
+        let logs = try_join_all(logs).await?;
+        if logs.is_empty() {
+            return Ok(());
+        }
+        let firsts = logs.iter().map(|(id, _, chain)| (*id, chain.first().number));
+        let copies = self.find_copies(firsts.collect()).await;
+        let checks = logs.iter().map(async |(id, name, chain)| {
+            // A rebuilt MetaStore may have lost a trim that the servers have carried out.
+            let trimmed = copies.get(id).and_then(|copies| trim_shown_by(chain, copies));
+            let chain = self.trim_chain(*id, trimmed.unwrap_or_default()).await?;
+            Ok(self.find_holes(*id, &chain).await?.map(|Range { start, end }| {
                 format!(
                     "{id} takes appends, but no running node has its entry {start}, and it is \
                      whole only from {end} on. Its readers wait there. Start a node that has what \
                      it lacks, or save what you need and run `stratum log trim {name} {end}`"
                 )
-            }));
-        }
+            }))
+        });
+        let complaints: Result<_, AdminError> = try_join_all(checks).await;
+        let complaints = Vec::from_iter(complaints?.into_iter().flatten());
         if complaints.is_empty() { Ok(()) } else { Err(unavailable(complaints.join(". "))) }
     }
 
     /// From the start of the first to the end of the last.
-    async fn find_holes(&self, log: LogId) -> Result<Option<Range<Position>>, AdminError> {
-        let chain = self.repeat_lost_trim(log).await?;
-        // This nearly always spares reading the log.
+    async fn find_holes(
+        &self,
+        log: LogId,
+        chain: &Chain,
+    ) -> Result<Option<Range<Position>>, AdminError> {
+        // An outside engine has entries that no node does.
+        let ended = chain.segments().iter().filter(|it| {
+            it.number < chain.live().number
+                && !it.config.servers.is_empty()
+                && !chain.kept(it).is_empty()
+        });
+        let Some(first) = ended.clone().next() else { return Ok(None) };
+        let (servers, loglet) =
+            (&chain.home().config.servers, |it: &Segment| LogletId { log, segment: it.number });
         let has_all = || async {
-            let settle = |&node| self.settle(log, node, false, chain.live().number);
-            let answers = chain.home().config.servers.iter().map(settle).map(Box::pin);
-            futures::future::select_ok(answers).await.map(drop)
+            let settle = |&node: &NodeId| {
+                Box::pin(self.settle(log, node, false, chain.live().number).map_ok(move |()| node))
+            };
+            select_ok(servers.iter().map(settle)).await.map(|(node, _)| node)
         };
-        if chain.home().config.servers.is_empty()
-            || self.retry_for(PROBE_WAIT, has_all).await.is_ok()
-        {
-            return Ok(None);
+        let mut holders = servers.clone();
+        if let Ok(node) = self.retry_for(PROBE_WAIT, has_all).await {
+            // It does not miss a segment that it has dropped, and the others free theirs on its word.
+            let start = chain.kept(first).start;
+            if self.loglets().fetch(loglet(first), vec![node], start..start + 1).await.is_ok() {
+                return Ok(None);
+            }
+        } else {
+            holders =
+                chain.segments().iter().fold(holders, |all, it| union(&all, &it.config.servers));
         }
-        let servers = chain.segments().iter().flat_map(|it| it.config.servers.iter().copied());
-        let holders = Vec::from_iter(BTreeSet::from_iter(servers));
-        let has_ended = |it: &&Segment| it.number < chain.live().number;
         let mut holes = None::<Range<Position>>;
-        for segment in chain.segments().iter().filter(has_ended) {
-            let (loglet, mut rest) =
-                (LogletId { log, segment: segment.number }, chain.kept(segment));
-            // An outside engine has entries that no node does.
-            while !segment.config.servers.is_empty()
-                && let Some(hole) = self.next_hole(loglet, &holders, rest.clone()).await
-            {
+        for segment in ended {
+            let mut rest = chain.kept(segment);
+            while let Some(hole) = self.next_hole(loglet(segment), &holders, rest.clone()).await {
                 let start = holes.map_or(segment.position(hole.start), |it| it.start);
                 (holes, rest.start) = (Some(start..segment.position(hole.end)), hole.end);
             }
         }
         // What was trimmed meanwhile is no hole.
-        let trimmed = self.repeat_lost_trim(log).await?.trimmed();
+        let trimmed = self.trim_chain(log, Position::ZERO).await?.trimmed();
         Ok(holes.map(|it| it.start.max(trimmed)..it.end).filter(|it| !it.is_empty()))
     }
 
-    /// A rebuilt MetaStore may have lost a trim that the servers have carried out. Returns the chain.
-    async fn repeat_lost_trim(&self, log: LogId) -> Result<Chain, AdminError> {
-        let mut register = self.meta().read(&chain_key(log)).await.map_err(unavailable)?;
+    /// Returns the chain as it is then. This node need not have the log open.
+    async fn trim_chain(&self, log: LogId, before: Position) -> Result<Chain, AdminError> {
+        let key = chain_key(log);
+        let mut register = self.meta().read(&key).await.map_err(unavailable)?;
         loop {
             let chain = Chain::decode(&register.value).map_err(unavailable)?;
-            let copies = self.find_copies(vec![(log, chain.first().number)]).await;
-            let trims = copies.into_values().flatten().filter_map(|(number, held)| {
-                let (segment, before) =
-                    (chain.segment(number)?, held.values().map(|it| it.trimmed));
-                let before = before.max().filter(|&it| it > Offset::ZERO)?;
-                let before = before.min(chain.kept(segment).end);
-                (before < Offset::MAX).then(|| segment.position(before))
-            });
-            let Some(before) = trims.max().filter(|&it| it > chain.trimmed()) else {
+            if before <= chain.trimmed() {
                 return Ok(chain);
-            };
-            let (key, chain) = (chain_key(log), chain.trimmed_to(before));
+            }
+            let chain = chain.trimmed_to(before);
             let swapped = self.meta().swap(&key, register.version, chain.encode()).await;
             match swapped.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(chain),
@@ -118,4 +137,13 @@ impl Node {
         }
         Some(range.start..end).filter(|hole| !hole.is_empty())
     }
+}
+
+/// The furthest that any server has trimmed the segments that have ended.
+fn trim_shown_by(chain: &Chain, copies: &Copies) -> Option<Position> {
+    let trims = copies.range(..chain.live().number).filter_map(|(&number, held)| {
+        let (segment, before) = (chain.segment(number)?, held.values().map(|it| it.trimmed).max()?);
+        (before > Offset::ZERO).then(|| segment.position(before.min(chain.kept(segment).end)))
+    });
+    trims.max()
 }

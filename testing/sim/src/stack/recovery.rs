@@ -1441,6 +1441,42 @@ pub fn recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it(
     })
 }
 
+/// A seal cuts off the only entry of a log, so its servers drop that segment. The sequencer was cut
+/// off and still has it, and no fingerprint can be matched. So `recover` guesses that it got in.
+/// But the log has left that node, which then frees it, unless the newcomer is quick to copy it.
+pub fn recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 11, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = |at: usize| scene.node(SECOND_FIVE[at]).log(id).expect("it is there");
+        sim.sleep(ms(1000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        sim.isolate(&SECOND_FIVE[0].to_string());
+        log(0).append("cut off".into(), |_| {});
+        scene.restart_and_take_back(SECOND_FIVE[4]).await;
+        let servers = [&SECOND_FIVE[1..], &THIRD_FIVE[..1]].concat();
+        scene.node(MEMBERS[0]).move_shard(id, servers).await.expect("a majority runs");
+        append(log(1), "kept".into()).await.expect("a majority runs");
+        scene.lose_saved_maps();
+        scene.forget_boots().await;
+        sim.heal_all();
+        scene.lose_members();
+        sim.sleep(ms(5000)).await;
+        if let Err(why) = scene.node(MEMBERS[4]).recover().await {
+            let says = ["`stratum log trim events 1`", "may have moved"];
+            assert!(says.iter().all(|it| why.to_string().contains(it)), "{why}");
+            log(1).trim(Position(1)).await.expect("it serves");
+        }
+        scene.cluster.expect_health("after the recovery").await;
+        sim.sleep(ms(20_000)).await;
+        let (log, first) = (log(1), log(1).trimmed());
+        let read = sim.host().timeout(ms(5000), log.read(first, 1)).await;
+        assert!(read.is_ok(), "its readers wait at {first}");
+        assert_eq!(log.read(Position(1), 1).await.expect("it is kept")[0], "kept");
+    })
+}
+
 /// The servers have carried it out, so they no longer have what the members' chain says is kept.
 pub fn recover_repeats_a_trim_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {

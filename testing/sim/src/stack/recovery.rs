@@ -305,6 +305,40 @@ pub fn recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_go
     })
 }
 
+/// The third copy of a segment's last entry is on a server that has saved its proof, and whose other log
+/// files then go back. The other two are lost.
+pub fn recover_does_not_believe_a_proof_that_is_newer_than_its_log(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let (log, machine) = (
+            || scene.node(SECOND_FIVE[0]).log(id).expect("it is there"),
+            scene.cluster.machine(SECOND_FIVE[2]),
+        );
+        append_and_trim(log()).await;
+        sim.sleep(ms(3000)).await;
+        let before = machine.copy_disk();
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        SECOND_FIVE[3..].iter().for_each(|node| sim.isolate(&node.to_string()));
+        append(log(), "missed".into()).await.expect("a majority runs");
+        scene.restart_and_take_back(SECOND_FIVE[1]).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        log().trim(position).await.expect("a majority runs");
+        // Until the connections that hold back the missed entry are closed.
+        sim.sleep(ms(10_000)).await;
+        sim.heal_all();
+        sim.sleep(ms(10_000)).await;
+        scene.lose_saved_maps();
+        SECOND_FIVE[..2].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.reboot_without_members().await;
+        machine.lose_power();
+        let goes_back = |path: &Path| path.starts_with("log") && !path.ends_with("outlasted");
+        machine.restore_disk(&machine.copy_disk().with_files_of(&before, goes_back));
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
 /// A seal makes up its majority with one that has moved to another machine. That one returns with the
 /// disk that it left on the first, which is intact. The other two lose theirs.
 pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere(
@@ -338,6 +372,39 @@ pub fn recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_else
         machine.return_to_machine(memory);
         machine.restore_disk(&disk);
         [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
+/// A segment has left two servers out. They return, and a seal repairs its only entry there. They and the
+/// one that had it lose their disks.
+pub fn recover_does_not_take_a_lost_server_for_empty_because_it_was_left_out(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let (sequencer, lacking, left_out) =
+            (SECOND_FIVE[0], &SECOND_FIVE[1..3], &SECOND_FIVE[3..]);
+        let log = || scene.node(sequencer).log(id).expect("it is there");
+        left_out.iter().for_each(|&node| scene.kill(node));
+        sim.sleep(ms(15_000)).await;
+        assert_eq!(native::incarnations(&log().chain().live().config).len(), 3);
+        let away = [&MEMBERS[3..], lacking].concat();
+        away.iter().for_each(|&node| scene.kill(node));
+        log().append("repaired".into(), |_| {});
+        sim.sleep(ms(200)).await;
+        scene.cluster.machine(sequencer).kill();
+        scene.cluster.release_all();
+        away.iter().for_each(|&node| scene.kill(node));
+        sim.next_mark("native.tail_repaired").await;
+        sim.sleep(ms(3000)).await;
+        let (position, _) = append(log(), "kept".into()).await.expect("a majority runs");
+        log().trim(position).await.expect("a majority runs");
+        scene.cluster.release_all();
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        sim.sleep(ms(3000)).await;
+        SECOND_FIVE.iter().for_each(|&node| scene.kill(node));
+        left_out.iter().chain([&sequencer]).for_each(|&node| scene.cluster.machine(node).wipe());
         scene.recover_with_no_reboot_and_assert_kept(id, position).await;
     })
 }
@@ -431,6 +498,25 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
         }
         [sequencer, writer].iter().for_each(|&node| scene.cluster.machine(node).wipe());
         scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
+/// The shard's servers run e51ed8b, which does not know the request, so no seal can be found.
+pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        let sealed =
+            scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
+        sealed.expect("a majority runs");
+        scene.write_last_rows_and_lose_maps(ms(1)).await;
+        scene.reboot_without_members().await;
+        for node in SECOND_FIVE {
+            // It takes the place of the node's own, and then none is left.
+            drop(scene.node(node).peers().serve(|_, ListSegments(_), _| {}));
+        }
+        let caveats = scene.recover().await.caveats;
+        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
+        assert!(caveats.iter().any(is_told), "{caveats:?}");
     })
 }
 
@@ -549,20 +635,7 @@ fn trim_past_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
             write(name).await;
         }
         scene.lose_saved_maps();
-        if let Boots::BeforeReboots(count) = boots {
-            for _ in 0..count {
-                scene.reboot_without_members().await;
-            }
-        }
-        if boots == Boots::Forgotten {
-            scene.forget_boots().await;
-        }
-        if boots == Boots::Remembered {
-            MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
-            scene.cluster.release_all();
-        } else {
-            scene.lose_members();
-        }
+        scene.lose_members_after(boots).await;
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
         assert_eq!(is_told, boots == Boots::Forgotten, "{caveats:?}");
@@ -669,7 +742,7 @@ fn reached(recovered: &Recovered) -> Position {
 pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, 0)
+    lose_two_servers_after_a_lost_seal(sim, Boots::Remembered)
 }
 
 /// Any of the three may have gone back. But on each, the boot that served the segment has also
@@ -677,18 +750,25 @@ pub fn recover_takes_a_segments_end_from_three_servers_that_are_intact(
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, 1)
+    lose_two_servers_after_a_lost_seal(sim, Boots::OnTheDisk)
 }
 
-/// The disks no longer show which boot wrote to the next segment.
+/// The manifests no longer show which boot wrote to the next segment.
 pub fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice(
     sim: &Sim,
 ) -> Result<(), String> {
-    lose_two_servers_after_a_lost_seal(sim, 2)
+    lose_two_servers_after_a_lost_seal(sim, Boots::BeforeReboots(1))
+}
+
+/// The first start was one of e51ed8b, so nothing shows that.
+pub fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_two_servers_after_a_lost_seal(sim, Boots::Forgotten)
 }
 
 /// One of the two had restarted, so no fingerprint can be matched. No disk goes back.
-fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), String> {
+fn lose_two_servers_after_a_lost_seal(sim: &Sim, boots: Boots) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
         let servers = [&SECOND_FIVE[..3], &MEMBERS[1..3]].concat();
@@ -707,19 +787,76 @@ fn lose_two_servers_after_a_lost_seal(sim: &Sim, reboots: usize) -> Result<(), S
             write(name).await;
         }
         scene.lose_saved_maps();
-        for _ in 1..reboots {
-            scene.reboot_without_members().await;
-        }
-        if reboots > 0 {
-            scene.lose_members();
-        } else {
-            MEMBERS[..3].iter().for_each(|&node| scene.cluster.machine(node).wipe());
-            scene.cluster.release_all();
-        }
+        scene.lose_members_after(boots).await;
         let caveats = scene.recover().await.caveats;
         let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
-        assert_eq!(is_told, reboots > 1, "{caveats:?}");
+        assert_eq!(is_told, boots == Boots::Forgotten, "{caveats:?}");
         scene.assert_rows().await;
+    })
+}
+
+/// The shard has three servers, as in a cluster of three that has known other nodes. No map has the
+/// segment in question, but its own fingerprint shows that the log had not grown.
+pub fn recover_takes_a_segments_end_from_two_of_three_servers(sim: &Sim) -> Result<(), String> {
+    lose_one_of_three_servers(sim, false)
+}
+
+/// That fingerprint names a boot of the lost server too.
+pub fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint(
+    sim: &Sim,
+) -> Result<(), String> {
+    lose_one_of_three_servers(sim, true)
+}
+
+/// It is lost after a restart, which ended the second of two segments. No disk goes back.
+fn lose_one_of_three_servers(sim: &Sim, restarts_twice: bool) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (node, lost) = (scene.node(MEMBERS[0]), scene.cluster.machine(MEMBERS[2]));
+        scene.move_shards_to(THIRD_FIVE).await;
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        let change = Change {
+            servers: Some([&SECOND_FIVE[..2], &MEMBERS[2..3]].concat()),
+            sequencer: Some(SECOND_FIVE[0]),
+            ..Change::because("a test says so")
+        };
+        scene.keep_small(SHARD, change).await;
+        scene.write_ballast("early".into()).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        if restarts_twice {
+            lost.kill();
+        } else {
+            node.reconfigure(SHARD, Change::because("a test says so")).await.expect("all run");
+        }
+        // Long enough for the seal that takes it back, and too short for a trim.
+        sim.sleep(ms(200)).await;
+        scene.write_ballast("early".into()).await;
+        lost.kill();
+        sim.sleep(ms(200)).await;
+        scene.write_last_rows_and_lose_maps(ms(1)).await;
+        scene.lose_members_after(Boots::Remembered).await;
+        let caveats = scene.recover().await.caveats;
+        let is_told = caveats.iter().any(|it| it.contains("s1 lacks its entries"));
+        assert_eq!(is_told, restarts_twice, "{caveats:?}");
+        scene.assert_rows().await;
+    })
+}
+
+/// A local loglet names no boots, but the map does say that it had only one server.
+pub fn recover_takes_a_local_segments_end_from_its_one_server(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        let change = || Change::because("a test says so");
+        let local = Change { kind: Some("local".into()), ..change() };
+        scene.keep_small(id, local).await;
+        append(log(), "early".into()).await.expect("its server runs");
+        sim.sleep(ms(1000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        log().reconfigure(change()).await.expect("a majority runs");
+        let (position, text) = append(log(), "kept".into()).await.expect("its server runs");
+        scene.lose_saved_maps();
+        assert_eq!(scene.lose_members_and_recover().await.caveats, [""; 0]);
+        assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
     })
 }
 
@@ -1945,6 +2082,16 @@ impl Scene {
         id
     }
 
+    /// Takes a log of the second five down to fewer servers, which a move would refuse. Three of the five
+    /// are killed, or the controller would put it back.
+    async fn keep_small(&self, id: LogId, change: Change) {
+        let log = self.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        log.reconfigure(change).await.expect("all is well");
+        SECOND_FIVE[2..].iter().for_each(|&node| self.kill(node));
+        self.cluster.sim.sleep(ms(1000)).await;
+        assert!(log.chain().live().config.servers.len() < 5);
+    }
+
     /// A server copies the newest segment first. This one is cut off when it has the entry at
     /// `position`, and all of the segment before but for its last entry.
     async fn isolate_between_two_copies(
@@ -2000,10 +2147,29 @@ impl Scene {
         self.cluster.sim.sleep(ms(3000)).await;
     }
 
+    /// With the starts that `boots` tells of.
+    async fn lose_members_after(&self, boots: Boots) {
+        if let Boots::BeforeReboots(count) = boots {
+            for _ in 0..count {
+                self.reboot_without_members().await;
+            }
+        }
+        if boots == Boots::Forgotten {
+            self.forget_boots().await;
+        }
+        if boots == Boots::Remembered {
+            MEMBERS[..3].iter().for_each(|&node| self.cluster.machine(node).wipe());
+            self.cluster.release_all();
+        } else {
+            self.lose_members();
+        }
+    }
+
     /// A start of e51ed8b after a loss of power leaves only its own boot on the disk.
     async fn forget_boots(&self) {
         self.reboot_without_members().await;
         self.lose_everywhere("log/boots");
+        self.lose_everywhere("log/outlasted");
     }
 
     /// As if the nodes had run a build that saves none.

@@ -9,30 +9,49 @@ That store was tried again during a `recover` that was cut short. The fourth nod
 
 ## Fix
 `recover` asks for the reports that status uses. A store that awaits an audit is chosen only if no sound one reaches the trim point. It says so if it goes on from such a store,
-or if it has passed over one that awaits an audit and was further.
+or if it has passed over one that was further.
+
+That left the case where every store has met damage, or the sound ones are old. `recover` took the furthest, though another may only have been misread. Now:
+- **Such stores are compared.** No entry can begin an audit before the gap. But a store that awaits one digests itself where it has played to, and `recover` asks for that with the audit's own question.
+  Rows that two stores share, and more than share any others, count as sound. So stores that all met one bug go on as before.
+- **A store that nobody vouches for replaces no other.** If another node has a store at all, `recover` fails, and names each with its position and digest. The operator moves away those that are given up, and so keeps them.
+
+And three smaller holes:
+- A damaged store that had not been tried again told no position, so no caveat said that it was further. It now tells it as for a stuck entry.
+- A node whose report did not come within 5 s was taken for sound. Now it is asked again, for a minute, and then named.
+- A store behind the trim point did not report that it awaits an audit. So after a `recover` that died between trimming the gap and skipping it, the next took it for sound, and said nothing.
+
+### Why `recover` cannot choose between two
+Two histories leave the same rows on the same two disks. In one an entry wrote a row, and bad memory at the first node lost it. In the other no entry wrote it, and bad memory at the second node made it up.
+In both the files' checksums were made afterwards, and hold. In both, both nodes have met damage, and the log is trimmed. The rolling digest is of entries that are gone, so no store can be checked against it.
+
+A running sum of all rows would tell some such pairs apart, though not a wrong apply. It was not built: each write would have to read the row that it replaces, and no store of an earlier build has one.
 
 ## Tests
-`recover_prefers_a_sound_store_to_one_that_awaits_an_audit` failed without the fix on each of four seeds.
+`recover_prefers_a_sound_store_to_one_that_awaits_an_audit` failed without the first fix on each of four seeds. So did these without the later ones, and they pass on 40:
+`recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ`, `recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit`, `recover_does_not_replace_an_old_store_by_a_damaged_one`,
+`recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all`, `recover_takes_no_store_for_sound_whose_report_is_late` and `recover_passes_over_a_damaged_store_that_is_further`, which now demands the caveat.
+
+The first of those replaces a test that was expected to fail. That one demanded that `recover` pick the sound store by itself, which it cannot. The faults and the assertions are the same. It now also demands a refusal first, after which
+the test moves the damaged store away, and every row. `recover_says_that_it_took_a_damaged_store_over_an_old_one` demanded the bug. It has gained the same step, and moves the old store away.
+
+On five real processes, with one wrong bit in each store's file that was put right again on some: of three stores `recover` took the two that were alike. Of two it refused, and went on with every row once the damaged one was moved away.
 
 ## Cost
-Entries that only a store that has met damage still has are given up for a sound store, though it may only have been misread. No message changed.
+Entries that only a store that has met damage still has are given up for a sound store, though it may only have been misread. No message or format changed.
+Each store that awaits an audit is read whole. If nothing shows which is right, the shard stays down until an operator chooses, even if one of two cannot be read at all. A skip is now refused for a damaged store that has applied the entry even before that store is tried again.
 
 ## What is left
-If every store that is left has met damage, `recover` takes the furthest, and says so. Another may only have been misread.
-`recover_finds_the_sound_one_of_two_stores_that_await_an_audit` shows it, and is expected to fail.
+`recover` does not read a store that seems sound. If the chosen one has a bad block that nobody has met, or met when its mark could not be flushed, no node takes its snapshot. `recover` waits for an hour and fails, and the other stores stay as they were.
+`recover_from_an_unreadable_store` shows it, and is expected to fail. It was found too late to mend. Every store could digest itself as the suspects do, with no new message, but a last store that cannot must still be chosen.
 
-The fix above was run against it, and only tells of it. Two other ways were weighed and not built:
-- To compare the stores. An audit is an entry, and none can be applied before the gap, so it takes a new message. And of two stores that differ, nothing shows which is right.
-- To refuse. That keeps a shard down whose stores all met one bug and are alike, and the operator can tell no better.
-
-A node whose report does not come within 5 s is taken for sound, as all were before.
+Only read: a node of an earlier build makes no such digest, so `recover` refuses. But if the shard's last entry was an audit, it answers with its digest from before the damage, and may pass for alike. A caveat still says that the store had met damage.
 
 ## Attacked
-By a helper who wrote none of it. Run in the simulator, on four seeds each: the sound store's node missed three writes, the damaged store has them, and three disks are lost. `recover` ended every time.
+The first fix, by a helper who wrote none of it. What it found is mended above. Run in the simulator, on four seeds each: the sound store's node missed three writes, the damaged store has them, and three disks are lost. `recover` ended every time.
 - The log still has the writes. The sound store plays them, nothing is lost, and no damage spreads: `recover_plays_a_sound_store_as_far_as_a_damaged_one`.
 - The log has lost them. The shard has all the old rows, none of the new and no damage, and a caveat says from where it lacks entries: `recover_says_what_only_a_damaged_store_had`.
-- The same, but the damaged store has not been tried again: `recover_passes_over_a_damaged_store_that_is_further`. The rows are the same. But such a store tells no position, so **no caveat says that it was further**.
-  `recover` names only the position that the shard goes on from.
-- The log is trimmed past the sound store. The damaged one is chosen, with every write, and a caveat says so: `recover_says_that_it_took_a_damaged_store_over_an_old_one`. So its damage replaces a sound store that is old.
+- The same, but the damaged store has not been tried again: `recover_passes_over_a_damaged_store_that_is_further`. The rows are the same, but no caveat said that it was further.
+- The log is trimmed past the sound store. The damaged one was chosen, with every write, and a caveat said so: `recover_says_that_it_took_a_damaged_store_over_an_old_one`. So its damage replaced a sound store that was old.
 
-Only read: the chosen node trims the log to the gap before it skips it. If it dies between the two, no store reaches the trim point, and the next `recover` chooses by position alone. If that is the damaged store, it says so.
+Only read: the chosen node trims the log to the gap before it skips it. If it dies between the two, no store reaches the trim point, and the next `recover` chose by position alone.

@@ -375,6 +375,21 @@ fn each_outage_of_a_slow_log_grants_a_full_timeout() {
     });
 }
 
+/// Nothing fails in them, and there are more than are excused as stalls.
+#[test]
+fn each_silence_of_the_log_of_over_five_seconds_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        let silence = SECOND * (11 + sim.seed() as u32) / 2;
+        for _ in 0..20 {
+            sim.sleep(TIMEOUT - SECOND).await;
+            shard.log.hold_barriers(true);
+            commit_slowly(sim, &shard, silence, silence).await;
+            shard.log.hold_barriers(false);
+        }
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
 #[test]
 fn each_failover_of_a_slow_log_grants_a_full_timeout() {
     with_client(async |sim, shard| {

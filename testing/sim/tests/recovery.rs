@@ -21,6 +21,13 @@ stories!(
     recover_says_what_only_a_damaged_store_had,
     recover_passes_over_a_damaged_store_that_is_further,
     recover_says_that_it_took_a_damaged_store_over_an_old_one,
+    recover_does_not_replace_an_old_store_by_a_damaged_one,
+    recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ,
+    recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit,
+    recover_takes_no_store_for_sound_whose_report_is_late,
+    recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all,
+    recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
+    recover_repeats_a_trim_that_no_map_knows_of,
     recover_finds_the_stores_that_no_map_knows_of,
     recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map,
     recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of,
@@ -36,6 +43,7 @@ stories!(
     recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of,
     recover_places_a_segment_however_often_its_servers_have_rebooted,
     recover_places_a_segment_by_the_boots_that_its_servers_remember,
+    recover_places_a_segment_by_the_time_of_a_store,
     recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot,
     recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one,
     recover_is_sure_of_a_segment_that_stayed_empty,
@@ -46,8 +54,13 @@ stories!(
     recover_does_not_take_a_segments_end_from_disks_that_are_known_to_have_gone_back,
     recover_does_not_take_a_segments_end_from_a_server_that_was_repaired_elsewhere,
     recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_it,
+    recover_does_not_take_a_lost_server_for_empty_because_it_was_left_out,
+    recover_does_not_believe_a_proof_that_is_newer_than_its_log,
     recover_does_not_take_two_servers_for_a_majority_of_a_log_that_grew,
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted,
+    recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice,
+    recover_takes_a_segments_end_from_two_of_three_servers,
+    recover_takes_a_local_segments_end_from_its_one_server,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -62,6 +75,7 @@ stories!(
     a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer,
     a_shard_whose_chain_fills_during_a_split_comes_back,
     recover_says_where_it_had_to_guess_a_position,
+    recover_names_the_nodes_that_do_not_list_their_segments,
     recover_names_a_stray_store_that_cannot_be_opened,
     recover_does_not_wait_for_a_store_in_quarantine,
     recover_passes_over_no_node_that_is_slow_to_list_its_stores,
@@ -77,16 +91,6 @@ stories!(
     a_replica_with_no_room_for_its_store_is_replaced,
 );
 
-/// An open bug: see `journal/bug-new-recover-spread-a-damaged-store.md`. It fails only after `recover`
-/// has said that its store had met damage.
-#[test]
-#[should_panic = "the damage has spread"]
-fn recover_finds_the_sound_one_of_two_stores_that_await_an_audit() {
-    use stratum_sim::stack::recovery::recover_finds_the_sound_one_of_two_stores_that_await_an_audit as story;
-    let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
 /// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`. It fails only after `recover` has
 /// said what it left out.
 #[test]
@@ -100,17 +104,18 @@ fn recover_places_a_segment_whose_boots_an_old_build_has_forgotten() {
 /// The same bug, in the same file's "Three of five".
 #[test]
 #[should_panic = "failed: of p"]
-fn recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice() {
-    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice as story;
+fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started() {
+    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
-/// The same bug, where the same file's "A store's time" would mend it.
+/// An open bug: see the cost in `journal/bug-new-recover-sure-of-a-wrong-end.md`. It fails only after
+/// `recover` has said what it left out.
 #[test]
-#[should_panic = "its last writes are lost"]
-fn recover_places_a_segment_by_the_time_of_a_store() {
-    use stratum_sim::stack::recovery::recover_places_a_segment_by_the_time_of_a_store as story;
+#[should_panic = "failed: of p"]
+fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint() {
+    use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

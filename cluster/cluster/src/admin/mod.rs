@@ -1,8 +1,10 @@
 //! What an operator can ask of any node. It does the work itself, or has a node of the shard do it.
 
+mod best_store;
 mod founding;
 mod gauges;
 mod health;
+mod holes;
 mod inspection;
 mod layers;
 mod leaving;
@@ -15,6 +17,7 @@ mod recovery;
 mod room;
 mod skipping;
 mod status;
+mod store_times;
 mod strays;
 mod switching;
 mod verification;
@@ -66,6 +69,7 @@ impl Node {
             self.serve_orphan_lists(),
             self.serve_segment_lists(),
             self.serve_fingerprints(),
+            self.serve_store_times(),
         ]
     }
 

@@ -256,6 +256,19 @@ fn a_disk_that_crawls_is_waited_for_if_it_completes_the_majority() {
     });
 }
 
+/// Each seems to hang for a part of each sync, so often just three others look sound.
+#[test]
+fn the_lead_is_not_passed_around_among_disks_that_all_crawl() {
+    for_seeds(0..5, 5, async |cluster| {
+        cluster.found(5).await;
+        (1..=5).for_each(|node| cluster.machine(node).set_disk_latency(millis(4000)..millis(7000)));
+        cluster.sim.sleep(millis(120_000)).await;
+        let term = cluster.status(1).term;
+        cluster.sim.sleep(millis(300_000)).await;
+        assert_eq!(cluster.status(1).term, term);
+    });
+}
+
 #[test]
 fn a_leader_whose_disk_alone_crawls_is_replaced_and_then_holds_no_write_up() {
     for_seeds(0..10, 5, async |cluster| {

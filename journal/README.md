@@ -210,6 +210,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
 - [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
 - [Open: a large etcd deletion is outrun by fast writers, and crawls over long keys](bug-new-deletion-outrun-by-writers.md)
+- [A seal never ended while every disk was very slow](bug-new-seal-never-ended-on-slow-disks.md)
 - [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md)

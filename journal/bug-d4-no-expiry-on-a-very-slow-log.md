@@ -21,7 +21,17 @@ The dead watch, of 4 s, now ends after 97 to 153 s. It was not run on real proce
 After a spell in which reports or claims took over 2 s, a leader that is up but stuck is replaced after up to 20 s, where 8.3 s was the most. One that
 is down is replaced as soon as before. Nothing expires while one commit takes over 5 s, which is an outage.
 `slow_commits_stop_expiry` shows that on real processes, with syncs of 5.5 s on every disk. In one run of 200 s, writes over HTTP all timed out though the log went on
-committing. After about two minutes a seal began that did not finish, and reads were refused too.
+committing. After about two minutes a seal began that did not finish, and reads were refused too. [That is mended](bug-new-seal-never-ended-on-slow-disks.md).
+
+## What was tried
+For `slow_commits_stop_expiry`, an outage was made 20 s in place of 5, in the simulator, with a commit every 5.5 s. A dead watch of 4 s then ended after 27.5 s if barriers were quick.
+If they were as slow, it ended after 176 and 237 s, and in three runs of five not within 550 s. A client whose pings all reached its node was kept.
+
+But a client that was kept away through a run of outages of 5.5 s lost its watch, though each outage is promised to give it its whole timeout anew.
+`each_silence_of_the_log_of_over_five_seconds_grants_a_full_timeout` failed with that change, and now guards the rule. So the change was dropped: a lock that ends early is worse than one that ends late.
+
+A narrower rule, for a log that has no quick commit between its slow ones, was not built. Such a log looks just like outages with a moment between them, and live clients fare no better on it:
+ZooKeeper's are hung up on when renewals go unconfirmed, and need a commit to come back. Any limit would also only move the bug to slower disks.
 
 ## Attacked
 By another. The change was not broken, but [an uneven log](bug-new-no-expiry-on-an-uneven-log.md) still stopped expiry.

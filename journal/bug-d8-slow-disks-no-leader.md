@@ -15,7 +15,7 @@ a node whose disk is known to be bad does not count, unless the caller's own dis
 
 On real processes a write was then taken 14 s after the two deaths. With syncs of 2.5 s that took 45 s, and after a restart of all
 five with syncs of 1.5 s, 42 s. A sync of over 3 s still counts as a disk that hangs: with 4 s on every node, no write was taken in
-30 s, even before any death.
+30 s, even before any death. That was [mended later](bug-new-seal-never-ended-on-slow-disks.md).
 
 ## Tests
 `slow_disks_cost_only_time`, which was seen to fail without the fix.

@@ -29,9 +29,15 @@ By a helper who had no part in it.
   has a new stamp. If it forgets a vote, its survey has seen that ballot, or has changed a stamp in every majority, however many were asked.
 - **A restart beside a hung disk took 4 s, where it had taken 2.** A vote holds the stamp until it is written, and a hung disk was now always asked for one. Each survey then ran
   out of time there. That member now refuses the survey, as was meant. `a_survey_does_not_wait_for_a_vote_that_hangs` was seen to fail without that.
-- **One delay is as it was.** A disk hangs through one election, the new leader dies, and two of the other three disks were slow a moment ago. A write
-  then failed after about 2 s, with this fix and without it. It seems that the candidate waits for the hung one's answer before it counts the slow.
-  `an_election_among_disks_that_were_slow_does_not_wait_for_a_vote_that_hangs` shows it, and is expected to fail. No fix was tried.
+- **One delay was left, and is [now mended](#a-vote-that-still-hangs).** A disk hangs through one election, the new leader dies, and two of the other three disks were slow a moment ago. A write
+  then failed after about 2 s, with this fix and without it.
 
 A further helper read the refusal of a survey, and it held. `hear_of_restart` waits only for the stamp's lock, and changes nothing before it has that, so it is done whole or not at all.
 A member that refuses is not counted, just as one that is down.
+
+## A vote that still hangs
+A member cannot answer a pre-vote while its last vote is being written. The candidate took the support of slow disks only once everybody had answered, so it waited out its 2 s for that one.
+Now, once the slow would make a majority, it waits 250 ms more for better. Whom it may count, and the rule for stamps, are as they were.
+`an_election_among_disks_that_were_slow_does_not_wait_for_a_vote_that_hangs` was expected to fail, and now passes unchanged.
+
+The cost: a sound member that answers over 250 ms after the doubtful ones is not asked for its vote. If one of those does hang, that bid has to run out.

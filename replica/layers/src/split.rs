@@ -67,6 +67,8 @@ impl Split {
     /// It happens once, however often it is asked for. Every replica must have one of the child
     /// shard's beside it, and none may leave until [`release`](Self::release).
     pub async fn fork(&self, fork: Fork) -> Result<(), Failure> {
+        // Just after a start it would get the log's old time, and a restore would take it for that old.
+        self.context.until_ready().await;
         self.context.propose(&Header::Fork(fork)).await.map(drop)
     }
 

@@ -7,10 +7,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_layers::checksum::Checksum;
+use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_services::backup::{
     Archive, Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
 };
+use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::TestShard;
@@ -101,6 +103,14 @@ impl Rig {
         Catalog::read(&self.vault, SHARD).await.unwrap()
     }
 
+    async fn put_log_in_first_format(&self) {
+        let names = Vec::from_iter(self.archive.objects.lock().keys().cloned());
+        for name in names.iter().filter(|name| name.contains("/log/")) {
+            let entries: Vec<Bytes> = self.vault.get(name).await.unwrap();
+            self.vault.put(name, &entries).await.unwrap();
+        }
+    }
+
     /// Replaces the shard with one that is restored, and checks it to the millisecond.
     async fn check_restore(&mut self, time: WallTime) {
         let recipe = self.catalog().await.recipe(time).unwrap();
@@ -187,6 +197,65 @@ fn a_hole_costs_no_moment_at_which_the_shard_was_idle_before_it() {
         assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
         assert!(rig.catalog().await.windows()[0].contains(&offered));
         rig.check_restore(offered).await;
+    });
+}
+
+/// A write gets in between the shipper's look at the clock and its barrier, and the archive then fails.
+#[test]
+fn an_idle_shard_loses_no_moment_to_an_entry_that_is_later_than_its_shipment() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.shard.log.hold_barriers(true);
+        rig.write_for(1, 2).await;
+        *rig.archive.refused_prefix.lock() = Some("s1/head");
+        rig.shard.log.hold_barriers(false);
+        sim.sleep(10 * SECOND).await;
+        *rig.archive.refused_prefix.lock() = None;
+        rig.write_for(1, 5).await;
+        assert_eq!(rig.catalog().await.windows().len(), 1);
+        rig.check_restore(rig.rung[19]).await;
+    });
+}
+
+#[test]
+fn a_split_just_after_a_restart_is_in_no_moment_from_before_it() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let stack = |parts| {
+            services(parts).service(Reclaim::new).layer(Time::new).layer(Split::new).serve(Bells)
+        };
+        let mut rig = Rig::start_with(&sim, stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(30 * SECOND).await;
+        for node in (1..=3).rev() {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        let fork = Fork { child: LogId(2), start: Position(1 << 40), slices: Vec::new() };
+        rig.shard.replica(1).layer::<Split>().unwrap().fork(fork).await.unwrap();
+        sim.sleep(3 * SECOND).await;
+        rig.check_restore(rig.rung[49] + 20 * SECOND).await;
+        let view = rig.shard.database::<Bells>(3).read_stale().unwrap();
+        assert!(view.ownership().children().is_empty());
+    });
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        let upgrading = async |rig: &mut Rig| {
+            rig.shard.machine(3).wipe();
+            rig.shard.restart(3).await;
+            rig.put_log_in_first_format().await;
+            rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
+        };
+        let moment = gone_back_without(&mut rig, 3, upgrading).await;
+        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
     });
 }
 
@@ -620,11 +689,7 @@ fn an_upgrade_of_all_at_once_leaves_no_hole() {
             machine.restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_note));
         }
         rig.archive.is_down.store(false, Relaxed);
-        let names = Vec::from_iter(rig.archive.objects.lock().keys().cloned());
-        for name in names.iter().filter(|name| name.contains("/log/")) {
-            let entries: Vec<Bytes> = rig.vault.get(name).await.unwrap();
-            rig.vault.put(name, &entries).await.unwrap();
-        }
+        rig.put_log_in_first_format().await;
         for node in 1..=3 {
             rig.shard.restart(node).await;
             rig.assign(node);

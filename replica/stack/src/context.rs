@@ -11,7 +11,7 @@ use stratum_store::{Incoming, Store};
 use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::watch;
 
-use crate::replica::Shared;
+use crate::replica::{READY_CHECK, Shared};
 use crate::{
     Condition, DiskQuota, Failure, Fault, Format, Layer, Log, Outcome, Proposal, Service, Tag,
     Trimmed, View, skip,
@@ -124,6 +124,14 @@ impl<L: Layer> Context<L> {
     /// commands. The outcome comes once this replica has played it.
     pub fn propose(&self, header: &L::Header) -> impl Future<Output = Outcome> + Send + use<L> {
         self.shared.inbox.push_urgent(Proposal::of(self.tag, header))
+    }
+
+    /// Waits, as commands do, for the layers that [delay the start](crate::Roles::delays_start).
+    pub async fn until_ready(&self) {
+        let levels = || self.shared.levels.get().and_then(Weak::upgrade);
+        while levels().is_some_and(|levels| levels.check_ready().is_err()) {
+            self.host().sleep(READY_CHECK).await;
+        }
     }
 
     /// Like [`view`](Self::view), if `vouches` says so while that view is still the latest.

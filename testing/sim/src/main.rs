@@ -59,6 +59,8 @@ enum Subject {
     Wide,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
+    /// A backup through faults and losses, and restores of what it offers.
+    Backups,
     /// The virtual log, its loglets and the MetaStore.
     Log,
     /// The same, while log servers relay records as they do in a flood.
@@ -82,6 +84,7 @@ impl Subject {
             Subject::Growth => stratum_sim::stack::simulate_growth,
             Subject::TroubledGrowth => stratum_sim::stack::simulate_troubled_growth,
             Subject::Wide => stratum_sim::stack::simulate_wide,
+            Subject::Backups => stratum_sim::stack::backups::simulate_backups,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,
             Subject::LogRelayed => stratum_sim::log::simulate_relayed,

@@ -54,20 +54,23 @@ impl Contents {
             BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (id, joined(it.windows()))));
         let of_epoch = |epoch: &Epoch| {
             let shards = epoch.last_map().shards.keys();
-            shards.fold(vec![self.span_of(epoch)], |spans, id| common(&spans, &of_shards[id]))
+            shards.fold(self.spans_of(epoch), |spans, id| common(&spans, &of_shards[id]))
         };
         joined(self.epochs.iter().flat_map(of_epoch).collect())
     }
 
-    /// It ends before any of its shards splits, also by that shard's own clock. Or else the shard
-    /// would refuse rows that the map has no other place for.
-    fn span_of(&self, epoch: &Epoch) -> Span {
+    /// It leaves out when any of its shards had split, also by that shard's own clock. Or else the
+    /// shard would refuse rows that the map has no other place for.
+    fn spans_of(&self, epoch: &Epoch) -> Vec<Span> {
         let shards = &epoch.last_map().shards;
-        let split = |id| self.shards[id].splits_after(|child| shards.contains_key(&child));
-        // An entry is stamped a little before it is committed.
-        let before = |time: WallTime| WallTime(time.0.saturating_sub(MARGIN.as_millis() as u64));
-        let end = shards.keys().filter_map(split).map(before).fold(*epoch.span.end(), Ord::min);
-        *epoch.span.start()..=end
+        let splits = shards.keys().flat_map(|id| self.shards[id].splits());
+        let unknown = splits.filter(|(child, ..)| !shards.contains_key(child));
+        unknown.fold(vec![epoch.span.clone()], |spans, (_, after, until)| {
+            // An entry is stamped a little before it is committed.
+            let before = WallTime(0)..=WallTime(after.0.saturating_sub(MARGIN.as_millis() as u64));
+            let since = until.map(|until| WallTime(until.0 + 1)..=WallTime(u64::MAX));
+            common(&spans, &Vec::from_iter([before].into_iter().chain(since)))
+        })
     }
 
     /// The last moment that can be restored. It fails, and does not settle for an earlier one, if
@@ -97,7 +100,7 @@ impl Contents {
         let epoch = self
             .epochs
             .iter()
-            .find(|epoch| self.span_of(epoch).contains(&time))
+            .find(|epoch| self.spans_of(epoch).iter().any(|span| span.contains(&time)))
             .ok_or_else(|| {
                 BackupError::Refused("the map of shards and tables was not saved for then".into())
             })?;

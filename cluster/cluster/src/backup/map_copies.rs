@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
 use stratum_services::backup::{Backup, BackupError, Clock, Schedule, Vault};
-use stratum_stack::{Dataset, WallTime};
+use stratum_stack::{Dataset, Replica, WallTime};
 use stratum_types::LogId;
 
 use super::{Backups, clock_of};
@@ -94,7 +94,12 @@ impl MapCopy {
     }
 
     pub async fn earliest(vault: &Vault) -> Result<Option<Self>, BackupError> {
-        for [number] in vault.list(FOLDER).await? {
+        Self::first_of(vault, &vault.list(FOLDER).await?).await
+    }
+
+    /// The first that is not damaged.
+    async fn first_of(vault: &Vault, numbers: &[[u64; 1]]) -> Result<Option<Self>, BackupError> {
+        for &[number] in numbers {
             if let Some(copy) = unless_damaged(Self::read(vault, number).await)? {
                 return Ok(Some(copy));
             }
@@ -153,7 +158,7 @@ impl Backups {
             if let Some(home) = home.filter(|home| home.members().leader == self.node.id())
                 && let Some((clock, service)) = clock_of(&home).zip(home.service::<Backup>())
             {
-                let copied = self.copy_map(vault, schedule, &clock).await;
+                let copied = self.copy_map(vault, schedule, &home, &clock).await;
                 service.set_held_up("map", copied != Ok(true));
                 if let Err(why) = copied
                     && complaint.replace(why.clone()).as_ref() != Some(&why)
@@ -170,17 +175,22 @@ impl Backups {
         &self,
         vault: &Vault,
         schedule: Schedule,
+        home: &Replica,
         clock: &Clock,
     ) -> Result<bool, BackupError> {
         vault.check().await?;
-        let mut numbers = vault.list(FOLDER).await?;
-        let latest = match numbers.pop() {
-            Some([number]) => Some((number, unless_damaged(MapCopy::read(vault, number).await)?)),
+        let numbers = vault.list(FOLDER).await?;
+        let latest = match numbers.last() {
+            Some(&[number]) => Some((number, unless_damaged(MapCopy::read(vault, number).await)?)),
             None => None,
         };
         let (Some(before), Some(map), Some(after)) = (clock(), self.look().await?, clock()) else {
             return Ok(false);
         };
+        // If it was paused meanwhile, the number that it has in mind may be a successor's by now.
+        if home.members().leader != self.node.id() {
+            return Ok(false);
+        }
         let (number, from) = match latest {
             Some((number, Some(latest))) if latest.map == map => (number, latest.from),
             other => (other.map_or(0, |(number, _)| number + 1), after),
@@ -188,9 +198,11 @@ impl Backups {
         let copy = serde_json::to_string(&MapCopy { from, until: before, map });
         vault.put(&Vault::name(FOLDER, &[number]), &copy.expect("keys are strings")).await?;
         vault.put(HEAD, &number).await?;
-        if let Some(&[oldest]) = numbers.first()
-            && unless_damaged(MapCopy::read(vault, oldest).await)?
-                .is_none_or(|copy| copy.until + schedule.keep < before)
+        // A copy is needed for the moments up to the next, however long none could be made.
+        if let [[oldest], _, ..] = numbers[..]
+            && MapCopy::first_of(vault, &numbers[1..])
+                .await?
+                .is_some_and(|next| next.from + MARGIN + schedule.keep < before)
         {
             // It harms no restore if this fails, and the shards' own deletes will tell of it.
             let _ = vault.delete(&Vault::name(FOLDER, &[oldest])).await;

@@ -5,9 +5,11 @@
 //! s1/base/TIME-POSITION          how many parts it has; written last
 //! s1/log/FROM-UNTIL-TIME         those entries, and a Reach; with none, what the head was before a hole
 //! s1/forks/CHILD-TIME            it gave rows to that shard, and had not yet at that time
+//! s1/forks/CHILD-TIME-UNTIL      the same, but the shard has lost that split, and had it no later than this
 //! s1/head                        the latest Reach, which moves on while the shard is idle too
 //! ```
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -41,11 +43,15 @@ pub(super) struct Segment {
 pub(super) struct Fork {
     pub child: LogId,
     pub after: WallTime,
+    /// Set once the shard has gone back to before it. No later moment in the archive has it.
+    pub until: Option<WallTime>,
 }
 
 impl Fork {
     pub fn name(self, shard: LogId) -> String {
-        Vault::name(&format!("{shard}/forks"), &[self.child.0.into(), self.after.0])
+        let numbers = [self.child.0.into(), self.after.0].into_iter();
+        let numbers = Vec::from_iter(numbers.chain(self.until.map(|time| time.0)));
+        Vault::name(&format!("{shard}/forks"), &numbers)
     }
 }
 
@@ -99,6 +105,7 @@ pub struct Catalog {
     pub(super) bases: Vec<Base>,
     /// By their first positions. They overlap where two replicas shipped at once.
     pub(super) segments: Vec<Segment>,
+    /// By child, and then by time.
     pub(super) forks: Vec<Fork>,
     /// Or why there is none, which matters only to a restore of the latest moment.
     pub(super) head: Result<Reach, BackupError>,
@@ -112,9 +119,19 @@ impl Catalog {
             return Err(error);
         }
         let listed = Self::list(vault, shard).await?;
-        let fork =
-            |[child, after]: [u64; 2]| Fork { child: LogId(child as u32), after: WallTime(after) };
-        let forks = vault.list(&format!("{shard}/forks")).await?.into_iter().map(fork).collect();
+        let folder = format!("{shard}/forks");
+        let standing = vault.list(&folder).await?.into_iter().map(|fork: [u64; 2]| (fork, None));
+        let undone = vault.list(&folder).await?.into_iter();
+        let undone = undone.map(|[child, after, until]| ([child, after], Some(WallTime(until))));
+        let fork = |([child, after], until): ([u64; 2], _)| Fork {
+            child: LogId(child as u32),
+            after: WallTime(after),
+            until,
+        };
+        // The archive may have refused to delete the first note of a split that was undone.
+        let mut forks = BTreeMap::from_iter(standing);
+        forks.extend(undone);
+        let forks = forks.into_iter().map(fork).collect();
         Ok(Self { head, forks, ..listed })
     }
 
@@ -174,9 +191,13 @@ impl Catalog {
         Ok(recipe)
     }
 
-    /// The time after which it may have given rows to a shard that is not known.
-    pub fn splits_after(&self, is_known: impl Fn(LogId) -> bool) -> Option<WallTime> {
-        self.forks.iter().filter(|fork| !is_known(fork.child)).map(|fork| fork.after).min()
+    /// Each child, a time at which it had none of the rows yet, and the last at which it had them if
+    /// the shard has lost that split.
+    pub fn splits(&self) -> impl Iterator<Item = (LogId, WallTime, Option<WallTime>)> {
+        // A former leader may add a note with an earlier time. All are true, so the last one counts.
+        let latest =
+            BTreeMap::from_iter(self.forks.iter().map(|it| ((it.child, it.until), it.after)));
+        latest.into_iter().map(|((child, until), after)| (child, after, until))
     }
 
     pub(super) fn last_reach(&self) -> WallTime {

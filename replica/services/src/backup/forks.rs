@@ -23,14 +23,21 @@ impl Backup {
     ) -> Result<NotedForks, BackupError> {
         let own = self.context.barrier().await?.ownership().children();
         let mut children = BTreeSet::new();
-        for fork in &catalog.forks {
-            match own.contains(&fork.child) {
-                true => _ = children.insert(fork.child),
-                // A recovery has undone it. Its note would refuse every moment from then on.
-                false => _ = job.vault.delete(&fork.name(job.shard)).await,
+        let until = catalog.last_reach();
+        for &fork in catalog.forks.iter().filter(|fork| fork.until.is_none()) {
+            if own.contains(&fork.child) {
+                children.insert(fork.child);
+                continue;
             }
+            // The shard has gone back. Its note would refuse every moment from then on, and is still
+            // needed for those of the lost history.
+            job.vault.put(&Fork { until: Some(until), ..fork }.name(job.shard), &()).await?;
+            let _only_older_builds_mind_it = job.vault.delete(&fork.name(job.shard)).await;
         }
-        Ok(NotedForks { children, until: catalog.last_reach() })
+        // So that a child which gets a lost one's ID has a note of another name.
+        let is_free = |&time: &WallTime| catalog.forks.iter().all(|fork| fork.after != time);
+        let until = (0..=until.0).rev().map(WallTime).find(is_free).unwrap_or(until);
+        Ok(NotedForks { children, until })
     }
 
     /// Comes before the archive is told that all from before `time` lies before `position`.
@@ -47,7 +54,8 @@ impl Backup {
         let children = playing.and_then(|now| Some(now.view().ok()?.ownership().children()));
         for child in children.expect("it was just seen playing") {
             if noted.children.insert(child) {
-                job.vault.put(&Fork { child, after: noted.until }.name(job.shard), &()).await?;
+                let fork = Fork { child, after: noted.until, until: None };
+                job.vault.put(&fork.name(job.shard), &()).await?;
             }
         }
         noted.until = time;

@@ -117,7 +117,7 @@ impl Backup {
         let help = "When this replica last had the shard's backup up to date, in Unix seconds";
         let up_to_date = self.context.metrics().gauge("backup_shipped_time", help);
         let mut shipped = Reach { until: from, time: WallTime::default() };
-        self.tell_replicas(from);
+        self.tell_replicas(job, shipped);
         loop {
             let (began, time) = (host.now(), self.now(job).await);
             let goal = Reach { until: log.barrier().await?, time };
@@ -127,15 +127,15 @@ impl Backup {
             while shipped.until < goal.until {
                 shipped = self.ship_segment(job, shipped, goal).await?;
                 progress.shipped.send_replace(shipped.until);
-                self.tell_replicas(shipped.until);
+                self.tell_replicas(job, shipped);
             }
-            shipped.time = time;
             if progress.has_base.load(Relaxed) {
-                job.vault.put(&Reach::name(job.shard), &shipped).await?;
+                job.vault.put(&Reach::name(job.shard), &Reach { time, ..shipped }).await?;
+                shipped.time = time;
                 up_to_date.set((time.0 / 1000) as i64);
                 *self.due.lock() = Some(began + job.schedule.ship_every);
             }
-            self.tell_replicas(shipped.until);
+            self.tell_replicas(job, shipped);
             host.sleep_until(began + job.schedule.ship_every).await;
         }
     }
@@ -169,7 +169,10 @@ impl Backup {
         job.vault.put_sealed(&name, object).await.map(|()| reach)
     }
 
-    fn tell_replicas(&self, shipped: Position) {
+    /// An entry may be later than the time with which it was shipped. Until the archive has a later
+    /// one, no note could stand in for that entry, and so it must not be let go.
+    fn tell_replicas(&self, job: &Job, Reach { until, time }: Reach) {
+        let shipped = if (job.latest_before)(until) <= time { until } else { just_before(until) };
         for node in self.context.log().members().replicas {
             self.context.peers().send(node, &Shipped(shipped));
         }

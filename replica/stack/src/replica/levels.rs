@@ -78,6 +78,10 @@ impl Levels {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
     }
 
+    pub fn check_ready(&self) -> Result<(), String> {
+        self.switched_on(&self.hooks.check_ready).try_for_each(|check| check())
+    }
+
     pub fn rewind(&self, position: Position) -> Result<(), StoreError> {
         Ok(self.hooks.rewind.iter().try_for_each(|(_, rewind)| rewind(position))?)
     }

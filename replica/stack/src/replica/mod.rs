@@ -35,6 +35,7 @@ pub use self::costly::CostlyPace;
 pub use self::format::Format;
 pub(crate) use self::levels::{AsService, Levels, Machine, Served};
 pub use self::load::Load;
+pub(crate) use self::proposer::READY_CHECK;
 pub use self::rebuild::Rebuild;
 pub use self::salvage::StoredState;
 pub use self::shared::Condition;

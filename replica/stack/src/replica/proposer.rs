@@ -19,7 +19,7 @@ const SLACK_CHECK: Duration = Duration::from_millis(2);
 /// How long commands wait for the layers of a replica that has just started, and how often they
 /// ask.
 const READY_WAIT_MAX: Duration = Duration::from_secs(3);
-const READY_CHECK: Duration = Duration::from_millis(5);
+pub(crate) const READY_CHECK: Duration = Duration::from_millis(5);
 /// How soon the congestion window learns that the log has another leader.
 const LEADER_CHECK: Duration = Duration::from_millis(500);
 
@@ -93,8 +93,7 @@ impl Replica {
                 inbox.stirred.notified().await;
                 continue;
             }
-            let checks = &self.levels.hooks.check_ready;
-            let ready = self.levels.switched_on(checks).try_for_each(|it| it());
+            let ready = self.levels.check_ready();
             let Err(why) = ready.and_then(|()| self.check_format_is_known()) else { return };
             let now = host.now();
             if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {

@@ -21,12 +21,14 @@
 //! growth     a cluster that grew from one node, which returns on a wrong disk, in runs of their own
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
 //! recovery   `recover` on a map or a store that is out of date, and a slow split, in runs of their own
+//! backups    a backup through faults and losses, and restores of what it offers, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
 //! fan_out    tests of listings, settings and drops over all shards, with a small database of their own
 //! ending     what must hold once the faults stop
 //! ```
 
+pub mod backups;
 mod calling;
 mod direct;
 mod ending;
@@ -121,6 +123,8 @@ enum Hazard {
     Misread,
     /// Nodes stay up and make no progress, and nothing else goes wrong.
     Stall,
+    /// More is lost than the design rides out, so a position may come to have another entry.
+    Loss,
 }
 
 pub fn simulate(sim: &Sim) -> Result<(), String> {
@@ -317,7 +321,7 @@ impl StackSystem {
 
     async fn inflict_faults(self: &Arc<Self>, nemesis: &Nemesis) {
         let mut faults = match self.hazard {
-            Hazard::Amnesia => Fault::ALL.into(),
+            Hazard::Amnesia | Hazard::Loss => Fault::ALL.into(),
             Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
             Hazard::Divergence | Hazard::Misread | Hazard::Stall => Fault::without_amnesia(),
         };

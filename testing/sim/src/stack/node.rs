@@ -14,10 +14,10 @@ use stratum_services::{snapshot, trim};
 use stratum_stack::{Parts, Stack};
 use stratum_types::NodeId;
 
-use super::StackSystem;
 use super::inspector::Inspector;
 use super::serving::Serving;
 use super::stores::MemoryStores;
+use super::{Hazard, StackSystem};
 use crate::meta::site::address;
 use crate::ms;
 
@@ -127,7 +127,9 @@ impl StackSystem {
     }
 
     fn stack(&self, parts: Parts) -> Stack {
-        let (shard, digests) = (parts.shard, self.digests.clone());
+        let shard = parts.shard;
+        let digests =
+            if self.hazard == Hazard::Loss { Default::default() } else { self.digests.clone() };
         let layers = standard_layers(parts, self.layers).layer(|context| Inspector {
             context,
             shard,

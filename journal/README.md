@@ -201,6 +201,13 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup had a hole after a long outage of its log](bug-new-backup-hole-after-an-outage.md)
 - [A backup had a hole after a long pause of all replicas](bug-new-backup-hole-after-a-pause.md)
 - [A backup had a hole after a move to all new nodes](bug-new-backup-hole-after-a-move.md)
+- [An idle note of a lost history joined a backup to it](bug-new-note-of-a-lost-history.md)
+- [A hole in a backup took all the idle moments before it](bug-new-hole-took-idle-moments.md)
+- [A backup had a hole if an idle shard's last entry was later than its shipment](bug-new-entry-later-than-its-shipment.md)
+- [A backup offered moments of a lost split with the wrong map](bug-new-lost-split-in-a-backup.md)
+- [A split just after a restart broke the restore of moments before it](bug-new-split-with-an-old-time.md)
+- [A former leader took moments out of a backup](bug-new-late-writes-to-the-archive.md)
+- [A copy of the map was deleted while moments still needed it](bug-new-map-copy-expired-early.md)
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)

@@ -46,5 +46,4 @@ A snapshot is finished up to one round later. `backup wait` lists each shard onc
 - **Run, and held.** Twelve `backup wait`s under writes and across four splits took 3 to 7 s, and `verify` passed each moment. With 120,000
   more segments in a folder, one took 4 s. No bucket of that size was tried.
 - **Read.** Refused deletes show in the log and in `stratum_backup_failures_total`, but not in status. That stays: a bucket may refuse them on
-  purpose, and no restore is harmed. But if one keeps the note of a split that `recover` has undone, later moments may be refused,
-  and `backup wait` does not look at those notes.
+  purpose, and no restore is harmed. The note of a split that was undone [no longer has to be deleted](bug-new-lost-split-in-a-backup.md).

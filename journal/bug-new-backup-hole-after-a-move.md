@@ -21,14 +21,6 @@ One request to each other replica when a replica starts, or its backup's plan ch
 By a helper who wrote none of it. Run in the simulator:
 - The narrowed test. With the copy switched off it fails on both seeds that are left, 2 and 5, and on 25 of the first 60. With the fix it passes on the first 300, those that it leaves out included.
   To leave them out is right: the archive is down for over 4 s, and they keep the log for it for 3 s.
-- A note of another history. That broke it: see below.
+- A note of another history. That broke it, and [is mended](bug-new-note-of-a-lost-history.md).
 
 Only read: `recover` puts a gap in the log, so the trim point is then past the archive's end and past every note. And a newcomer pins the log up to 250 ms after it first plays, which none of those seeds turned into a hole.
-
-## What is left
-A note has a position and a time, and nothing that names its history. Nothing deletes it. Let a shard go back further than is tolerated, and its new history be trimmed at exactly the archive's end before
-the backup looks. If one replica's folder still has the lost history's note, the leader believes it. A restore then gives rows of the lost history where those of the new one should be.
-`a_note_of_a_lost_history_does_not_join_a_backup_to_it` shows that such a moment is offered, and is expected to fail. With one entry more in the new history, it is refused.
-
-That is so without the copy too, since a leader already asked the others. The copy adds one case, which was run: the note now misleads after the folder that had it is emptied.
-No fix was tried. It was found in the round's last minutes, and a note that names its history changes a file and a message.

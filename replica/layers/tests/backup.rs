@@ -259,6 +259,26 @@ fn a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history
     });
 }
 
+/// An open bug: see `journal/bug-new-late-writes-to-the-archive.md`.
+#[test]
+#[should_panic = "it was offered before"]
+fn a_head_that_lands_late_takes_no_moment_back() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(3 * SECOND).await;
+        let (late, moment) =
+            (rig.archive.objects.lock()["s1/head"].clone(), rig.rung[49] + 8 * SECOND);
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(10 * SECOND).await;
+        assert!(rig.catalog().await.recipe(moment).is_ok());
+        (1..=3).for_each(|node| rig.shard.machine(node).kill());
+        rig.archive.objects.lock().insert("s1/head".into(), late);
+        assert!(rig.catalog().await.recipe(moment).is_ok(), "it was offered before");
+    });
+}
+
 #[test]
 fn only_the_leader_tells_of_a_delay_and_only_while_it_lasts() {
     let sim = Sim::new(1);

@@ -64,6 +64,12 @@ fn the_first_node_of_a_grown_cluster_knows_a_wrong_disk() {
 }
 
 #[test]
+fn a_backup_restores_what_it_offers() {
+    let report = run(stratum_sim::stack::backups::simulate_backups, 12);
+    assert_reached(&report, "backup", "base_shipped");
+}
+
+#[test]
 fn a_cluster_grows_from_one_node_under_faults() {
     run(stratum_sim::stack::simulate_troubled_growth, 16);
 }

@@ -152,13 +152,13 @@ impl MapCopy {
 
 impl Backups {
     pub(super) async fn keep_copying_map(&self, vault: &Vault, schedule: Schedule) {
-        let mut complaint = None;
+        let (mut complaint, mut own_number) = (None, None);
         loop {
             let home = self.node.find_shard(&Purpose::HOME).and_then(|it| self.node.replica(it));
             if let Some(home) = home.filter(|home| home.members().leader == self.node.id())
                 && let Some((clock, service)) = clock_of(&home).zip(home.service::<Backup>())
             {
-                let copied = self.copy_map(vault, schedule, &home, &clock).await;
+                let copied = self.copy_map(vault, schedule, &home, &clock, &mut own_number).await;
                 service.set_held_up("map", copied != Ok(true));
                 if let Err(why) = copied
                     && complaint.replace(why.clone()).as_ref() != Some(&why)
@@ -177,6 +177,7 @@ impl Backups {
         schedule: Schedule,
         home: &Replica,
         clock: &Clock,
+        own_number: &mut Option<u64>,
     ) -> Result<bool, BackupError> {
         vault.check().await?;
         let numbers = vault.list(FOLDER).await?;
@@ -191,13 +192,20 @@ impl Backups {
         if home.members().leader != self.node.id() {
             return Ok(false);
         }
-        let (number, from) = match latest {
-            Some((number, Some(latest))) if latest.map == map => (number, latest.from),
-            other => (other.map_or(0, |(number, _)| number + 1), after),
+        let (first, last, from) = match latest {
+            None => (0, 0, after),
+            // A write of the last leader's may yet land, under its number or the next.
+            Some((number, _)) if Some(number) != *own_number => (number + 1, number + 2, after),
+            Some((number, Some(latest))) if latest.map == map => (number, number, latest.from),
+            Some((number, _)) => (number + 1, number + 1, after),
         };
         let copy = serde_json::to_string(&MapCopy { from, until: before, map });
-        vault.put(&Vault::name(FOLDER, &[number]), &copy.expect("keys are strings")).await?;
-        vault.put(HEAD, &number).await?;
+        let copy = copy.expect("keys are strings");
+        for number in first..=last {
+            vault.put(&Vault::name(FOLDER, &[number]), &copy).await?;
+        }
+        *own_number = Some(last);
+        vault.put(HEAD, &last).await?;
         // A copy is needed for the moments up to the next, however long none could be made.
         if let [[oldest], _, ..] = numbers[..]
             && MapCopy::first_of(vault, &numbers[1..])

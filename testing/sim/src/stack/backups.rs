@@ -88,6 +88,22 @@ pub fn a_former_leader_replaces_no_copy_of_the_map(sim: &Sim) -> Result<(), Stri
     })
 }
 
+pub fn a_former_leaders_copy_of_the_map_may_land_late(sim: &Sim) -> Result<(), String> {
+    Scene::quietly(sim, FOR_EVER, async |scene| {
+        let (leader, objects) =
+            (sim.next_mark("backups.map_listed").await, &scene.archiver.0.objects.objects);
+        let mut late = objects.lock().clone();
+        late.retain(|name, _| name.starts_with("map/"));
+        leader.lose_power();
+        let moment = scene.moment_amid(ms(8000)).await;
+        scene.split().await;
+        sim.sleep(ms(3000)).await;
+        assert!(scene.is_offered(moment).await);
+        objects.lock().extend(late);
+        assert!(scene.is_offered(moment).await, "it was offered before");
+    })
+}
+
 pub fn a_former_leaders_note_of_a_split_refuses_no_more_moments(sim: &Sim) -> Result<(), String> {
     Scene::quietly(sim, FOR_EVER, async |scene| {
         let (last_look, moment) = (scene.now(), scene.moment_amid(ms(5000)).await);

@@ -1,0 +1,17 @@
+# A backup offered moments of a lost split with the wrong map
+
+## How it showed
+In the simulation `backups`. A shard split, its log was shipped and the map was not, and all disks went back to before the split. `list` and `verify` then passed the moments after that split,
+and `restore` failed after it had written to the nodes. And, by reading: if the archive refused deletes, every later moment was refused, though `backup wait` printed them.
+
+## Cause
+The leader deleted [the note of a split](bug-b4-restore-split-with-skew.md) that its shard no longer had. But the archive still has that history.
+
+## Fix
+It first writes `forks/CHILD-TIME-UNTIL`, which takes the note's place, and refuses only the moments up to the archive's last.
+
+## Tests
+`a_lost_split_refuses_its_own_moments_and_no_later_one` fails without the fix. On half of its seeds the archive refuses deletes.
+
+## Cost
+One more listing whenever a shard's catalog is read. Older builds ignore the new name, and do as they did.

@@ -16,7 +16,7 @@ use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Parts, Position, Stack, Tag, Urgency, WallTime};
+use stratum_stack::{DatasetId, Parts, Position, Slice, Stack, Tag, Urgency, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use self::common::{Bells, Command, assert_replicas_agree, rings, send};
@@ -228,13 +228,22 @@ fn a_split_just_after_a_restart_is_in_no_moment_from_before_it() {
         let mut rig = Rig::start_with(&sim, stack, 3600 * SECOND, Duration::MAX).await;
         rig.write_for(1, 5).await;
         sim.sleep(30 * SECOND).await;
-        for node in (1..=3).rev() {
-            rig.shard.restart(node).await;
-            rig.assign(node);
+        // It has its log, and cannot read the wall clocks yet.
+        sim.isolate("n1");
+        rig.shard.restart(1).await;
+        rig.assign(1);
+        let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: 9 }];
+        let fork = Fork { child: LogId(2), start: Position(1 << 40), slices };
+        let splits = [1, 2, 3].map(|node| rig.shard.replica(node).layer::<Split>().unwrap());
+        let healing = async {
+            sim.sleep(SECOND).await;
+            sim.heal_all();
+        };
+        futures::join!(splits[0].fork(fork), healing).0.unwrap();
+        for split in splits {
+            split.go_on(split.until_forking().await.1);
         }
-        let fork = Fork { child: LogId(2), start: Position(1 << 40), slices: Vec::new() };
-        rig.shard.replica(1).layer::<Split>().unwrap().fork(fork).await.unwrap();
-        sim.sleep(3 * SECOND).await;
+        sim.sleep(10 * SECOND).await;
         rig.check_restore(rig.rung[49] + 20 * SECOND).await;
         let view = rig.shard.database::<Bells>(3).read_stale().unwrap();
         assert!(view.ownership().children().is_empty());
@@ -580,6 +589,7 @@ fn a_newcomer_copies_no_note_of_a_lost_history() {
         let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
         let returning = async |rig: &mut Rig| {
             rig.shard.restart(3).await;
+            sim.sleep(SECOND / 2).await;
             rig.assign(2);
             sim.sleep(SECOND).await;
             rig.shard.machine(3).wipe();

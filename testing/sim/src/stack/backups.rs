@@ -58,6 +58,10 @@ pub fn a_lost_split_refuses_its_own_moments_and_no_later_one(sim: &Sim) -> Resul
         *archive.refused_prefix.lock() = Some("map");
         scene.split().await;
         let lost = scene.moment_amid(ms(3000)).await;
+        for _ in 0..PARTITIONS {
+            scene.write().await;
+        }
+        sim.sleep(ms(2000)).await;
         for (&node, disk) in scene.cluster.nodes.iter().zip(&disks) {
             scene.cluster.machine(node).lose_power();
             scene.cluster.machine(node).restore_disk(disk);

@@ -14,6 +14,8 @@ use crate::refusal::Checked;
 
 /// So many are deleted in the ordinary way, and are one step of a larger deletion.
 const KEYS_AT_ONCE: usize = 2000;
+/// A step that records less than one in so many of the keys that it reads has hardly got on.
+const READ_PER_RECORDED_MAX: usize = 8;
 const BOUND_BYTES_MAX: usize = 1024;
 /// A lease's timer has the eight bytes of its ID for a key, so no other key may be that long.
 const TIMER: &[u8] = b"large deletion";
@@ -47,7 +49,7 @@ impl Edit<'_> {
         let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
         self.events.push(Arc::new(Event { change, value: None }));
         self.totals.revision = self.next.revision;
-        self.go_on_later(span.from.clone(), Deletion { span, next: self.next });
+        self.go_on_later(span.from.clone(), Deletion { span, next: self.next }, false);
         let (header, deleted) = (header(self.totals.revision), count as i64);
         Ok(Some(pb::DeleteResponse { header, deleted, prev_kvs: Vec::new() }))
     }
@@ -67,9 +69,11 @@ impl Edit<'_> {
         // first format leaves one in any case, and so never ends while new keys keep coming.
         let may_end = has_all && self.txn.format() >= Format::Second;
         let last = if may_end { rows.len() } else { rows.len().saturating_sub(1) };
+        let (read, first_index) = (rows.len(), deletion.next.index);
         for (done, (key, version)) in rows.into_iter().enumerate() {
             if done > 0 && (done == last || self.txn.is_step_over()) {
-                self.go_on_later(key, deletion);
+                let recorded = (deletion.next.index - first_index) as usize;
+                self.go_on_later(key, deletion, read > recorded * READ_PER_RECORDED_MAX);
                 return Ok(());
             }
             self.record_if_hidden(&mut deletion, key, version);
@@ -85,7 +89,7 @@ impl Edit<'_> {
             self.detach_later(LEASE_OF_THAT_TIMER, Bytes::from_static(&[0]));
         }
         if let Some(deletion) = Deletion::load(self.txn)? {
-            self.go_on_later(deletion.span.from.clone(), deletion);
+            self.go_on_later(deletion.span.from.clone(), deletion, false);
         }
         Ok(())
     }
@@ -113,11 +117,15 @@ impl Edit<'_> {
         is_hidden
     }
 
-    fn go_on_later(&mut self, from: Bytes, deletion: Deletion) {
+    fn go_on_later(&mut self, from: Bytes, deletion: Deletion, is_rushed: bool) {
         deletion.save(self.txn);
         let (at, command) =
             (self.txn.now() + STEP_PAUSE, Addressed::to::<Kv>(&Command::Record { from }));
         let key = if self.txn.format() >= Format::Second { TIMER } else { TIMER_IN_FIRST_FORMAT };
-        self.txn.ask(Timer::Set { key: Bytes::from_static(key), at, command });
+        let key = Bytes::from_static(key);
+        self.txn.ask(match is_rushed {
+            true => Timer::Rush { key, at, command },
+            false => Timer::Set { key, at, command },
+        });
     }
 }

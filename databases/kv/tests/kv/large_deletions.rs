@@ -100,9 +100,7 @@ fn it_ends_though_new_keys_keep_coming_after_its_last() {
     });
 }
 
-/// An open bug: see `journal/bug-new-deletion-outrun-by-writers.md`.
 #[test]
-#[should_panic = "the writers keep it going"]
 fn it_ends_though_more_new_keys_come_between_two_steps_than_a_step_passes() {
     simulate(async |rig| {
         put_many(&rig, 3000, 0).await;
@@ -125,13 +123,26 @@ fn it_ends_though_more_new_keys_come_between_two_steps_than_a_step_passes() {
     });
 }
 
-/// An open bug: see `journal/bug-new-deletion-outrun-by-writers.md`.
 #[test]
-#[should_panic = "it records one key in each step"]
 fn it_ends_soon_though_its_keys_are_long() {
     simulate(async |rig| {
         let long_key = |n| Request::Put(put(format!("{n:<5000}"), ""));
         for first in (0..2100).step_by(100) {
+            rig.frontend.txn(all_of((first..first + 100).map(long_key))).await.unwrap();
+        }
+        let deleting = rig.frontend.delete(delete_everything());
+        let deleted = rig.sim.host().timeout(Duration::from_secs(1), deleting).await;
+        deleted.expect("it records one key in each step").unwrap();
+    });
+}
+
+/// An open bug: see `journal/bug-new-deletion-outrun-by-writers.md`.
+#[test]
+#[should_panic = "it records one key in each step"]
+fn it_ends_soon_though_it_has_thousands_more_long_keys_than_a_step_reads() {
+    simulate(async |rig| {
+        let long_key = |n| Request::Put(put(format!("{n:<5000}"), ""));
+        for first in (0..4000).step_by(100) {
             rig.frontend.txn(all_of((first..first + 100).map(long_key))).await.unwrap();
         }
         let deleting = rig.frontend.delete(delete_everything());

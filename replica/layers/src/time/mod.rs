@@ -2,17 +2,18 @@
 
 mod clock;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
+use futures::future::join3;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Position, Proposal, Read, Roles,
-    Rule, Tag, View, WallTime,
+    Addressed, Applied, Context, Entry, Failure, Fault, Layer, LayerTxn, Position, Proposal, Read,
+    Roles, Rule, Tag, View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -28,6 +29,12 @@ const TIMERS_PER_TICK_MAX: usize = 256;
 const LEADER_DELAY: Duration = Duration::from_millis(10);
 /// How late any other replica does, in case the leader has not.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
+/// For a [`Timer::Rush`]. Together they must get further than all the writes that are in flight.
+const RUSHED_TICKS_IN_FLIGHT_MAX: usize = 128;
+/// But there are fewer if they would take longer to apply, since others wait for them all.
+const RUSHED_TIME_IN_FLIGHT_MAX: Duration = Duration::from_millis(500);
+/// The log's time has no finer grain, so a tick that came sooner would find nothing due.
+const RUSHED_PAUSE_MIN: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
 /// A timer may be set for any time at all, and a sleep may not.
@@ -41,6 +48,13 @@ pub enum Timer {
     /// Applies `command` once, in a later entry whose time is `at` or after. It replaces any
     /// timer with the same key.
     Set {
+        key: Bytes,
+        at: WallTime,
+        command: Addressed,
+    },
+    /// The same as `Set`, in the state too. It is for work in steps that has a long way to go, and that
+    /// clients can add to: until it fires, the leader ticks often, and without waiting for each tick.
+    Rush {
         key: Bytes,
         at: WallTime,
         command: Addressed,
@@ -66,6 +80,7 @@ pub struct Time {
     /// The first timer may be due sooner than was thought.
     rescheduled: Notify,
     stamped: Notify,
+    rushed: Notify,
 }
 
 #[derive(Default)]
@@ -78,6 +93,10 @@ struct State {
     timers: BTreeSet<(WallTime, Bytes)>,
     /// This node's own, and no part of the replicated state.
     clock: Clock,
+    /// Nor are these: the row of the last [`Timer::Rush`] while that is set, and how long the last
+    /// one took to fire.
+    rushed: Option<Bytes>,
+    rushed_took: Duration,
 }
 
 impl Time {
@@ -93,6 +112,7 @@ impl Time {
             state: Mutex::default(),
             rescheduled: Notify::new(),
             stamped: Notify::new(),
+            rushed: Notify::new(),
         }
     }
 
@@ -123,8 +143,13 @@ impl Time {
             let first = self.state.lock().timers.first().cloned();
             let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
             let lost = || Fault::Damaged("the store has lost a timer".into());
+            let is_rushed = self.state.lock().rushed.as_ref() == Some(&row);
+            let began = is_rushed.then(|| self.context.host().now());
             let command = self.remove_timer(txn, row)?.ok_or_else(lost)?;
             let _nobody_waits = tick.revive(&command).apply(txn)?;
+            if let Some(began) = began {
+                self.state.lock().rushed_took = self.context.host().now() - began;
+            }
             // The command may have cancelled a timer that is due in this same tick.
             self.serve_asks(txn)?;
             if txn.is_entry_full() {
@@ -137,13 +162,19 @@ impl Time {
     fn remove_timer(&self, txn: &mut LayerTxn, row: Bytes) -> Result<Option<Addressed>, Fault> {
         let Some((at, command)) = txn.get_value(&row)? else { return Ok(None) };
         txn.delete(&row);
-        self.state.lock().timers.remove(&(at, row));
+        let mut state = self.state.lock();
+        state.rushed.take_if(|rushed| *rushed == row);
+        state.timers.remove(&(at, row));
         Ok(Some(command))
+    }
+
+    fn leads(&self) -> bool {
+        self.context.log().members().leader == self.context.me()
     }
 
     /// How long it is until this node should propose a tick, if it ever should.
     fn until_tick(&self) -> Option<Duration> {
-        let leads = self.context.log().members().leader == self.context.me();
+        let leads = self.leads();
         let state = self.state.lock();
         let (due, now) = (state.timers.first()?.0, state.clock.read(self.context.host().now())?);
         // Waking when it is due shows whether this node has come to lead meanwhile.
@@ -167,6 +198,34 @@ impl Time {
                 }
             }
         }
+    }
+
+    async fn keep_rushing(&self) {
+        loop {
+            self.rushed.notified().await;
+            let _it_is_woken_again_by_the_next_step = self.rush().await;
+        }
+    }
+
+    /// Ticks for as long as one [`Timer::Rush`] follows another.
+    async fn rush(&self) -> Result<(), Failure> {
+        let mut in_flight = VecDeque::new();
+        while self.leads()
+            && self.state.lock().rushed.is_some()
+            && let Some(now) = self.best_known()
+        {
+            in_flight.push_back(self.context.propose(&Header::Tick(now)));
+            // The steps leave half of the player's time to others.
+            let took = self.state.lock().rushed_took;
+            self.context.host().sleep(RUSHED_PAUSE_MIN.max(2 * took)).await;
+            while (in_flight.len() >= RUSHED_TICKS_IN_FLIGHT_MAX
+                || took * in_flight.len() as u32 >= RUSHED_TIME_IN_FLIGHT_MAX)
+                && let Some(oldest) = in_flight.pop_front()
+            {
+                oldest.await?;
+            }
+        }
+        Ok(())
     }
 
     async fn keep_reading_wall_clocks(&self) {
@@ -235,7 +294,7 @@ impl Layer for Time {
         let now = view.get_value(NOW)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
-        state.loaded = (view.position(), now);
+        (state.loaded, state.rushed) = ((view.position(), now), None);
         self.follow_log(&mut state);
         self.rescheduled.notify_one();
         Ok(())
@@ -265,10 +324,14 @@ impl Time {
 
     fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
         for (asker, timer) in txn.take_asks() {
-            let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
+            let (Timer::Set { key, .. } | Timer::Rush { key, .. } | Timer::Cancel { key }) = &timer;
             let row = row_of(asker, key);
             self.remove_timer(txn, row.clone())?;
-            if let Timer::Set { at, command, .. } = timer {
+            if let Timer::Rush { .. } = timer {
+                self.state.lock().rushed = Some(row.clone());
+                self.rushed.notify_one();
+            }
+            if let Timer::Set { at, command, .. } | Timer::Rush { at, command, .. } = timer {
                 txn.put_value(&row, &(at, command));
                 let mut state = self.state.lock();
                 if state.timers.first().is_none_or(|(first, _)| at < *first) {
@@ -290,6 +353,6 @@ impl Time {
             let running = time.state.lock().clock.by_wall_clocks(time.context.host().now());
             responder.reply(&running);
         });
-        futures::future::join(self.keep_ticking(), self.keep_reading_wall_clocks()).await;
+        join3(self.keep_ticking(), self.keep_rushing(), self.keep_reading_wall_clocks()).await;
     }
 }

@@ -243,6 +243,10 @@ impl Snapshot for CachedSnapshot {
     ) -> Rows<'_> {
         self.below.range_briefly(from, until, direction, cold)
     }
+
+    fn is_slow_to_seek(&self) -> bool {
+        self.below.is_slow_to_seek()
+    }
 }
 
 #[cfg(test)]

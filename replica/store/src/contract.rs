@@ -197,6 +197,12 @@ pub trait Snapshot: Send + Sync {
     ) -> Rows<'_> {
         self.range(from, until, direction)
     }
+
+    /// Whether to jump from one key to another may read megabytes, as among many long keys. It is
+    /// then much quicker to read ranges in order, and to drop each only once the next is open.
+    fn is_slow_to_seek(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,9 +1,10 @@
 //! A store for simulation. It flushes to one file on the host's disk, so crashes, old disks and
 //! flipped bits affect it as they would a real one.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -19,6 +20,8 @@ use crate::{
 };
 
 type Map = OrdMap<Bytes, Bytes>;
+/// The key of each get, and the start of each range.
+type Sought = Arc<Mutex<Vec<Bytes>>>;
 
 #[derive(Clone)]
 pub struct MemoryStore {
@@ -26,6 +29,7 @@ pub struct MemoryStore {
     file: PathBuf,
     rows: Arc<Mutex<Map>>,
     is_cold: Arc<AtomicBool>,
+    sought: Arc<OnceLock<Sought>>,
 }
 
 impl MemoryStore {
@@ -42,12 +46,24 @@ impl MemoryStore {
             file,
             rows: Arc::new(Mutex::new(rows.unwrap_or_default())),
             is_cold: Arc::default(),
+            sought: Arc::default(),
         })
     }
 
     /// From the next snapshot on, every row counts as being only on the disk.
     pub fn make_cold(&self) {
         self.is_cold.store(true, Relaxed);
+    }
+
+    /// From the next snapshot on, it [is slow to seek](Snapshot::is_slow_to_seek), as a store of long
+    /// keys is. The result counts the seeks since its last call that went back to a key not sought yet.
+    pub fn make_slow_to_seek(&self) -> impl Fn() -> usize + use<> {
+        let sought = self.sought.get_or_init(Sought::default).clone();
+        move || {
+            let (mut keys, mut known) = (std::mem::take(&mut *sought.lock()), BTreeSet::new());
+            keys.retain(|key| known.insert(key.clone()));
+            keys.windows(2).filter(|pair| pair[1] < pair[0]).count()
+        }
     }
 
     fn replace(&self, rows: Map) -> Result<(), StoreError> {
@@ -75,7 +91,11 @@ fn from_image(image: &[u8]) -> Result<Map, StoreError> {
 
 impl Store for MemoryStore {
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        Arc::new(Frozen { rows: self.rows.lock().clone(), is_cold: self.is_cold.load(Relaxed) })
+        Arc::new(Frozen {
+            rows: self.rows.lock().clone(),
+            is_cold: self.is_cold.load(Relaxed),
+            sought: self.sought.get().cloned(),
+        })
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
@@ -122,10 +142,20 @@ impl Store for MemoryStore {
 struct Frozen {
     rows: Map,
     is_cold: bool,
+    sought: Option<Sought>,
+}
+
+impl Frozen {
+    fn note_seek(&self, key: &[u8]) {
+        if let Some(sought) = &self.sought {
+            sought.lock().push(Bytes::copy_from_slice(key));
+        }
+    }
 }
 
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.note_seek(key);
         Ok(self.rows.get(key).cloned())
     }
 
@@ -137,6 +167,7 @@ impl Snapshot for Frozen {
         if from >= until {
             return Box::new(std::iter::empty());
         }
+        self.note_seek(from);
         let bounds = Bytes::copy_from_slice(from)..Bytes::copy_from_slice(until);
         let rows = self.rows.range(bounds).map(|(key, value)| Ok((key.clone(), value.clone())));
         match direction {
@@ -156,6 +187,10 @@ impl Snapshot for Frozen {
             return Box::new(std::iter::once(Err(StoreError::Cold)));
         }
         self.range(from, until, direction)
+    }
+
+    fn is_slow_to_seek(&self) -> bool {
+        self.sought.is_some()
     }
 }
 

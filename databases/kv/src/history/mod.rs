@@ -27,7 +27,7 @@ use stratum_types::wire;
 
 pub use self::deletion::Deletion;
 pub use self::lease::{Lease, LeaseId};
-pub use self::scan::{scan, stamps_in};
+pub use self::scan::{rows_scanned, scan, stamps_in};
 pub use self::span::Span;
 use crate::pb;
 
@@ -134,8 +134,8 @@ impl Version {
         state: &'a R,
         span: &Span,
     ) -> impl Iterator<Item = Result<(Bytes, Self), Fault>> + use<'a, R> {
-        let until = span.until.as_deref().map_or(vec![CURRENT + 1], current_row);
-        state.skim(&current_row(&span.from), Some(&until)).map(|row| {
+        let (from, until) = current_rows(span);
+        state.skim(&from, Some(&until)).map(|row| {
             let (row, version) = row?;
             Ok((row.slice(1..), wire::decode(&version)?))
         })
@@ -220,6 +220,10 @@ impl Change {
 
 fn current_row(key: &[u8]) -> Vec<u8> {
     [&[CURRENT], key].concat()
+}
+
+fn current_rows(span: &Span) -> (Vec<u8>, Vec<u8>) {
+    (current_row(&span.from), span.until.as_deref().map_or(vec![CURRENT + 1], current_row))
 }
 
 /// Sorts by key and then by stamp: a key's zero is written as 0 1, and its end as 0 0.

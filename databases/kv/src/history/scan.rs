@@ -7,7 +7,7 @@ use stratum_stack::{Fault, Read};
 use stratum_types::wire;
 
 use super::{Deletion, PAST, Revision, Span, Stamp, Version};
-use super::{parse_past_row, past_row, weight};
+use super::{current_rows, parse_past_row, past_row, weight};
 use crate::refusal::Checked;
 
 /// After so many versions of one key, a seek is quicker than reading on.
@@ -39,9 +39,8 @@ pub fn scan(
 
     // Of a key's ended versions, only the first to end after `past` can have been there then.
     let Some(past) = past else { return Ok(()) };
-    let (early, ends_later) = (Stamp::default(), Stamp::first_of(past + 1));
-    let until = span.until.as_ref().map_or(vec![PAST + 1], |until| past_row(until, early));
-    let mut rows = state.skim(&past_row(&span.from, ends_later), Some(&until));
+    let (ends_later, (from, until)) = (Stamp::first_of(past + 1), past_rows(span, past + 1));
+    let mut rows = state.skim(&from, Some(&until));
     let (mut last_key, mut repeats) = (Bytes::new(), 0);
     while let Some(row) = rows.next() {
         let (row, version) = row?;
@@ -59,6 +58,18 @@ pub fn scan(
     Ok(())
 }
 
+/// The ranges of rows that a [`scan`] reads, apart from a deletion's.
+pub fn rows_scanned(span: &Span, past: Option<Revision>) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let ended = past.map(|past| past_rows(span, past.saturating_add(1)));
+    [current_rows(span)].into_iter().chain(ended).collect()
+}
+
+/// Those of a span's versions that ended at revision `first` or later, among others.
+fn past_rows(span: &Span, first: Revision) -> (Vec<u8>, Vec<u8>) {
+    let until = span.until.as_ref().map_or(vec![PAST + 1], |it| past_row(it, Stamp::default()));
+    (past_row(&span.from, Stamp::first_of(first)), until)
+}
+
 /// The stamps of the changes to a span's keys from revision `first` on, which must not be compacted.
 /// Each began a version or ended one, so no other key's changes are read. There is no answer if the
 /// span's versions weigh more than `weight_left`.
@@ -68,9 +79,8 @@ pub fn stamps_in(
     first: Revision,
     weight_left: &mut usize,
 ) -> Result<Option<BTreeSet<Stamp>>, Fault> {
-    let until =
-        span.until.as_ref().map_or(vec![PAST + 1], |until| past_row(until, Stamp::default()));
-    let past = state.skim(&past_row(&span.from, Stamp::first_of(first)), Some(&until)).map(|row| {
+    let (from, until) = past_rows(span, first);
+    let past = state.skim(&from, Some(&until)).map(|row| {
         let (row, version) = row?;
         let (key, ended) = parse_past_row(&row)?;
         Ok((key, wire::decode::<Version>(&version)?, Some(ended)))

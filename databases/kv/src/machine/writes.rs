@@ -7,7 +7,7 @@ use super::plan::Plan;
 use super::range::past;
 use super::{Edit, header, range};
 use crate::Refusal::{KeyNotFound, LeaseNotFound};
-use crate::history::{Lease, LeaseId, Span, Version, scan};
+use crate::history::{Lease, LeaseId, Span, Version, rows_scanned, scan};
 use crate::pb;
 use crate::pb::request_op::Request;
 use crate::pb::response_op::Response;
@@ -35,7 +35,9 @@ impl Edit<'_> {
 
     fn transact(&mut self, request: &pb::TxnRequest) -> Checked<pb::TxnResponse> {
         let mut steps = Vec::new();
+        self.txn.read_ahead(|| rows_compared(request));
         let plan = Plan::choose(self.txn, request, &mut steps)?;
+        self.txn.read_ahead(|| steps.iter().flat_map(|step| rows_read(step)).collect());
         for step in &steps {
             if let Request::Put(put) = step {
                 if put.ignore_value || put.ignore_lease {
@@ -103,4 +105,26 @@ impl Edit<'_> {
     fn recall(&self, key: &Bytes, version: Version) -> Checked<pb::KeyValue> {
         Ok(version.to_message(key.clone(), version.value(self.txn)?))
     }
+}
+
+/// By the comparisons of a transaction, and of those in either of its branches.
+fn rows_compared(request: &pb::TxnRequest) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let spans = request.compare.iter().map(|it| Span::new(&it.key, &it.range_end));
+    let mut rows = Vec::from_iter(spans.flat_map(|span| rows_scanned(&span, None)));
+    for op in request.success.iter().chain(&request.failure) {
+        if let Some(Request::Txn(nested)) = &op.request {
+            rows.extend(rows_compared(nested));
+        }
+    }
+    rows
+}
+
+fn rows_read(step: &Request) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (key, range_end, revision) = match step {
+        Request::Range(it) => (&it.key, &it.range_end, it.revision),
+        Request::Delete(it) => (&it.key, &it.range_end, 0),
+        Request::Put(it) => (&it.key, &Bytes::new(), 0),
+        Request::Txn(_) => return Vec::new(),
+    };
+    rows_scanned(&Span::new(key, range_end), (revision > 0).then_some(revision))
 }

@@ -7,6 +7,7 @@ mod large_deletions;
 mod leases;
 mod limits;
 mod locks;
+mod slow_seeks;
 mod watches;
 
 use std::sync::Arc;

@@ -175,6 +175,18 @@ fn check_version(current: i32, expected: i32) -> Result<(), Code> {
 }
 
 impl Step {
+    /// Those that its path alone decides.
+    pub(super) fn rows_read(&self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+        let (path, opens_parent) = match self {
+            Self::Create(Create { path, .. }) | Self::Delete { path, .. } => (path, true),
+            Self::SetData { path, .. } | Self::SetAcl { path, .. } | Self::Check { path, .. } => {
+                (path, false)
+            }
+        };
+        let parent = path::split(path).ok().filter(|_| opens_parent).map(|(parent, _)| parent);
+        parent.into_iter().chain([path.as_str()]).map(Node::range_of_row)
+    }
+
     pub(crate) fn has_ttl(&self) -> bool {
         matches!(self, Self::Create(create) if create.ttl >= 0)
     }

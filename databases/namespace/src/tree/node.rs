@@ -68,6 +68,12 @@ impl Node {
         store.get(&node_key(path))?.map(|row| Self::decode(store, row)).transpose()
     }
 
+    /// A range that has only the row which [`load`](Self::load) reads.
+    pub fn range_of_row(path: &str) -> (Vec<u8>, Vec<u8>) {
+        let key = node_key(path);
+        (key.to_vec(), [&key[..], &[0]].concat())
+    }
+
     /// Every node below `top` with its path, in the order of the paths.
     pub fn all_below(
         store: &impl Read,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_namespace::model::Code;
 use stratum_namespace::model::acl::Grant;
 use stratum_namespace::protocol::opcode::*;
+use stratum_store::MemoryStore;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Session, refused};
@@ -58,6 +59,27 @@ fn a_refusal_on_a_new_connection_bears_no_older_zxid_than_the_session_has_seen()
         new.ok(set_watches(Default::default(), &[], &[], &[])).await;
         new.ask(multi(MULTI, (0..5000).map(|_| set("/a", "")))).await.unwrap();
         assert!(new.session.last_seen >= old.session.last_seen);
+    });
+}
+
+/// In a store of long paths, each jump to another row may read megabytes.
+#[test]
+fn a_multi_of_thousands_of_nodes_reads_them_in_order() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        let store: &dyn std::any::Any = cluster.shard.store(2);
+        let count_jumps_back = store.downcast_ref::<MemoryStore>().unwrap().make_slow_to_seek();
+        let paths = || (0..3000).map(|n| format!("/{}", n * 1237 % 3000));
+        for first in (0..3000).step_by(100) {
+            let creations = paths().skip(first).take(100).map(|path| create(&path, PERSISTENT));
+            client.ok(multi(MULTI, creations)).await;
+        }
+        count_jumps_back();
+        client.ok(multi(MULTI, paths().map(|path| set(&path, "new")))).await;
+        let jumps = count_jumps_back();
+        assert!(jumps < 100, "it jumped back {jumps} times");
+        assert_eq!(client.ok(get("/7")).await.text(), "new");
+        cluster.shard.assert_same_contents(1, 2).await;
     });
 }
 

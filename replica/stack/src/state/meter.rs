@@ -148,6 +148,12 @@ impl Meter {
         self.command.as_ref().is_some_and(|command| command.limit.is_some())
     }
 
+    /// `None` unless a command with a limit is under way.
+    pub fn work_left(&self) -> Option<Work> {
+        let limit = self.command.as_ref()?.limit_with_parts()?;
+        Some(limit.saturating_sub(self.spent_by_command()))
+    }
+
     pub fn spent_by_batch(&self) -> Work {
         self.spent.get()
     }

@@ -3,20 +3,26 @@
 //! A range passes the tombstones of deleted rows. Replicas differ in those, so they cannot be
 //! metered, and one command could pass the same million again and again. With this, it passes each
 //! about once. What a range yields is the same with it as without.
+//!
+//! Nor can a meter count what a seek costs in a store of long keys. There a command's rows are
+//! [read ahead](RangeCache::read_ahead) into this.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
 use stratum_store::{Change, Direction, Rows, Snapshot, StoreError};
 
 use super::read::StoreKey;
+use super::work::{self, Work};
 
 /// Beyond either, it is emptied at the end of an apply batch.
 const BYTES_MAX: usize = 16 << 20;
 const IDLE_BATCHES_MAX: u32 = 256;
 const ENTRY_OVERHEAD: usize = 128;
+/// So few are left to the command, which may not need them, or may find them in the cache of rows.
+const SEEKS_TOLERATED: usize = 128;
 
 /// `rows` has exactly the store's rows that lie within `spans`.
 #[derive(Default)]
@@ -36,8 +42,45 @@ impl RangeCache {
         store: &'a dyn Snapshot,
         (from, until): (StoreKey, StoreKey),
     ) -> Rows<'a> {
-        cache.borrow_mut().idle_batches = 0;
-        Box::new(Scan { cache, store, at: from, until, reading: None })
+        Box::new(Scan::new(cache, store, (from, until), Work::MAX))
+    }
+
+    /// What the store has for `key`, if that is known.
+    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.span_end(key).map(|_| self.rows.get(key).cloned())
+    }
+
+    /// Reads in the order of their keys the `ranges` that a command will read in the order given,
+    /// with `work` to spend. So the store reads each file's index once, and not for each range.
+    pub fn read_ahead(
+        cache: &RefCell<Self>,
+        store: &dyn Snapshot,
+        mut ranges: Vec<(StoreKey, StoreKey)>,
+        work: Work,
+    ) {
+        ranges.truncate((work / work::of_lookup(0)) as usize);
+        // It keeps the index in memory until the next range has been opened.
+        let mut _last_read = None;
+        while ranges.len() > SEEKS_TOLERATED {
+            // The command can afford at most half of them, of those that need more than this.
+            let (share, half) = (2 * work / ranges.len() as Work, ranges.len() / 2);
+            let mut in_order = Vec::from_iter(&ranges);
+            in_order.sort_unstable();
+            let mut unfinished = BTreeSet::new();
+            for range in in_order {
+                let mut scan = Scan::new(cache, store, range.clone(), share);
+                // The command meets that error by itself, if it needs these rows.
+                if scan.any(|row| row.is_err()) {
+                    return;
+                }
+                if scan.at < scan.until {
+                    unfinished.insert(range);
+                }
+                _last_read = scan.last_read.take().or(_last_read);
+            }
+            let rest = ranges.iter().filter(|range| unfinished.contains(range));
+            ranges = rest.take(half).cloned().collect();
+        }
     }
 
     /// Makes it true of the store once that has taken an apply batch's `changes`.
@@ -91,6 +134,9 @@ struct Scan<'a> {
     at: StoreKey,
     until: StoreKey,
     reading: Option<Reading<'a>>,
+    last_read: Option<Rows<'a>>,
+    /// It ends early, before a row that would take more.
+    work_left: Work,
 }
 
 /// A stretch that no span had, and that is being read from the store.
@@ -100,18 +146,31 @@ struct Reading<'a> {
     until: StoreKey,
 }
 
-impl Scan<'_> {
-    fn pass(&mut self, key: &[u8]) {
+impl<'a> Scan<'a> {
+    fn new(
+        cache: &'a RefCell<RangeCache>,
+        store: &'a dyn Snapshot,
+        (at, until): (StoreKey, StoreKey),
+        work_left: Work,
+    ) -> Self {
+        cache.borrow_mut().idle_batches = 0;
+        Self { cache, store, at, until, reading: None, last_read: None, work_left }
+    }
+
+    /// Moves past a row, unless that is more work than is left.
+    fn pass(&mut self, (key, value): &(Bytes, Bytes)) -> Option<()> {
+        self.work_left = self.work_left.checked_sub(work::of_scan(key.len() + value.len()))?;
         self.at.clear();
         self.at.extend_from_slice(key);
         self.at.push(0);
+        Some(())
     }
 
     fn end_reading(&mut self) {
-        if let Some(reading) = self.reading.take()
-            && reading.from < self.at
-        {
-            self.cache.borrow_mut().add_span(reading.from, self.at.clone());
+        let Some(Reading { rows, from, .. }) = self.reading.take() else { return };
+        self.last_read = Some(rows);
+        if from < self.at {
+            self.cache.borrow_mut().add_span(from, self.at.clone());
         }
     }
 
@@ -127,9 +186,8 @@ impl Scan<'_> {
         };
         let row = cache.rows.range::<[u8], _>((Included(at), Excluded(end))).next();
         let row = row.map(|(key, value)| (key.clone(), value.clone()));
-        match &row {
-            Some((key, _)) => self.pass(key),
-            None => self.at = StoreKey::from_slice(end),
+        if row.is_none() {
+            self.at = StoreKey::from_slice(end);
         }
         row
     }
@@ -142,15 +200,20 @@ impl Iterator for Scan<'_> {
         while self.at < self.until {
             let Some(reading) = &mut self.reading else {
                 match self.next_cached() {
-                    Some(row) => return Some(Ok(row)),
+                    Some(row) => return self.pass(&row).map(|()| Ok(row)),
                     None => continue,
                 }
             };
             match reading.rows.next() {
-                Some(Ok((key, value))) => {
-                    self.pass(&key);
-                    self.cache.borrow_mut().add_row(key.clone(), value.clone());
-                    return Some(Ok((key, value)));
+                Some(Ok(row)) => {
+                    if self.pass(&row).is_none() {
+                        // What lay before this row is known too, and may be many tombstones.
+                        self.at = StoreKey::from_slice(&row.0);
+                        self.end_reading();
+                        return None;
+                    }
+                    self.cache.borrow_mut().add_row(row.0.clone(), row.1.clone());
+                    return Some(Ok(row));
                 }
                 Some(Err(error)) => {
                     self.until = self.at.clone();
@@ -237,6 +300,33 @@ mod tests {
             assert_eq!(RangeCache::range(&cache, &store, (key(0), key(49_000))).count(), 48_000);
         }
         assert_eq!(store.1.load(Relaxed), 1000);
+    }
+
+    #[test]
+    fn what_is_read_ahead_is_what_the_store_has_and_leaves_few_tombstones_to_pass() {
+        let key = |n: u64| StoreKey::from_slice(&(n as u32).to_be_bytes());
+        let size = |n: u64| if n.is_multiple_of(997) { 50_000 } else { 10 };
+        let row =
+            |n: u64| (key(n).to_vec().into(), n.is_multiple_of(3).then(|| vec![1; size(n)].into()));
+        let store = Graveyard((0..100_000).map(row).collect(), 0.into());
+        let ranges = Vec::from_iter((0..4000u64).map(|n| {
+            let from = xxh3_64(&n.to_le_bytes()) % 100_000;
+            (key(from), key(from + if n % 10 == 0 { 300 } else { n % 4 }))
+        }));
+        for work in [0, 1 << 20, work::COMMAND_MAX] {
+            let cache = RefCell::default();
+            RangeCache::read_ahead(&cache, &store, ranges.clone(), work);
+            let mut missed = 0;
+            for (from, until) in &ranges {
+                assert!(cache.borrow().get(from).is_none_or(|it| Ok(it) == store.get(from)));
+                let expected = Vec::from_iter(store.range(from, until, Direction::Forward));
+                let passed = store.1.load(Relaxed);
+                let found = RangeCache::range(&cache, &store, (from.clone(), until.clone()));
+                assert_eq!(Vec::from_iter(found), expected);
+                missed += usize::from(store.1.load(Relaxed) > passed);
+            }
+            assert_eq!(missed <= SEEKS_TOLERATED, work == work::COMMAND_MAX, "{missed}");
+        }
     }
 
     #[test]

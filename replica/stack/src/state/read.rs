@@ -77,7 +77,7 @@ pub(super) fn store_key(owner: Tag, key: &[u8]) -> StoreKey {
 }
 
 /// A range in the store's terms. The end is never before the start.
-fn store_range(owner: Tag, from: &[u8], until: Option<&[u8]>) -> (StoreKey, StoreKey) {
+pub(super) fn store_range(owner: Tag, from: &[u8], until: Option<&[u8]>) -> (StoreKey, StoreKey) {
     let until = match until {
         Some(until) => store_key(owner, until.max(from)),
         None => after_prefix(&owner.0).expect("no tag begins with 0xff"),

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use stratum_host::WallTime;
-use stratum_store::{Change, Direction, Snapshot, merge};
+use stratum_store::{Change, Direction, Snapshot, StoreError, merge};
 use stratum_types::{Position, wire};
 
 pub use self::for_layers::{LayerTxn, Tally};
-use super::read::{StoreKey, open_range, store_key, untag};
+use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
 use crate::{Fault, Format, Ownership, Read, Tag, View, Work};
 
@@ -120,6 +120,18 @@ impl Txn {
     pub fn begin_part(&mut self, allowance: Work) {
         if self.format() >= Format::Second {
             self.meter.begin_part(allowance);
+        }
+    }
+
+    /// For a command that may name thousands of keys. It names the ranges that it is about to read, in
+    /// that order, each from a key and until another. That changes only how long those reads take.
+    pub fn read_ahead(&self, ranges: impl FnOnce() -> Vec<(Vec<u8>, Vec<u8>)>) {
+        let store = &*self.base.snapshot;
+        if let Some(work) = self.meter.work_left().filter(|_| store.is_slow_to_seek()) {
+            let in_store =
+                |(from, until): (Vec<u8>, Vec<u8>)| store_range(self.owner, &from, Some(&until));
+            let ranges = ranges().into_iter().map(in_store).collect();
+            RangeCache::read_ahead(&self.range_cache, store, ranges, work);
         }
     }
 
@@ -252,7 +264,7 @@ impl Read for Txn {
         let key = store_key(self.owner, key);
         let value = match self.latest.get(&key) {
             Some(&index) => self.writes[index].value.clone(),
-            None => self.base.snapshot.get(&key)?,
+            None => self.stored(&key)?,
         };
         self.spend(work::of_bytes(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
     }
@@ -264,7 +276,19 @@ impl Read for Txn {
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         open_range(self, self.owner, from, until, |from, until| {
-            self.metered_rows(from, until, direction)
+            let is_cached = self.meter.has_limit() && direction == Direction::Forward;
+            self.metered_rows(from, until, direction, is_cached)
+        })
+    }
+
+    /// It is cached for a timer's command too, whose next step may look at the same rows again.
+    fn skim(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        open_range(self, self.owner, from, until, |from, until| {
+            self.metered_rows(from, until, Direction::Forward, true)
         })
     }
 
@@ -274,14 +298,21 @@ impl Read for Txn {
 }
 
 impl Txn {
+    fn stored(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let store = &*self.base.snapshot;
+        let read_ahead = store.is_slow_to_seek().then(|| self.range_cache.borrow().get(key));
+        read_ahead.flatten().map_or_else(|| store.get(key), Ok)
+    }
+
     fn metered_rows(
         &self,
         from: StoreKey,
         until: StoreKey,
         direction: Direction,
+        is_cached: bool,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         let store = &*self.base.snapshot;
-        let stored = if self.meter.has_limit() && direction == Direction::Forward {
+        let stored = if is_cached {
             RangeCache::range(&self.range_cache, store, (from.clone(), until.clone()))
         } else {
             store.range(&from, &until, direction)

@@ -138,4 +138,8 @@ impl Snapshot for Strata {
         let below = self.below.range_briefly(from, until, direction, cold);
         self.over(below, PASSED_AT_ONCE_MAX, (from, until), direction)
     }
+
+    fn is_slow_to_seek(&self) -> bool {
+        self.below.is_slow_to_seek()
+    }
 }

@@ -13,10 +13,13 @@ use super::throttle::Throttle;
 /// How many unmerged files start a compaction.
 pub(super) const UNMERGED_FILES: u64 = 6;
 /// A file's index and filter are read in parts of this size. Every read needs the list of those
-/// parts, which has a key for each, so a part must hold several of the longest keys.
+/// parts, which has a key for each. So a store of long keys has larger parts, or else its lists would
+/// take megabytes, and soon not fit in the cache.
 const INDEX_PART_BYTES: usize = 128 << 10;
-/// The cache has few shards, since it cannot keep a block that is larger than one.
-const CACHE_SHARD_BITS: i32 = 3;
+const INDEX_PART_BYTES_FOR_LONG_KEYS: usize = 1 << 20;
+/// The cache has few shards, since each must hold several of the largest blocks.
+const CACHE_SHARD_BITS_MAX: u32 = 3;
+const CACHE_SHARD_BYTES_MIN: usize = 16 << 20;
 /// So many tombstones among twice as many entries make a run.
 const RUN_TOMBSTONES: usize = 16 << 10;
 const UNREACHED_FILES: i32 = 1 << 20;
@@ -33,12 +36,17 @@ impl RocksEngine {
     pub fn new(cache_bytes_max: usize) -> Self {
         let mut cache = LruCacheOptions::default();
         cache.set_capacity(cache_bytes_max);
-        cache.set_num_shard_bits(CACHE_SHARD_BITS);
+        let shards = (cache_bytes_max / CACHE_SHARD_BYTES_MIN).max(1);
+        cache.set_num_shard_bits(shards.ilog2().min(CACHE_SHARD_BITS_MAX) as i32);
         let blocks = Cache::new_lru_cache_opts(&cache);
         Self { blocks, throttle: Arc::default(), paced_deleter: PacedDeleter::default() }
     }
 
     pub(super) fn options(&self) -> Options {
+        self.options_for_keys(false)
+    }
+
+    pub(super) fn options_for_keys(&self, are_long: bool) -> Options {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.blocks);
         table.set_bloom_filter(10.0, false);
@@ -47,7 +55,7 @@ impl RocksEngine {
         table.set_pin_top_level_index_and_filter(false);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
-        table.set_metadata_block_size(INDEX_PART_BYTES);
+        table.set_metadata_block_size(index_part_bytes(are_long));
         // The index would otherwise repeat whatever prefix the keys share.
         table.set_index_block_restart_interval(16);
 
@@ -90,6 +98,10 @@ impl RocksEngine {
         options.set_keep_log_file_num(2);
         options
     }
+}
+
+pub(super) fn index_part_bytes(has_long_keys: bool) -> usize {
+    if has_long_keys { INDEX_PART_BYTES_FOR_LONG_KEYS } else { INDEX_PART_BYTES }
 }
 
 #[cfg(test)]
@@ -165,5 +177,45 @@ mod tests {
         let readers = store.current().db().property_int_value(ESTIMATE_TABLE_READERS_MEM);
         let bytes = readers.unwrap().unwrap() as usize + engine.blocks.get_usage();
         assert!(bytes < 3 << 19, "{bytes} bytes");
+    }
+
+    /// By this thread, from any file.
+    fn bytes_read() -> usize {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_seek_among_long_keys_does_not_read_megabytes() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(16 << 20));
+        let open = || RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        let start = |number: u16| number.wrapping_mul(40_503).to_be_bytes();
+        let write = |store: &RocksStore, numbers: std::ops::Range<u16>| {
+            let pair =
+                |number| [0, 1].map(|end| [&start(number)[..], &[0; 64_000], &[end]].concat());
+            let keys = std::collections::BTreeSet::from_iter(numbers.flat_map(pair));
+            store.write(&mut keys.iter().map(|key| (&key[..], Some(&[][..])))).unwrap();
+        };
+        let assert_seeks_are_cheap = |store: &RocksStore| {
+            let (snapshot, before) = (store.snapshot(), bytes_read());
+            for number in 0..100 {
+                assert!(
+                    snapshot.range(&start(number), &[0xff; 3], Direction::Forward).next().is_some()
+                );
+            }
+            let each = (bytes_read() - before) / 100;
+            assert!(each < 2 << 20, "each seek read {each} bytes");
+        };
+        let store = open();
+        assert!(!store.snapshot().is_slow_to_seek());
+        write(&store, 0..80);
+        write(&store, 80..800);
+        assert_seeks_are_cheap(&store);
+
+        drop(store);
+        let store = open();
+        assert!(store.snapshot().is_slow_to_seek());
+        store.reclaim().unwrap();
+        assert_seeks_are_cheap(&store);
     }
 }

@@ -8,9 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rocksdb::properties::AGGREGATED_TABLE_PROPERTIES;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
+use super::engine::index_part_bytes;
 use super::fetch_times::{FetchTimes, RISKS};
 use super::read_watch::ReadWatch;
 use crate::contract::PASSED_AT_ONCE_MAX;
@@ -21,12 +23,16 @@ use stratum_host::assert_not_control;
 const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5);
 const CLOSE_CHECK: Duration = Duration::from_millis(10);
 const VERIFY_CACHE_BYTES: usize = 8 << 20;
+/// A store has long keys if its index is larger than this, and its keys there are longer on average.
+const SMALL_INDEX_BYTES: u64 = 4 << 20;
+const SHORT_KEY_BYTES: u64 = 1024;
 
 pub(super) struct Generation {
     pub number: u64,
     /// Taken only to be closed.
     db: Option<DB>,
     retired: AtomicBool,
+    has_long_keys: AtomicBool,
     fetch_times: FetchTimes,
     pub reads: ReadWatch,
 }
@@ -54,8 +60,32 @@ impl Generation {
                 opened => break opened?,
             }
         };
-        let (retired, fetch_times, reads) = Default::default();
-        Ok(Arc::new(Self { number, db: Some(db), retired, fetch_times, reads }))
+        let (retired, has_long_keys, fetch_times, reads) = Default::default();
+        let generation = Self { number, db: Some(db), retired, has_long_keys, fetch_times, reads };
+        generation.measure_keys();
+        Ok(Arc::new(generation))
+    }
+
+    pub fn has_long_keys(&self) -> bool {
+        self.has_long_keys.load(Relaxed)
+    }
+
+    /// Finds out whether it has long keys, and has compactions write their files to suit. *Slow.*
+    pub fn measure_keys(&self) {
+        let Ok(Some(sums)) = self.db().property_value(AGGREGATED_TABLE_PROPERTIES) else { return };
+        let sum = |name: &str| {
+            let value = sums.split("; ").find(|it| it.starts_with(name))?.rsplit_once('=')?.1;
+            value.parse::<u64>().ok()
+        };
+        let [index_bytes, list_bytes, parts] =
+            ["index block size", "top-level index size", "# index partitions"]
+                .map(|name| sum(name).unwrap_or(0));
+        let are_long = index_bytes > SMALL_INDEX_BYTES && list_bytes > parts * SHORT_KEY_BYTES;
+        if self.has_long_keys.swap(are_long, Relaxed) != are_long {
+            let table = format!("{{metadata_block_size={}}}", index_part_bytes(are_long));
+            // It takes effect even if the disk has no room for RocksDB's note of it, which nobody reads.
+            let _ = self.db().set_options(&[("block_based_table_factory", &table)]);
+        }
     }
 
     pub fn db(&self) -> &DB {
@@ -147,6 +177,10 @@ impl Snapshot for Frozen {
         let mut rows =
             reads.watch(|| fetch.time(|| self.range_with(options, from, until, direction)));
         Box::new(std::iter::from_fn(move || reads.watch(|| fetch.time(|| rows.next()))))
+    }
+
+    fn is_slow_to_seek(&self) -> bool {
+        self.borrow_owner().has_long_keys()
     }
 }
 

@@ -112,7 +112,12 @@ impl Store for RocksStore {
         check: &dyn Fn(u32) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let draft = self.root().join(format!("draft-{}.sst", self.next_number()));
-        ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes, check)
+        let (engine, current) = (&self.0.engine, self.current());
+        let for_long_keys = current.has_long_keys().then(|| engine.options_for_keys(true));
+        let options = for_long_keys.as_ref().unwrap_or(self.options());
+        ingest::write(engine, current.db(), options, &draft, changes, check)?;
+        current.measure_keys();
+        Ok(())
     }
 
     fn flush(&self) -> Result<(), StoreError> {

@@ -1,12 +1,13 @@
 //! Segments that the map does not account for.
 //!
 //! If no node has saved a seal, the rebuilt chain ends before it, and the later entries would be left
-//! out. Log files number their segments, but do not say where each ended. Three things show it:
+//! out. Log files number their segments, but do not say where each ended. Four things show it:
 //! - A server that joined later was told, and filled its copy up to just there.
 //! - A writer appends again whatever a seal cut off, before anything else. So its first record in
 //!   a later segment says which of its last ones had got in.
 //! - The next segment's fingerprint covers where that began. It covers its servers' incarnations
 //!   too, so it tells only if those are still known.
+//! - A [store's time](super::store_times) may show that the seal cut nothing off.
 //!
 //! Where none does, a bare log goes on from the likeliest end, since its positions would be given
 //! out again otherwise. A shard of databases stops there: a store that is further on would skip
@@ -23,11 +24,12 @@ use stratum_log::{
 };
 use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
-use stratum_net::{Handler, Message, Request};
+use stratum_net::{CallError, Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
+use super::store_times::stamp_of;
 use crate::map::{Key, to_json};
-use crate::placement::{COPIES, majority, union, without};
+use crate::placement::{COPIES, majority, union};
 use crate::{Node, Purpose};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -127,7 +129,15 @@ impl Node {
         let live = |shard| Some((shard, map.chains.get(&shard)?.live().number));
         let logs = shards.into_iter().filter_map(live);
         let recent = Vec::from_iter(map.chains.values().map(|chain| chain.live().clone()));
-        for (shard, copies) in self.find_copies(logs.collect()).await {
+        let (found, unheard) = self.survey_copies(logs.collect()).await;
+        if !unheard.is_empty() {
+            caveats.push(format!(
+                "{} did not list their segments, being slow or of an earlier build. If no map had \
+                 a log's last seal, the later entries that only they hold are left out",
+                Vec::from_iter(unheard.iter().map(NodeId::to_string)).join(", ")
+            ));
+        }
+        for (shard, copies) in found {
             let (chain, Some(mut record)) = (&map.chains[&shard], map.shards.get(&shard).cloned())
             else {
                 continue;
@@ -154,14 +164,29 @@ impl Node {
         &self,
         logs: Vec<(LogId, SegmentNumber)>,
     ) -> BTreeMap<LogId, Copies> {
+        self.survey_copies(logs).await.0
+    }
+
+    /// The same, and the nodes that run and yet did not say.
+    async fn survey_copies(
+        &self,
+        logs: Vec<(LogId, SegmentNumber)>,
+    ) -> (BTreeMap<LogId, Copies>, Vec<NodeId>) {
         let (request, mut found) = (ListSegments(logs), BTreeMap::<_, Copies>::new());
         let ask = async |&node| (node, self.peers().call(node, &request, ANSWER_WAIT).await);
+        let mut unheard = Vec::new();
         for (node, held) in join_all(self.all_nodes().await.iter().map(ask)).await {
+            if let Err(CallError::Unhandled(_) | CallError::TimedOut(_)) = held
+                && !self.peers().health(node).is_down()
+                && !request.0.is_empty()
+            {
+                unheard.push(node);
+            }
             for (log, number, summary) in held.into_iter().flatten() {
                 found.entry(log).or_default().entry(number).or_default().insert(node, summary);
             }
         }
-        found
+        (found, unheard)
     }
 
     /// `known` with all of `copies` that can be placed, and then an empty segment on the servers
@@ -177,7 +202,7 @@ impl Node {
     ) -> (Chain, Option<String>) {
         let (mut chain, mut trimmed, mut caveat) = (known.clone(), known.trimmed(), None);
         let (config, none, reason) = (&known.live().config, Held::new(), "recover found it");
-        let servers = &config.servers;
+        let (servers, mut whole_before) = (&config.servers, None);
         loop {
             let live = chain.live().clone();
             let held = copies.get(&live.number).unwrap_or(&none);
@@ -208,6 +233,15 @@ impl Node {
                     start = self.find_start(empty, starts, servers, servers, recent).await;
                 }
                 end = start.map_or(end, |start| End::at(live.offset(start)));
+            }
+            // Only a shard has stores, and only there is `live` known to begin where it does.
+            if !end.is_certain && !may_guess {
+                if whole_before <= Some(live.number) {
+                    whole_before = self.kept_whole_before(log, &live, config, copies).await;
+                }
+                if whole_before > Some(live.number) {
+                    end = End::at(most(held, |it| it.tail));
+                }
             }
             // An outside engine has entries that no node does.
             let is_near = |&(&number, _): &(&SegmentNumber, _)| {
@@ -305,6 +339,43 @@ impl Node {
         }
     }
 
+    /// A later segment, if a store [shows](super::store_times) that each from `ended` up to that one
+    /// kept all that its servers hold.
+    async fn kept_whole_before(
+        &self,
+        log: LogId,
+        ended: &Segment,
+        mapped: &LogletConfig,
+        copies: &Copies,
+    ) -> Option<SegmentNumber> {
+        let (stores, mut segment) = (self.store_times(log).await, ended.clone());
+        loop {
+            // One with no records may have been on an outside engine, and of any length.
+            let held = copies.get(&segment.number)?;
+            // A time shows that nothing was cut off, but not that nothing is missing. That takes the
+            // same witnesses as in `find_end`. One that joined later may have only a part.
+            let is_bounded = held.keys().all(|node| mapped.servers.contains(node))
+                && held.len() >= majority(mapped.servers.len())
+                && self.is_witnessed(log, &segment, mapped, held).await;
+            if !is_bounded {
+                return None;
+            }
+            let (number, start) = (segment.number + 1, segment.position(most(held, |it| it.tail)));
+            let held = copies.get(&number)?;
+            segment = Segment { number, start, config: on(held, mapped), reason: String::new() };
+            let committed = start..segment.position(most(held, |it| it.committed));
+            for &(position, time) in stores.iter().filter(|it| committed.contains(&it.0)) {
+                let (id, next) = (LogletId { log, segment: number }, segment.offset(position));
+                let holders = held.keys().copied().collect();
+                let records = self.loglets().fetch(id, holders, next..next + 1).await;
+                if records.ok().and_then(|it| stamp_of(&it.first()?.payload)) > Some(time) {
+                    self.host().mark("recover.placed_by_a_store");
+                    return Some(number);
+                }
+            }
+        }
+    }
+
     /// Which of `starts` gives a native loglet the fingerprint that its `holders` have. It is on them,
     /// or has stayed on `servers`.
     async fn find_start(
@@ -355,16 +426,15 @@ impl Node {
         let (servers, recorded) = (&mapped.servers, native::incarnations(mapped));
         let mut witnesses = BTreeSet::from_iter(held.keys().copied());
         let memories = self.memories(LogletId { log, segment: segment.number }, servers).await;
+        // One that the segment left out took no appends. But it may have taken a seal's repair, so it
+        // counts only as any other does.
         let is_empty = |it: &Memory| it.fingerprint.is_some() && !it.has_had_records;
         witnesses.extend(memories.iter().filter(|it| is_empty(&it.1)).map(|it| it.0));
-        // A server with no incarnation recorded took no appends. A segment that was found names none.
-        let members = Vec::from_iter(native::incarnations(&segment.config).iter().map(|it| it.0));
         let mut count = servers.len().max(held.len()).max(1);
-        if members.is_empty() {
-            // The log may have grown since the map's last segment.
-            count = count.max(COPIES.min(self.peers().addresses().len()));
-        } else {
-            witnesses.extend(without(servers, &members));
+        // The log may have grown since the map's last segment.
+        let grown = COPIES.min(self.peers().addresses().len());
+        if count < grown && !self.had_mapped_servers(log, segment, mapped).await {
+            count = grown;
         }
         // Only a holder counts, since one that served a later segment on another machine is intact too.
         let intact = memories.iter().filter(|(node, memory)| {
@@ -380,6 +450,23 @@ impl Node {
         });
         witnesses.len() >= count.min(majority(count) + extra)
             && witnesses.len() - rolled_back.count() >= majority(count)
+    }
+
+    /// Whether `segment` is known to have had just the servers of `mapped`.
+    async fn had_mapped_servers(
+        &self,
+        log: LogId,
+        segment: &Segment,
+        mapped: &LogletConfig,
+    ) -> bool {
+        // One that was found is made up as a native loglet that names no incarnation.
+        if segment.config.kind != native::KIND || !native::incarnations(&segment.config).is_empty()
+        {
+            return true;
+        }
+        let (id, servers) = (LogletId { log, segment: segment.number }, &mapped.servers);
+        let named = [Segment { config: mapped.clone(), ..segment.clone() }];
+        self.find_start(id, segment.start..=segment.start, servers, servers, &named).await.is_some()
     }
 
     async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {

@@ -209,7 +209,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
 - [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
-- [Open: a large etcd deletion is outrun by fast writers, and crawls over long keys](bug-new-deletion-outrun-by-writers.md)
+- [A large etcd deletion is outrun by fast writers, and crawls over long keys (mended in part)](bug-new-deletion-outrun-by-writers.md)
 - [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md)
@@ -239,7 +239,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One service's flood stopped all that share its name or address](bug-new-overdrawn-client-starved.md)
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
-- [Ranges among long keys halt the home shard (open)](bug-new-ranges-among-long-keys.md)
+- [Ranges among long keys halt the home shard (mended in part)](bug-new-ranges-among-long-keys.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
 - [`layer list` took the word of a replica that was cut off](bug-new-layer-list-from-a-cut-off-replica.md)

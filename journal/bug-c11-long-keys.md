@@ -21,7 +21,7 @@ With keys of 32 KiB, a file's list of parts is itself large, and reads of that f
 The new files are in a form that e51ed8b's RocksDB knows, and old files are read as they are.
 
 ## Attacked
-Nothing was broken at first. A later search found that those slow reads [can halt the shard](bug-new-ranges-among-long-keys.md), which is open.
+Nothing was broken at first. A later search found that those slow reads [can halt the shard](bug-new-ranges-among-long-keys.md), which is mended in part.
 - Run, on three processes with 120,000 rows, some with keys of 2 KB, and `store_memory_mib = 16`: each build opened the other's stores, a new replica
   and an old one were each filled from a snapshot, the sampled rows read rightly, and the audits agreed. The median cold read over HTTP took 0.64 to 0.86 ms
   on e51ed8b and 0.73 to 0.83 ms on ours, on a busy machine. That rules out only a large cost.

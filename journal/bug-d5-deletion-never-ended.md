@@ -17,4 +17,4 @@ A step differs between the formats. Writers who add more than a step's 2,000 key
 
 ## Attacked
 By another, on five processes. It held with 4 transactions of 125 new keys in flight, at 11,000 puts a second.
-**It [broke](bug-new-deletion-outrun-by-writers.md) with 128 in flight, as the cost above allows, and with long keys. That is still open.**
+**It [broke](bug-new-deletion-outrun-by-writers.md) with 128 in flight, as the cost above allows, and with long keys. That is mended in part.**

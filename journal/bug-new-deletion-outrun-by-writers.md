@@ -1,4 +1,4 @@
-# Open: a large etcd deletion is outrun by fast writers, and crawls over long keys
+# A large etcd deletion is outrun by fast writers, and crawls over long keys (mended in part)
 
 ## How it showed
 In an attack on [D5's fix](bug-d5-deletion-never-ended.md), on five processes. The keys are gone at once, and nothing is lost. But until the deletion
@@ -8,16 +8,33 @@ is recorded its watchers hear nothing, and other large deletions are refused.
 - With no writers, 5,000 keys of 5,000 bytes took 70 s, and 68 s at e51ed8b. With keys of 3,000 bytes it took 1 s.
 
 ## Cause
-A step passes 2,000 keys, old or new, and the deletion ends only at the end of its range.
+A step passes 2,000 keys, old or new, and the deletion ends only at the end of its range. The next step's tick was proposed only 11 ms after the last was applied, and then waited behind all the writes in flight.
 
 A step also reads all of its keys before it records any. From about 4 KB a key, the reading uses up the step's work, and it records only one.
 
-## What was tried
-No fix was built. Each of these changes what an entry of the log does, so it needs a new format, and the round's last session began no change of protocol.
-- To end the range at its last old key would not help if new keys come before that one.
-- To count the keys that are left would end it with the last old key, but it must still pass the new ones on its way there.
-- To stop reading at half of a step's work would mend the long keys.
+## Fix
+Steps do what they did, and come sooner. One that records less than an eighth of the keys that it read sets its timer as a `Timer::Rush`, which writes the same row.
+Until that fires, the leader proposes ordinary ticks without waiting for each: one every millisecond, or every two steps' time if that is longer, and at most 128 or half a second of steps in flight.
+A step also finds the keys that the last one read in the player's cache of ranges.
 
 ## Tests
-Both are expected to fail: `it_ends_though_more_new_keys_come_between_two_steps_than_a_step_passes` and `it_ends_soon_though_its_keys_are_long`.
-Neither fails with few writers, or with keys of 1,000 bytes.
+`it_ends_though_more_new_keys_come_between_two_steps_than_a_step_passes` and `it_ends_soon_though_its_keys_are_long` were expected to fail, and pass unchanged. In the simulator a step takes no time, so they flatter the fix.
+When the watcher heard, on five processes that shared four cores of a busy machine, at 30,000 to 70,000 puts a second:
+
+| | before | now |
+| --- | --- | --- |
+| one writer, with 128 Txns in flight | 1.4 to 8.8 s | 1.1 s, and up to 6.4 s with earlier limits on the ticks |
+| five, with 32 each | 13.6 s | 5.2 s |
+| five, with 128 each | 13.4 s, or not in 15 s | 11.6 s |
+| 5,000 keys of 5,000 bytes | 70 s | LONGNOW |
+
+## Cost
+While a deletion is rushed, its steps take up to half of the apply thread, and others may wait half a second more. Bystanders waited 0.6 s at most in those runs. With 128 ticks in flight and no limit on their time, they waited 2.2 s.
+Each tick is an entry of the log. A replica of an older build reads each step's keys anew, so it may fall behind meanwhile. A leader of an older build does not rush.
+
+## What is left
+It still takes a step for each long key, and must still pass every key that was added, which takes seconds when writers use all of the CPU.
+`it_ends_soon_though_it_has_thousands_more_long_keys_than_a_step_reads` is expected to fail.
+
+- A frontend could propose steps itself, with a key to begin at. But a step does not name its deletion. One that landed late would make a later deletion skip keys, and those would come back.
+- To stop reading at half of a step's work would mend the long keys, and to count the keys that are left would end it with the last old one. Both change what an entry of the log does, and the round's last session began no change of protocol.

@@ -1,32 +1,48 @@
-# Ranges among long keys halt the home shard (open)
+# Ranges among long keys halt the home shard (mended in part)
 
 ## How it showed
 By reading [the fix of C11](bug-c11-long-keys.md), and then on real processes. One client wrote etcd keys of 32 KB, in threes that differ only in their last byte, and wrote each twice.
 Then it sent one Txn of a put and 7,800 ranges at a past revision, with short keys. The replicas stopped, and said that the command hangs. They went on by themselves once it was done, and agreed.
-Nothing was lost, but the client can send it again. Each row is one run, on four cores of a busy machine, with the data in memory.
+Many small Txns did the same. So did a ZooKeeper multi that checks 30,000 nodes among long paths: the node hung up on its client.
 
-| build | nodes | `store_memory_mib` | keys written | the shard took no write for |
-| --- | --- | --- | --- | --- |
-| this | 1 | 2048, the default | 2.5 GB | 28 s |
-| this | 3 | 64 | 0.2 GB | 27 s |
-| this | 1 | 64 | 0.3 GB | 8 s |
-| this, with index parts of 1 MiB | 1 | 64 | 0.3 GB | 11 s |
-| e51ed8b | 1 | 64 | 0.3 GB | 0.5 s |
+How long a bystander waited, on one node, on four cores of a busy machine, with the data in memory. Most cells are one run.
+
+| `store_memory_mib` | keys written | then | e51ed8b | before the fix | now |
+| --- | --- | --- | --- | --- | --- |
+| 64 | 0.2 GB | one Txn of 7,800 ranges | 0.7 s | 14 to 19 s | 0.4 to 1.2 s |
+| 64 | 0.2 GB | 130 Txns of 60 | 0.6 s | 42 s, with reading ahead alone | 4.1 s |
+| 64 | 0.1 GB | that multi | 0.2 s | not measured | 0.6 to 0.8 s |
+| 2048, the default | 2.5 GB | one Txn of 7,800 ranges | 1.2 s | 28 s | 3.2 s |
+| 2048 | 2.5 GB | 130 Txns of 60 | 1.3 s | not measured | 4.2 s |
 
 ## Cause
-This is by reading, and was not profiled. e51ed8b kept each file's index in memory. Now it is in the cache, in parts of 128 KiB, with a list that has a key for each part. Such keys cannot be shortened there, and
-their zeros take twice the room in a past version's key. So the list is up to a third of its file. Once the lists do not fit in the cache, each range reads one anew.
+e51ed8b kept each file's index in memory. Now it is in the cache, in parts, with a list that has a key for each part. Such keys cannot be shortened there, so with parts of 128 KiB a list took megabytes.
+Once the lists did not fit in the cache, or in one of its eight shards, each range read them anew. A profile has the apply thread in `pread` and in checksums, and it read 17 MB for each range, where e51ed8b read 70 KB.
 The meter cannot count that, since every replica must stop a command at the same place, whatever its cache holds.
 
-ZooKeeper's paths may be as long, and were not tried. A table's keys are far shorter.
+## Fix
+A store *has long keys* if its index is over 4 MiB, and the keys in its lists are over 1 KiB on average. Only for such a store:
+- New files have parts of 1 MiB, so their lists are an eighth as long. A range that misses the cache then reads about 1.3 MB.
+- An etcd Txn or a multi that reads over 128 keys or ranges has them read ahead, in the order of their keys, into the player's cache of ranges. So it reads each list and part once.
+  That is not metered, and changes no answer and no write.
 
-## What was tried
-Parts of 1 MiB make the list shorter, and each part dearer to read. That did not help, and would slow every cold read, so it is not in the code.
+And a shard of the cache has 16 MiB at least, so a small cache has fewer shards.
 
-These were only thought through:
-- To pin the lists would take memory in step with the keys again. That is C11, which ended the nodes and kept them down, and so was worse.
-- To allow fewer ranges in a Txn that writes, or shorter keys, would refuse requests that etcd takes and that work today.
-- To keep a long key under its start and a hash would remove the cause. That is a new format of the store, and changes the order of a range.
+## Tests
+`a_seek_among_long_keys_does_not_read_megabytes`, `a_transaction_of_thousands_of_keys_reads_them_in_order_and_does_what_it_does_elsewhere` and `a_multi_of_thousands_of_nodes_reads_them_in_order`.
+Each was seen to fail without its part of the fix. The script that showed it passed three times of three, and is now `many_txns_among_long_keys` with `ONE=1`. C11's `long_keys_fill_memory` still passes, at 0.23 GB.
 
-## Test
-`ranges_among_long_keys` is expected to fail: its bystander waited 8 s, and over 10 s. It passes on e51ed8b, and with keys that differ early.
+## Cost
+In a store that has long keys, every read that misses the index or the filter reads up to 1 MiB of it, also for a short key. A large command there seeks keys that it may not need, or that a filter would have ruled out.
+What is read ahead stays until the apply batch ends: by arithmetic, some hundreds of megabytes at worst. Each flush sums the properties of its store's files. No format changed.
+
+## What is left
+`many_txns_among_long_keys` is expected to fail: its bystander waited 2.5 s. A seek among such keys costs three to seven times what it did on e51ed8b, and each small command seeks by itself.
+One Txn took 3.2 s in the larger store. With about eight times as many such keys as it took before, the lists will again outgrow the cache, and then many small Txns will halt the shard for as long as they did. That was not run.
+A multi's deletions also read nodes that their paths do not name, and those are not read ahead.
+
+- Larger blocks of rows as well, of 64 to 256 KiB, were tried. The best left 2 s for 7,800 seeks, and would slow every cold read of that store.
+- To pin the lists, or to hold them all for one command, would take memory in step with the keys again. That is C11, which ended the nodes and kept them down, and so was worse.
+- Smaller files have shorter lists, but RocksDB keeps two keys of each file in memory, which is the same.
+- To allow fewer ranges or shorter keys would refuse requests that work today.
+- To keep long keys apart from the others, under their starts, would remove the cause. That is a new format of the store, which older builds could not take in a snapshot.

@@ -4,7 +4,7 @@ A helper who wrote none of the code looked for lost data, wrong answers, ways pa
 e51ed8b in `replica/`, `databases/`, `cluster/serving`, `base/` and `clients/`, as of 89b8cc44.
 
 ## Found
-[Ranges among long keys halt the home shard](bug-new-ranges-among-long-keys.md), which is open. Nothing else was.
+[Ranges among long keys halt the home shard](bug-new-ranges-among-long-keys.md), which has since been mended in part. Nothing else was.
 
 Those keys also took a node with `store_memory_mib = 64` to 2.1 GB, where it stayed. That seems to be free memory in the C allocator: it had 0.15 GB after a restart, and 0.4 GB
 in a shorter run with a low threshold for `mmap`.

@@ -1,8 +1,9 @@
 #!/usr/bin/env -S python3 -B
-"""One client writes 0.2 GB of etcd keys of 32 KB, in threes that differ only in their last byte. Then it sends one small Txn of 7,800 ranges.
+"""One client writes 0.2 GB of etcd keys of 32 KB, in threes that differ only in their last byte. Then it sends 260 Txns of 60 ranges at once.
 
-The stores' indexes for such keys do not fit in the cache, so each range reads megabytes of them, which no meter counts. A bystander must
+The stores' indexes for such keys do not fit in the cache, so each range reads a megabyte of them, which no meter counts. A bystander must
 not wait for over 2 s. The node has little memory, to keep this small. With CONTROL=1 the keys differ early.
+With ONE=1 it sends one Txn of 7,800 ranges instead. That is mended, and must pass.
 """
 import os
 import time
@@ -10,7 +11,8 @@ import time
 from lib import Cluster, must_withstand, need, wait_for
 from lib.wire import TXN, field, nested, op_put, op_range, txn
 
-KEY_BYTES, TXNS, THREES_A_TXN, RANGES = 32_000, 75, 14, 7800
+KEY_BYTES, TXNS, THREES_A_TXN = 32_000, 75, 14
+TXNS_OF_RANGES, RANGES = (1, 7800) if "ONE" in os.environ else (260, 60)
 REVISION = 4
 
 
@@ -23,9 +25,14 @@ def short_key():
     return "a" + os.urandom(8).hex()
 
 
-def send_ranges():
+def some_ranges():
     ranges = [op_range(field(1, short_key()) + field(REVISION, 2)) for _ in range(RANGES)]
-    return "refused" if etcd.call(TXN, txn(nested([op_put("a"), *ranges]))) is None else "answered"
+    return txn(nested([op_put("a"), *ranges]))
+
+
+def send_ranges():
+    answered = etcd.discard([etcd.send(TXN, some_ranges()) for _ in range(TXNS_OF_RANGES)])
+    return f"{answered} of {TXNS_OF_RANGES} answered"
 
 
 cluster = Cluster(nodes=1, tune={"store_memory_mib": 64})

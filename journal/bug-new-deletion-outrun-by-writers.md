@@ -26,7 +26,7 @@ When the watcher heard, on five processes that shared four cores of a busy machi
 | one writer, with 128 Txns in flight | 1.4 to 8.8 s | 1.1 s, and up to 6.4 s with earlier limits on the ticks |
 | five, with 32 each | 13.6 s | 5.2 s |
 | five, with 128 each | 13.4 s, or not in 15 s | 11.6 s |
-| 5,000 keys of 5,000 bytes | 70 s | LONGNOW |
+| 5,000 keys of 5,000 bytes | 70 s | 22 s |
 
 ## Cost
 While a deletion is rushed, its steps take up to half of the apply thread, and others may wait half a second more. Bystanders waited 0.6 s at most in those runs. With 128 ticks in flight and no limit on their time, they waited 2.2 s.

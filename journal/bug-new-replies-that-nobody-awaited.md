@@ -37,10 +37,18 @@ Throughput was not measured. No format or protocol changed.
 
 ## Attacked
 By a helper who did not write it. 800 adds with IDs, across four ended streams, were each applied once. None was ever said not to have arrived, so that answer was not tested. A slow stream whose calls are all
-awaited was kept. Of 8,000 writes that were sent with no retries, 6,000 were lost in doubt. **The fix is partial:** with one call in 200 of a surge waiting for a minute, no new call was served in that minute.
+awaited was kept. Of 8,000 writes that were sent with no retries, 6,000 were lost in doubt. **That first fix was partial:** with one call in 200 of a surge waiting for a minute, no new call was served in that minute.
+
+## A few patient calls
+Any awaited reply began the count anew, so a new call could wait for as long as the most patient ones of a surge. Now an awaited reply only makes up for eight times
+its bytes, unless its call was made after the count began, which shows that new calls are served. So a stream is ended if under a ninth of what it brings is awaited.
+
+`a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` was expected to fail, and now passes unchanged.
+`a_few_awaited_replies_do_not_keep_a_stream_that_serves_no_new_call` has the cases in which the stream is kept.
+
+**The patient calls are lost with the stream**, though they were being served. The client sends them again, within their deadlines, and a write is in doubt until then.
+To keep the old stream for them, beside a new one, would spend the starved client's time on the rest of the surge.
 
 ## What is left
 Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
-A stream is kept while it brings any awaited reply, so there a new call can wait for as long as the most patient ones do. That is a known issue, and
-`a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` is expected to fail. To end a stream that is only *mostly* unwanted would
-lose calls that are being served, and was not tried.
+If over a ninth of a surge's bytes are still awaited, the stream is kept, and new calls wait as they do behind any burst.

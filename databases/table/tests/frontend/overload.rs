@@ -82,10 +82,9 @@ async fn a_slow_clients_new_calls_do_not_wait_for_the_replies_to_those_that_time
     tokio::time::timeout(minute, until_served()).await.expect("no new call was served");
 }
 
-/// A known issue. The surge's first message is served whole once it is begun, which takes over a
-/// minute at this pace, and never brings 4 MB in a row that nobody awaits.
+/// The surge's first message is served whole once it is begun, which takes over a minute at this
+/// pace, and never brings 4 MB in a row that nobody awaits.
 #[tokio::test]
-#[should_panic(expected = "no new call was served")]
 async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting() {
     let cluster = Cluster::start().await;
     let mut stub = cluster.stub(1).await;

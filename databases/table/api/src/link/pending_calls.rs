@@ -22,10 +22,13 @@ const BACKLOG_BYTES_MIN: usize = 4 << 20;
 const BACKLOG_WAIT_MIN: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(1);
 const CALLS_MAX: usize = 1 << 18;
-/// A stream is clogged once it has brought only replies to lost calls for so long, and so much of
+/// A stream is clogged once it has brought mostly replies to lost calls for so long, and so much of
 /// them. What gathers in a pause passes sooner, and the late failures of an outage are smaller.
 const CLOGGED_TIME_MIN: Duration = Duration::from_secs(3);
 const CLOGGED_BYTES_MIN: usize = 4 << 20;
+/// An awaited reply makes up for this many times its bytes. To end a stream loses the patient calls
+/// too, but if they are so few, they are served sooner by being sent again.
+const AWAITED_WEIGHT: usize = 8;
 /// A call that asks for nothing, which a frontend refuses at once. No real call has its tag.
 const PING: u64 = 0;
 
@@ -64,11 +67,14 @@ impl Lately {
     }
 }
 
-/// Replies to lost calls that have come in a row.
+/// Replies to lost calls, with few awaited ones between them.
 struct Unwanted {
     first: Instant,
     last: Instant,
+    /// Less what the awaited ones have made up for.
     bytes: usize,
+    /// Calls with later tags were made after `first`. If one is answered in time, none is held up.
+    last_tag: u64,
 }
 
 struct Unsent {
@@ -151,14 +157,19 @@ impl PendingCalls {
         }
         if let Some(call) = self.calls.remove(&tag) {
             let _ = call.reply_to.send(Ok(response));
-            self.unwanted = None;
-        } else if tag == self.last_tag {
+            self.unwanted.take_if(|run| {
+                run.bytes = run.bytes.saturating_sub(AWAITED_WEIGHT * bytes);
+                run.bytes == 0 || tag > run.last_tag
+            });
+        } else if tag != PING {
+            let (now, last_tag) = (Instant::now(), self.last_tag);
+            let run =
+                self.unwanted.get_or_insert(Unwanted { first: now, last: now, bytes: 0, last_tag });
+            (run.last, run.bytes) = (now, run.bytes + bytes);
+        }
+        if tag == self.last_tag {
             // The stream has caught up.
             self.unwanted = None;
-        } else if tag != PING {
-            let now = Instant::now();
-            let run = self.unwanted.get_or_insert(Unwanted { first: now, last: now, bytes: 0 });
-            (run.last, run.bytes) = (now, run.bytes + bytes);
         }
     }
 
@@ -273,6 +284,34 @@ mod tests {
         assert!(!take_late_replies(100, 1 << 20, slow).await.is_clogged(), "nothing is left");
         assert!(!take_late_replies(50, 100, slow).await.is_clogged(), "they are small");
         assert!(!take_late_replies(50, 1 << 20, quick).await.is_clogged(), "they pass quickly");
+    }
+
+    /// Whether a surge of large reads clogs its stream, if one in `patient_one_in` is still awaited.
+    async fn clogs(patient_one_in: u64, are_new_calls_served: bool) -> bool {
+        let (mut calls, get) = (PendingCalls::default(), Request::Get(Default::default()));
+        for tag in 1..=200 {
+            let hours = u64::from(tag % patient_one_in == 0);
+            drop(calls.add(&get, Patience::until(Instant::now() + Duration::from_hours(hours))));
+        }
+        calls.expire(Instant::now(), false);
+        let mut was_clogged = false;
+        for tag in 1..200 {
+            tokio::time::advance(Duration::from_millis(100)).await;
+            calls.answer(tag, Response::Get(Default::default()), 1 << 20);
+            was_clogged |= calls.is_clogged();
+            if are_new_calls_served && tag % 10 == 0 {
+                (0..2).for_each(|_| drop(add_get(&mut calls)));
+                calls.answer(calls.last_tag - 1, Response::Get(Default::default()), 10);
+            }
+        }
+        was_clogged
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_awaited_replies_do_not_keep_a_stream_that_serves_no_new_call() {
+        assert!(clogs(20, false).await);
+        assert!(!clogs(20, true).await, "new calls overtake the surge");
+        assert!(!clogs(8, false).await, "many are awaited");
     }
 
     #[test]

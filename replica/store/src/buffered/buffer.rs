@@ -39,6 +39,8 @@ pub(super) struct Buffer {
     spares: SpareChunks,
     len: AtomicUsize,
     bytes: AtomicUsize,
+    /// How many keys `with_changes` has come to.
+    lent: AtomicUsize,
     is_damaged: AtomicBool,
 }
 
@@ -172,8 +174,19 @@ impl Buffer {
             // If one of the key's two copies has changed, `check_copy` misses the row.
             Some(stripes[stripe].change(&stripes[stripe].newest(hash, key)?))
         });
-        let some = || Some(Vec::from_iter(changes.by_ref().take(LOOKED_UP_TOGETHER)));
+        let mut lent = 0;
+        let some = || {
+            let some = Vec::from_iter(changes.by_ref().take(LOOKED_UP_TOGETHER));
+            lent += some.len();
+            self.lent.store(lent, Relaxed);
+            Some(some)
+        };
         take(&mut std::iter::from_fn(some).take_while(|some| !some.is_empty()).flatten())
+    }
+
+    /// How far [`with_changes`](Self::with_changes) has come, from 0 to 1.
+    pub fn part_lent(&self) -> f64 {
+        self.lent.load(Relaxed) as f64 / self.len().max(1) as f64
     }
 
     fn read_all(&self) -> [RwLockReadGuard<'_, Stripe>; STRIPES] {

@@ -15,6 +15,7 @@ use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::Host;
@@ -30,6 +31,12 @@ use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError
 
 /// See [`Buffered::draining_deletions_in`].
 const RANGED_DELETIONS_MAX: usize = 1 << 16;
+/// How full a buffer may be as the one before it begins to drain, and once all of that one's keys
+/// are passed on. The rest is for the time that their file takes to be checked and taken in.
+const FULLNESS_IN_DRAIN: (f64, f64) = (0.5, 0.9);
+/// A write that is ahead of the drain waits so often at most, for so long each time.
+const PACE_PAUSES_MAX: u32 = 20;
+const PACE_PAUSE: Duration = Duration::from_millis(5);
 
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
@@ -107,6 +114,26 @@ impl Buffered {
     fn is_congested(&self) -> bool {
         let state = self.0.state.lock();
         state.now.draining.is_some() && self.is_full(&state)
+    }
+
+    fn is_ahead_of_drain(&self) -> bool {
+        let (Strata { filling, draining, .. }, (first, last)) =
+            (&self.0.state.lock().now, FULLNESS_IN_DRAIN);
+        draining.as_ref().is_some_and(|draining| {
+            let fullness = first + (last - first) * draining.buffer.part_lent();
+            filling.buffer.bytes() as f64 > fullness * self.0.share.buffer_bytes_max() as f64
+        })
+    }
+
+    /// Small rows can be written faster than they drain, and a full buffer then stops its whole shard
+    /// for seconds. So that wait is spread over the writes before it.
+    fn keep_pace_with_drain(&self) {
+        for _ in 0..PACE_PAUSES_MAX {
+            if !self.is_ahead_of_drain() || self.0.writing_below.try_lock_for(PACE_PAUSE).is_some()
+            {
+                return;
+            }
+        }
     }
 
     fn begin_to_drain_if_due(&self, state: &mut State) {
@@ -205,6 +232,7 @@ impl Store for Buffered {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        self.keep_pace_with_drain();
         if self.is_congested() {
             self.0.host.mark("store.writer_waited_for_room");
             self.drain()?;
@@ -308,6 +336,38 @@ mod tests {
             assert!(matches!(using(&store), Err(StoreError::Damaged(_))));
             assert_eq!(store.0.below.snapshot().get(b"key"), Ok(None));
         }
+    }
+
+    #[test]
+    fn a_writer_that_outruns_the_drain_waits_a_little_at_each_write_before_its_buffer_is_full() {
+        const BYTES_MAX: usize = 1 << 20;
+        let sim = Sim::new(0);
+        let host = sim.machine("n1").boot();
+        let below = MemoryStore::open(host.disk(), "store").unwrap();
+        let (store, mut keys) = (Buffered::new(host, below, BYTES_MAX), 0u32..);
+        let mut write = || {
+            let key = keys.next().unwrap().to_be_bytes();
+            store.write(&mut [(&key[..], None)].into_iter()).unwrap();
+        };
+        let now = || store.0.state.lock().now.clone();
+        while now().draining.is_none() {
+            write();
+        }
+        // The simulation is not running, so this test plays the drain.
+        let (_alone, draining) = (store.0.writing_below.lock(), now().draining.unwrap());
+        draining.buffer.with_changes(|changes| {
+            for percent in [50, 70, 90] {
+                while !store.is_ahead_of_drain() {
+                    write();
+                }
+                let fullness = now().filling.buffer.bytes() * 100 / BYTES_MAX;
+                assert!(fullness.abs_diff(percent) <= 1, "{fullness}% for {percent}%");
+                let began = std::time::Instant::now();
+                write();
+                assert!(began.elapsed() >= PACE_PAUSES_MAX * PACE_PAUSE, "it did not wait");
+                changes.take(draining.buffer.len() / 2).for_each(drop);
+            }
+        });
     }
 
     #[test]

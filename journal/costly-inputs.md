@@ -72,3 +72,26 @@ The same helper read the three databases' frontends and state machines, the bare
   120,000 persistent watches again and again; large deletions under 90,000 watches.
 
 The referee's `many-clients.json` passed its promises, on a machine too busy for its rate. No node's counters showed a refusal, an eviction or a session that was cut off.
+
+## The last search
+
+In the last session a helper scaled up what is in no budget or share. One node had TLS, four cores that it shared with the client, and its data in memory.
+The bystander wrote ten times a second to each database. Each is one run, unless its own file has more.
+
+| the client | the node's peak | the bystander waited |
+| --- | --- | --- |
+| puts or deletes empty rows, 5,000 in a write | 1.6 GB | **3.5 s**, and 0.4 s since [the fix](bug-new-small-rows-outran-the-drain.md) |
+| goes on with that, to 59 million | 2.9 GB, and 0.44 GB with `store_memory_mib = 256` after 34 million | 0.3 s |
+| then makes an index on the table that it deleted from | | **3.2 s**, which is [open](bug-new-index-among-deleted-rows.md) |
+| scans a table of 17 million deleted rows on 200 connections | 1.5 GB | 0.3 s |
+| lets 250,000 TTL nodes expire at once | 0.6 GB | 0.1 s, but **its timer was 4.5 s late**, which is [open](bug-new-timers-share-one-queue.md) |
+| empties 511,000 containers | 0.7 GB | 0.3 s |
+| makes and deletes 1.3 million ephemeral nodes, and closes that session | 0.6 GB | 0.3 s |
+| fires 248,000 persistent watches on 8,000 sessions, with multis of 30,000 changes | 0.3 GB | 0.2 s |
+| opens 17,600 connections, each with two watches and an unfinished put | 0.4 GB | 0.1 s |
+
+No node ended, and no replica halted. The 2.9 GB were still rising slowly, and are near the 3 GB at which the scripts end a node. That is probably the stores' memory, since it goes with
+`store_memory_mib`. More connections could not be tried, with 20,000 open files. Handshakes were not tried again.
+
+A client with one prefix of a table, one of the key-value store and the right to read the namespace made some 90 calls beyond them: with odd paths, other clients' cursors, fields that
+are given twice, ranges at and past its prefix's ends, nested Txns and ZooKeeper's kinds of create. None got past a grant.

@@ -59,11 +59,27 @@ Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
 | A replica stops when its store cannot be flushed | **A bug** where that takes a shard's reads down, with a known issue: `all_disks_full_no_reads`. |
 | Floods to many logs or shards hold others up | **A bug** where that lasts seconds, with a known issue: `long_writes_to_many_shards`. What is left of [the floods to bare logs](bug-new-floods-to-many-logs.md) is under a second, and has none. |
 | A paused node is noticed later in an overload; a table client turns slowly | By design: [the price](bug-d1-collapse-after-a-cut.md) of an overload that ends. That [a few slow peers](bug-new-few-slow-peers-pass-for-an-overload.md) passed for one was not, and is mended. |
-| A client makes a node grow past its budget; deleted rows, timers, a connection's fixed cost and some work are in no budget or share | **Short of promise 7, and not by choice.** They cost time and memory, and no data. Those that were [measured](costly-inputs.md#what-is-left) mostly held others for under a second. They have no known issue and no failing test. |
+| A client makes a node grow past its budget; deleted rows, timers, a connection's fixed cost and some work are in no budget or share | Each was [scaled up](costly-inputs.md#the-last-search), and none ended a node. Three held a bystander up for over 2 s. [One is mended](bug-new-small-rows-outran-the-drain.md), and two are **bugs** with known issues: `index_among_deleted_rows` and `a_timer_does_not_wait_for_a_crowd_that_was_due_just_before`. The rest stayed under a second, and have a quota or a budget of their own. |
 | A thousand nodes on one machine; a store that takes over an hour to copy; a log of thousands of segments; the size of a bare log's entry; dense node IDs | Limits of size, by design or as measured. The log and the entry are refused beforehand. |
 | A row that is read twice; a log server's open files; 1.25 times `store_memory_mib`; a client over its budget is not read; a refusal 1.5 s later | Costs, by design, and bounded. |
 | Wall clocks that were ahead; a fencing lock is kept; a refusal for want of space is about that try; a parent's old rows after `recover` | By design. The other choice would take time back, let an old holder write, claim what no node knows, or delete a last copy. |
 | A sequencer that loses large packets; no expiry while commits take over 5 s | What the fixes of [D3](bug-d3-sequencer-loses-large-packets.md#cost) and [D4](bug-d4-no-expiry-on-a-very-slow-log.md#cost) leave. **Bugs**, with known issues: `wrong_mtu_stalls_shard` and `slow_commits_stop_expiry`. |
-| A stack overflow in apply ends the node; a hung disk is found only by using it; a slow node is never replaced | By design: the first cannot be caught, and the others cannot be told from a sound node. |
+| A stack overflow in apply ends the node | **A bug** that cannot be caught, with a known issue: `a_stack_overflow_halts_only_its_shard`. |
+| A hung disk is found only by using it; a slow node is never replaced | By design: they cannot be told from a sound node. |
 | Tables share the disks; the controller evens out only replicas; an early table stays on the home shard; a log server waits for its shard's split; backups are whole copies | Features that were not built. None loses data or gives a wrong answer. |
 | No real upgrade in `make test`; no backups in the whole-stack simulation; no test against Amazon's S3 | Gaps in the tests, and no known bug. |
+
+## What the promises admit elsewhere
+These are in the guarantees' own text, or in a fix's cost. Each breaks a row of [the frozen list](../docs/promises.md), and so has a known issue and a test that is expected to fail.
+No fix was tried: each is the price of avoiding a wrong answer or a worse stall, and its file says why.
+
+| what | breaks |
+| --- | --- |
+| Two disks go back, and both machines reboot ([A6](bug-a6-known-rollbacks.md)) | R2, G16 |
+| Two new replicas with wall clocks that disagree take no writes ([A9](bug-a9-two-wall-clocks.md#cost)) | G15 |
+| An upgrade ends old cursors ([B5](bug-b5-cursors-from-before-an-upgrade.md#cost)) and sessions ([C2](bug-c2-sessions-from-before-an-upgrade.md#cost)) | T11, G13 |
+| `GetBounds` needs the MetaStore ([B7](bug-b7-stale-bounds.md#cost)) | F3 |
+| Full disks refuse a delete under a new lock ([C7](bug-c7-fences-fill-disks.md#cost)) | F10 |
+
+These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy, a scan whose read hangs,
+a MetaStore disk that goes back while another is rejoining, and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.

@@ -1,5 +1,6 @@
 //! `stratum`, with a counter that has bugs. `docs/runbook.md#a-stuck-entry` is the way out.
 
+use std::hint::black_box;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -30,6 +31,11 @@ enum Command {
     Hang,
     /// Seems to hang, and then finishes.
     Sleep,
+    Overflow,
+}
+
+fn overflow_stack(depth: u64) -> u64 {
+    if depth == u64::MAX { depth } else { black_box(overflow_stack(black_box(depth + 1))) }
 }
 
 fn count(state: &impl Read) -> Result<u64, Fault> {
@@ -55,6 +61,7 @@ impl Database for Faulty {
                 std::thread::sleep(Duration::from_secs(8));
                 Ok(count)
             }
+            Command::Overflow if !self.is_mended => Ok(overflow_stack(0)),
             _ => Ok(count),
         }
     }

@@ -104,6 +104,18 @@ fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
     assert_count(&ScratchCluster::launch(restore, 1).unwrap(), 2);
 }
 
+/// A known issue. Rust ends the process, and that cannot be caught.
+#[test]
+#[should_panic(expected = "the bug has ended a node")]
+fn a_stack_overflow_halts_only_its_shard() {
+    let cluster = start(&[]);
+    send(&cluster, NodeId(1), "overflow").unwrap_err();
+    let has_ended = || NODES.iter().any(|&node| !cluster.node(node).is_running());
+    let is_stuck = || cluster.status().is_ok_and(|it| it.shards[0].status.stuck.len() == 3);
+    assert!(comes_true(|| has_ended() || is_stuck()));
+    assert!(!has_ended(), "the bug has ended a node");
+}
+
 #[test]
 fn a_second_skip_reads_no_row_on_the_control_thread() {
     let cluster = start(&[]);

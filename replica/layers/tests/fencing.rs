@@ -183,21 +183,38 @@ async fn locks(shard: &TestShard) -> usize {
     shard.contents(1).await.iter().filter(|(key, _)| key.starts_with(&tag)).count()
 }
 
+/// Takes new locks until one is refused for want of space, and says how many it took.
+async fn filled_with_locks(sim: &Sim) -> (TestShard, u32) {
+    let stack = |parts| stack(parts).layer_below("time", DiskPressure::new).serve(Sharded);
+    let mut shard = TestShard::start(sim, 1, stack).await;
+    shard.machine(1).set_disk_size(2 << 20);
+    shard.measure_disks();
+    let mut taken = 0;
+    while write_under(&shard, 1, taken, 1).await != Err(FailureKind::DiskFull) {
+        taken += 1;
+        assert!(taken < 2000, "nothing is refused");
+        shard.store(1).flush().unwrap();
+        sim.sleep(Duration::from_millis(100)).await;
+    }
+    (shard, taken)
+}
+
+/// A known issue. The lock's token would have to be kept for as long as its table.
+#[test]
+#[should_panic(expected = "the delete is refused: DiskFull")]
+fn full_disks_take_a_delete_under_a_lock_that_is_new_to_the_shard() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let (shard, taken) = filled_with_locks(&sim).await;
+        write_under(&shard, 1, taken + 1, 1).await.expect("the delete is refused");
+    });
+}
+
 #[test]
 fn full_disks_take_no_new_lock_and_still_take_cleanup_under_a_known_one() {
     let sim = Sim::new(1);
     sim.run(async {
-        let stack = |parts| stack(parts).layer_below("time", DiskPressure::new).serve(Sharded);
-        let mut shard = TestShard::start(&sim, 1, stack).await;
-        shard.machine(1).set_disk_size(2 << 20);
-        shard.measure_disks();
-        let mut taken = 0;
-        while write_under(&shard, 1, taken, 1).await != Err(FailureKind::DiskFull) {
-            taken += 1;
-            assert!(taken < 2000, "nothing is refused");
-            shard.store(1).flush().unwrap();
-            sim.sleep(Duration::from_millis(100)).await;
-        }
+        let (shard, taken) = filled_with_locks(&sim).await;
         assert_eq!(locks(&shard).await, taken as usize);
         assert_eq!(write_under(&shard, 1, 0, 2).await, Ok(()));
         assert_eq!(write_under(&shard, 1, 0, 1).await, Err(FailureKind::Superseded));

@@ -57,6 +57,30 @@ fn one_wrong_wall_clock_moves_time_neither_way_even_at_the_leader() {
     });
 }
 
+/// A known issue. Timers have no owner, and fire in the order of their times, 256 in an entry.
+#[test]
+#[should_panic(expected = "the bystander's timer is 2 s late")]
+fn a_timer_does_not_wait_for_a_crowd_that_was_due_just_before() {
+    const COMMIT_TIME: Duration = Duration::from_millis(10);
+    with_replicas(1, async |sim, shard| {
+        let (began, minute) = (send(&shard, 1, Cancel(0)).await, SECOND * 60);
+        let until_due = || began + minute - sim.host().wall_time();
+        for keys in Vec::from_iter(2..100_000).chunks(1000) {
+            let set = |&key| Set { key, after: until_due(), then: Box::new(Cancel(0)) };
+            join_all(keys.iter().map(|key| send(&shard, 1, set(key)))).await;
+        }
+        send(&shard, 1, ring_after(1, until_due() + SECOND / 10)).await;
+        sim.sleep(until_due()).await;
+        while sim.host().wall_time() < began + minute + SECOND * 21 / 10 {
+            shard.log.delay_appends(NodeId(1));
+            sim.sleep(COMMIT_TIME).await;
+            shard.log.land_appends(NodeId(1));
+            sim.sleep(Duration::from_micros(1)).await;
+        }
+        assert_eq!(rings(&shard, 1, 1).len(), 1, "the bystander's timer is 2 s late");
+    });
+}
+
 #[test]
 fn a_lone_replica_follows_a_step_slowly() {
     with_replicas(1, async |sim, shard| {
@@ -207,6 +231,21 @@ fn a_running_clock_decides_between_two_wall_clocks_that_disagree() {
             assert!(error(sim, &shard, node).await < SECOND / 10);
             sim.sleep(SECOND * 100).await;
         }
+    });
+}
+
+/// A known issue. They cannot tell whose wall clock is right, and the slow one would expire new rows.
+#[test]
+#[should_panic(expected = "wall clocks disagree")]
+fn two_of_three_that_have_just_started_take_writes_though_one_wall_clock_is_wrong() {
+    with_replicas(3, async |sim, mut shard| {
+        send(&shard, 1, Cancel(0)).await;
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        shard.machine(2).step_wall_clock(-5000);
+        shard.restart(1).await;
+        shard.restart(2).await;
+        sim.sleep(SECOND * 60).await;
+        shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap().unwrap();
     });
 }
 

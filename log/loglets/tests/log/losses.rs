@@ -41,6 +41,20 @@ async fn alarm_on_return(cluster: &Cluster, chain: &Chain) -> Option<String> {
     refusal.map(|why| why.0)
 }
 
+/// A known issue. It looks just like four that return from a loss of power, who must serve.
+#[test]
+#[should_panic(expected = "acknowledged entries are lost")]
+fn two_disks_that_go_back_as_their_machines_reboot_lose_no_entry() {
+    simulate(&[], async |cluster| {
+        roll_two_back(cluster, false).await;
+        cluster.sim.sleep(ms(10_000)).await;
+        // To wait for n1 would do.
+        if let Ok(end) = cluster.log(2).barrier().await {
+            assert_eq!(end.0, 15, "acknowledged entries are lost");
+        }
+    });
+}
+
 #[test]
 fn a_server_with_entries_that_the_chain_has_lost_says_so_for_good_and_keeps_them() {
     for chain_too in [false, true] {

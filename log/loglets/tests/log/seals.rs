@@ -108,6 +108,19 @@ fn every_node_may_reconfigure_and_trim_at_once() {
     });
 }
 
+/// A known issue. Only the MetaStore can say that no other node has trimmed the log.
+#[test]
+#[should_panic(expected = "a healthy log does not give its bounds")]
+fn a_healthy_log_gives_its_bounds_while_the_meta_store_is_down() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.meta.set_down(true);
+        let end = cluster.append(1, 10).await;
+        let bounds = cluster.log(2).bounds().await;
+        assert_eq!(bounds.expect("a healthy log does not give its bounds"), Position::ZERO..end);
+    });
+}
+
 #[test]
 fn bounds_show_a_trim_that_another_node_has_just_made_or_are_refused() {
     simulate(&[], async |cluster| {

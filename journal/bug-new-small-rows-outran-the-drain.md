@@ -9,8 +9,11 @@ A buffer takes a million such rows. They are applied at about 500,000 a second, 
 and apply then waited for all the rest of that drain at once.
 
 ## Fix
-While a buffer drains, the next may be half full at first, and nine tenths once all the keys are passed on. A write that is ahead of that waits until the drain
-has caught up, for 100 ms at most. The wait is as long as before in all, and comes in pieces, between which other clients have their turns.
+While a buffer drains, the next may be half full at first, and nine tenths once all the keys are passed on. A write that gets ahead of that waits until the drain
+has caught up, for a time in step with its size, and 100 ms at most. The wait is as long as before in all, and comes in pieces, between which other clients have their turns.
+
+At first small writes waited as long as large ones. That seemed to make `long_writes_to_many_shards` worse: its bystander waited 3.3 s on average in twelve runs, against 2.5 s
+before. As it is now, six runs gave 2.7 s, against 3.0 s before. The builds took turns, on four cores of a busy machine.
 
 To limit a buffer's keys would have made more and smaller files, and writes wait for compaction once there are 24.
 
@@ -20,11 +23,12 @@ To limit a buffer's keys would have made more and smaller files, and writes wait
 | the flood, on a machine whose other cores were busy | the bystander's longest wait, in s | rows taken in 20 s |
 | --- | --- | --- |
 | before | 2.3, 2.4, 3.5, 1.9 | 8.7 million, in the last |
-| after | 0.4, 0.4 | 8.7 and 8.6 million |
-| after, with 12 writers for 150 s, on a store that grew to 1 GB | 0.3 | |
+| after | 0.2, and 0.2 with deletes | 8.1 and 9.7 million |
+| the first try | 0.4, 0.4 | 8.7 and 8.6 million |
+| the first try, with 12 writers for 150 s, on a store that grew to 1 GB | 0.3 | |
 
 ## Cost
-A shard that fills over half a buffer during one drain has its batches wait for up to 100 ms each. That is so also while the drain waits for a slow disk or for compaction, where
+A shard that fills over half a buffer during one drain has its large batches wait for up to 100 ms each. That is so also while the drain waits for a slow disk or for compaction, where
 they used to go at full speed and then stop. The main job's rate was not measured. No format or message changes.
 
 ## What is left

@@ -80,7 +80,7 @@ The bystander wrote ten times a second to each database. Each is one run, unless
 
 | the client | the node's peak | the bystander waited |
 | --- | --- | --- |
-| puts or deletes empty rows, 5,000 in a write | 1.6 GB | **3.5 s**, and 0.4 s since [the fix](bug-new-small-rows-outran-the-drain.md) |
+| puts or deletes empty rows, 5,000 in a write | 1.6 GB | **3.5 s**, and 0.2 s since [the fix](bug-new-small-rows-outran-the-drain.md) |
 | goes on with that, to 59 million | 2.9 GB, and 0.44 GB with `store_memory_mib = 256` after 34 million | 0.3 s |
 | then makes an index on the table that it deleted from | | **3.2 s**, which is [open](bug-new-index-among-deleted-rows.md) |
 | scans a table of 17 million deleted rows on 200 connections | 1.5 GB | 0.3 s |

@@ -34,9 +34,10 @@ const RANGED_DELETIONS_MAX: usize = 1 << 16;
 /// How full a buffer may be as the one before it begins to drain, and once all of that one's keys
 /// are passed on. The rest is for the time that their file takes to be checked and taken in.
 const FULLNESS_IN_DRAIN: (f64, f64) = (0.5, 0.9);
-/// A write that is ahead of the drain waits so often at most, for so long each time.
-const PACE_PAUSES_MAX: u32 = 20;
-const PACE_PAUSE: Duration = Duration::from_millis(5);
+/// A write that gets ahead of the drain pauses in step with its size, so a small one does not.
+const PAUSES_A_BUFFER: usize = 20_000;
+const PAUSES_A_WRITE_MAX: usize = 100;
+const PAUSE: Duration = Duration::from_millis(1);
 
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
@@ -127,10 +128,10 @@ impl Buffered {
 
     /// Small rows can be written faster than they drain, and a full buffer then stops its whole shard
     /// for seconds. So that wait is spread over the writes before it.
-    fn keep_pace_with_drain(&self) {
-        for _ in 0..PACE_PAUSES_MAX {
-            if !self.is_ahead_of_drain() || self.0.writing_below.try_lock_for(PACE_PAUSE).is_some()
-            {
+    fn keep_pace_with_drain(&self, added_bytes: usize) {
+        let pauses = PAUSES_A_BUFFER * added_bytes / self.0.share.buffer_bytes_max().max(1);
+        for _ in 0..pauses.min(PAUSES_A_WRITE_MAX) {
+            if !self.is_ahead_of_drain() || self.0.writing_below.try_lock_for(PAUSE).is_some() {
                 return;
             }
         }
@@ -232,7 +233,6 @@ impl Store for Buffered {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
-        self.keep_pace_with_drain();
         if self.is_congested() {
             self.0.host.mark("store.writer_waited_for_room");
             self.drain()?;
@@ -249,12 +249,16 @@ impl Store for Buffered {
                 ranged += usize::from(self.0.ranged.iter().any(|prefix| key.starts_with(prefix)));
             }
         };
+        let bytes_before = buffer.bytes();
         buffer.write(state.now.serial, changes.inspect(count));
+        let added_bytes = buffer.bytes() - bytes_before;
         state.ranged_deletions += ranged;
         self.0.deletions.fetch_add(deletions, Relaxed);
         self.count(&state.now);
         // One write may be many buffers' worth, and there may be no next one.
         self.begin_to_drain_if_due(&mut state);
+        drop(state);
+        self.keep_pace_with_drain(added_bytes);
         Ok(())
     }
 
@@ -346,8 +350,8 @@ mod tests {
         let below = MemoryStore::open(host.disk(), "store").unwrap();
         let (store, mut keys) = (Buffered::new(host, below, BYTES_MAX), 0u32..);
         let mut write = || {
-            let key = keys.next().unwrap().to_be_bytes();
-            store.write(&mut [(&key[..], None)].into_iter()).unwrap();
+            let keys = Vec::from_iter(keys.by_ref().take(30).map(u32::to_be_bytes));
+            store.write(&mut keys.iter().map(|key| (&key[..], None))).unwrap();
         };
         let now = || store.0.state.lock().now.clone();
         while now().draining.is_none() {
@@ -361,10 +365,10 @@ mod tests {
                     write();
                 }
                 let fullness = now().filling.buffer.bytes() * 100 / BYTES_MAX;
-                assert!(fullness.abs_diff(percent) <= 1, "{fullness}% for {percent}%");
+                assert!(fullness.abs_diff(percent) <= 2, "{fullness}% for {percent}%");
                 let began = std::time::Instant::now();
                 write();
-                assert!(began.elapsed() >= PACE_PAUSES_MAX * PACE_PAUSE, "it did not wait");
+                assert!(began.elapsed() >= PAUSE * PAUSES_A_WRITE_MAX as u32, "it did not wait");
                 changes.take(draining.buffer.len() / 2).for_each(drop);
             }
         });

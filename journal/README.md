@@ -201,6 +201,13 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup had a hole after a long outage of its log](bug-new-backup-hole-after-an-outage.md)
 - [A backup had a hole after a long pause of all replicas](bug-new-backup-hole-after-a-pause.md)
 - [A backup had a hole after a move to all new nodes](bug-new-backup-hole-after-a-move.md)
+- [An idle note of a lost history joined a backup to it](bug-new-note-of-a-lost-history.md)
+- [A hole in a backup took all the idle moments before it](bug-new-hole-took-idle-moments.md)
+- [A backup had a hole if an idle shard's last entry was later than its shipment](bug-new-entry-later-than-its-shipment.md)
+- [A backup offered moments of a lost split with the wrong map](bug-new-lost-split-in-a-backup.md)
+- [A split just after a restart broke the restore of moments before it](bug-new-split-with-an-old-time.md)
+- [A former leader took moments out of a backup](bug-new-late-writes-to-the-archive.md)
+- [A copy of the map was deleted while moments still needed it](bug-new-map-copy-expired-early.md)
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [The client of bare logs did not get past many dead nodes](bug-new-bare-log-client-and-dead-nodes.md)
@@ -210,6 +217,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
 - [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
 - [Open: a large etcd deletion is outrun by fast writers, and crawls over long keys](bug-new-deletion-outrun-by-writers.md)
+- [A seal never ended while every disk was very slow](bug-new-seal-never-ended-on-slow-disks.md)
+- [A large etcd deletion is outrun by fast writers, and crawls over long keys (mended in part)](bug-new-deletion-outrun-by-writers.md)
 - [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [A few slow peers passed for an overload](bug-new-few-slow-peers-pass-for-an-overload.md)
@@ -244,7 +253,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One service's flood stopped all that share its name or address](bug-new-overdrawn-client-starved.md)
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
-- [Ranges among long keys halt the home shard (open)](bug-new-ranges-among-long-keys.md)
+- [Ranges among long keys halt the home shard (mended in part)](bug-new-ranges-among-long-keys.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
 - [`layer list` took the word of a replica that was cut off](bug-new-layer-list-from-a-cut-off-replica.md)
@@ -266,6 +275,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
+- [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
@@ -278,6 +288,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [A move that was stuck for an hour shunned sound spares](bug-new-stuck-move-shuns-spares.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
+- [One client's timers make another's late (open)](bug-new-timers-share-one-queue.md)
+- [One writer of small rows stopped its shard for seconds](bug-new-small-rows-outran-the-drain.md)
+- [A new index passes millions of deleted rows in one step (open)](bug-new-index-among-deleted-rows.md)
 - [Stores that were tried again during a split never served again](bug-new-unaudited-stores-stuck-at-a-fork.md)
 - [A stream that went unread after a small answer was never ended](bug-new-unread-after-a-small-answer.md)
 - [An append stream that nobody read held the node's window](bug-new-unread-stream-held-the-window.md)

@@ -10,7 +10,7 @@ By reading, e51ed8b does the same.
 
 ## Fix
 **This tightens the rule of elections**, with no new message. A node that is no member already kept [a note](bug-a2-grown-first-node.md#attacked) of the newest membership that it had heard of. That is now only ever a committed one.
-It neither stands with a log that ends before that entry, nor supports a candidate that does. It drops the note when a leader enlists it, or an operator rebuilds the store on it.
+It neither stands with a log that ends before that entry, nor supports a candidate that does. When a leader enlists it, or an operator rebuilds the store on it, it keeps only what it has heard since its start.
 
 ## Tests
 `former_members_do_not_bring_back_the_store_that_they_had` lost the write without the fix.
@@ -22,8 +22,8 @@ None that is known.
 
 ## What is left
 - A former member that runs an older build votes as before.
-- A node that is enlisted again has no note, and its old log, until it is fed. If the store is moved back to several such nodes and they are cut off just then, one rollback that was never made up for can still elect an old log.
-  The model shows that as `EnlistedIsNotFed`. It has no test of the code.
+- A node that is enlisted as it starts, before it has heard who the members are, has no note until it hears or is fed. If several former members are cut off in just that moment, the old case returns.
+  The model shows that as `EnlistedIsNotFed`. It was not tried on the code.
 
 ## Attacked
 Another helper **broke it**. The note outlived its history, as when only the members were put back, or a second recovery leapt less far than the first. A store that was then moved to such nodes had no leader for good. The model has no such history.

@@ -39,7 +39,7 @@ pub enum Weakening {
     FormerMemberVotes,
     /// It forgets at a restart that it is one.
     NoNote,
-    /// It is wanted back, and so drops its note, but is cut off before it is fed. That can happen.
+    /// It is wanted back as it starts, drops its note, and is cut off before it hears any more.
     EnlistedIsNotFed,
 }
 

@@ -1,0 +1,27 @@
+# Random scenes against the MetaStore and the log
+
+A helper who had written none of this round's changes to them ran these in the last session. The scenes were temporary, and are not in the repository.
+
+## In the simulation
+The usual faults pass within seconds, and seldom line up. These stayed in place, and were aimed: members were sealed out, the sides were swapped in mid-change, and a disk that went back was left with those who knew least.
+They mixed kills, reboots, moves between machines, cuts, empty, late, old and foreign disks, failed syncs, changes of members, growth from one node and `recover`, with the simulation's own load, operators and checkers.
+
+| system | seeds | bugs that were planted, and how many seeds caught each |
+| --- | ---: | --- |
+| the MetaStore, on 3 to 9 nodes | 1,000 | of 100: tokens not compared (19), a narrowing that counts before it is settled (1), a poller that gives up the core (4), no members file (8) |
+| the log with it | 300 | of 50: no extra witness for a restart (6), every restart taken for intact (5) |
+| whole nodes, with splits and moves | 280 | none was planted in these scenes |
+
+No seed lost a write or gave a wrong answer. The last 500 ran with the fixes below, and with most of the session's others. About a fifth ended in a wait after lost disks, and so had no last reading.
+A run of whole nodes also ended if `recover` failed or warned, as 18 of 58 did. Those were not looked into. A first version with no aim caught one planted bug of seven, and is not counted.
+
+## On real processes
+Five or six nodes, of which up to three ran e51ed8b, took much the same faults under writes, new tables, splits and moves. With `rollbacks_tolerated = 0` the checks found lost tables in the first run.
+Otherwise no read was wrong in seven runs of 100 to 330 s. Four ended with every acknowledged write read back. The other three ended unhealthy after `recover`, and were not read back:
+
+- In two, the replicas of e51ed8b stopped at [a field that a recovery writes](bug-new-etcd-watch-crossed-a-loss.md#cost), and `recover` had not ended after 120 s. The runbook now says to finish an upgrade first.
+- In one, [a split began meanwhile](bug-new-split-during-recovery.md).
+
+## What reading found
+The three ways to lose a write were all found by reading, and no random scene had shown them: [an old core](bug-new-old-core-on-a-running-machine.md), [former members](bug-new-former-members-elected-an-old-log.md), and
+[a second recovery](bug-new-second-recovery-undone.md).

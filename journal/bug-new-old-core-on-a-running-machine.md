@@ -8,7 +8,7 @@ But the old MetaStore served just the same if the last of the core had its folde
 The machine knew only that the file had gone back, and a core outlasts one such member. It could not tell whether what the file lacked had been committed.
 
 ## Fix
-**This tightens the restart rule**, with no new message. A third watermark holds the index of the entry that the member last applied. If the best log of its poll has a core and ends before that,
+**This tightens the restart rule**, with no new message. Two more watermarks hold the term and the index of the entry that the member last applied. If the best log of its poll has a core and ends before that,
 the member waits until a longer log answers, or all the voters have. The rest of the core are no majority without it.
 
 ## Tests
@@ -19,10 +19,14 @@ The model `old_members` came after the code. It breaks with `OutdatedCoreGoesOn`
 Its polls are whole, and it applies an entry as it is committed.
 
 ## Cost
-One more file in `/dev/shm`, which older builds ignore, and a store to memory for each entry.
+Two more files in `/dev/shm`, which older builds ignore, and two stores to memory for each entry.
 
 ## What is left
 The two known issues: that machine reboots too, or the node comes back on another. The model shows that as `MachineForgets`. The same holds if it ran an older build, or goes back before it has applied anything of the new store.
 
 ## Attacked
-Only by its author's [random scenes](attacking-the-meta-store.md).
+By its author's [random scenes](attacking-the-meta-store.md), and by another helper, who **broke it**. At first only the index was kept. But a leader that was cut off in mid-write has entries that were never committed,
+and with those the old core looked new enough. Now the term comes first. `entries_that_were_never_committed_do_not_make_an_old_core_look_new` lost the write before. The model is as it was, and has no such log.
+
+That helper's [random scene](bug-new-former-members-elected-an-old-log.md#attacked) found no new wait. Nor did real processes whose members were all put back on a machine that stayed up, which ran with the index alone.
+Only read: a watermark that outlives its history holds a member back only while a voter is silent, and the next entry that it applies replaces it.

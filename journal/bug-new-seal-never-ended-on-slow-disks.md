@@ -53,3 +53,11 @@ The MetaStore's limits [stretch](bug-d8-slow-disks-no-leader.md) to 16 times, so
 By another. **Broken once, and mended.** Storage also calls a segment sealed once a later one is. A copy that was still open, as after a chain has gone back, then answered
 a seal at once with too low a tail, and acknowledged stores after it. Now only the copy's own seal counts. `the_seal_of_a_later_segment_does_not_pass_for_this_ones` was seen to fail before.
 The runs on real processes above were made before that.
+
+Only read: storage shows a seal only once it is synced, also after a restart or a failed sync.
+
+A disk that crawls and then hangs held nothing up for long. These were run with the notion of a crawl and without:
+- Seven simulated scenes of the MetaStore, with syncs of 3.1, 5 and 14 s, on 8 seeds each. When all had crawled and the leader's disk then hung, a write took up to 1.2 s and watches up to 5.8 s, where there had been no delay. The others hardly differed.
+- Five real processes, twice, against one run of 0554a2cf. In that scene, writes to the MetaStore through a hung node stopped for up to 5.5 s, and 0.4 s before. A restart beside a crawling member took 4.3 s, and 2.2 before.
+  When two dead returned beside a crawling sequencer, writes stopped for 2.1 and 6.1 s, and 2.1 before.
+- The scripts `slow_disks_no_leader`, `dead_lock_outlives_slow_disks`, `hung_sequencer`, `hung_reads`, `two_dead_one_full_disk` and `passing_enospc` passed, before the seal's mend.

@@ -24,4 +24,11 @@ After `recover` the MetaStore's term, which status and `meta_term` show, is abou
   It was found in the round's last half hour, and **no fix was tried**. One is left to try: to let the gap follow the clock too. Rows' versions, etcd's revisions and zxids would then follow it, and clients see those. Shards that were made after each recovery would still share their IDs.
 
 ## Attacked
-Only by its author's [random scenes](attacking-the-meta-store.md), which had not found the bug.
+By its author's [random scenes](attacking-the-meta-store.md), which had not found the bug, and by another helper.
+
+- **Broken, and mended.** `recover` leaves out saved maps from before an earlier rebuilding, and told them by their billions. A leap by the clock may end just short of a billion, so a map of the present history could be left out.
+  Now the distance counts. `copies_of_one_history_all_count` was seen to fail.
+- **A clock that was ahead at the first recovery** puts a second that knows nothing of it below it every time, and not half the time. In the simulation, with an hour's error and the first's disks gone, the second store
+  never became healthy on 2 of 10 seeds. The nodes had been restarted one by one, and had kept telling each other of the first's leader. This is not mended, and its scene is not kept.
+- On five real processes, a cluster was recovered by this build, by 0554a2cf and by this build again, and ran on either and on both in between. Seals, grants, rows and a drain all worked.
+- Only read: no version or term reaches a narrower type. A register that a saved map brings from an earlier rebuilding leaps twice, which does no harm.

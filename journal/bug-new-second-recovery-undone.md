@@ -28,7 +28,8 @@ By its author's [random scenes](attacking-the-meta-store.md), which had not foun
 
 - **Broken, and mended.** `recover` leaves out saved maps from before an earlier rebuilding, and told them by their billions. A leap by the clock may end just short of a billion, so a map of the present history could be left out.
   Now the distance counts. `copies_of_one_history_all_count` was seen to fail.
-- **A clock that was ahead at the first recovery** puts a second that knows nothing of it below it every time, and not half the time. In the simulation, with an hour's error and the first's disks gone, the second store
-  never became healthy on 2 of 10 seeds. The nodes had been restarted one by one, and had kept telling each other of the first's leader. This is not mended, and its scene is not kept.
+- **A clock that was ahead at the first recovery** puts a second that knows nothing of it below it every time, and not half the time. When members of the first return, their store replaces the second's.
+  `an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one` is expected to fail. No fix was found: nothing but the clock orders two recoveries that know nothing of each other.
+  With the first's disks gone, the second store never became healthy on 2 of 10 seeds of a scene that is not kept. Its nodes had been restarted one by one, and all still named the first's leader.
 - On five real processes, a cluster was recovered by this build, by 0554a2cf and by this build again, and ran on either and on both in between. Seals, grants, rows and a drain all worked.
 - Only read: no version or term reaches a narrower type. A register that a saved map brings from an earlier rebuilding leaps twice, which does no harm.

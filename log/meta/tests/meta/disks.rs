@@ -320,8 +320,7 @@ fn a_founding_outlasts_a_disk_that_stalls() {
 }
 
 /// An operator goes on without two members, and later with just those two. Then the others return.
-#[test]
-fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it() {
+fn rebuild_twice(first_clock_ahead_ms: i64) {
     for_seeds(0..20, 5, async |cluster| {
         cluster.found(5).await;
         cluster.put(1, "k", "old").await.unwrap();
@@ -341,6 +340,7 @@ fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of
                 async move |meta: Arc<Meta>| meta.hand_over_leadership(NodeId(node)).await;
             cluster.on(node, handing).await.unwrap();
         };
+        cluster.machine(a).step_wall_clock(first_clock_ahead_ms);
         go_on_with([a, b], [d, e]).await;
         for node in [a, b, a] {
             hand_over(node).await;
@@ -356,6 +356,18 @@ fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of
         hand_over(a).await;
         assert_eq!(cluster.read(d, "k").await.unwrap().value, "acknowledged");
     });
+}
+
+#[test]
+fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it() {
+    rebuild_twice(0);
+}
+
+/// An open bug: see `journal/bug-new-second-recovery-undone.md`.
+#[test]
+#[should_panic = "given up"]
+fn an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one() {
+    rebuild_twice(3_600_000);
 }
 
 #[test]

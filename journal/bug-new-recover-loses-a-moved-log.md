@@ -154,6 +154,15 @@ at another position, and no acknowledged write was missing, unless `recover` sai
 With the fixes, the kept boots and the manifest's boot, it was on 1,200 of a bare log, on 1,400 of a shard with a digest at every position, and on 1,600 with splits, where any warning excused a loss. Five
 of the last [did not end](bug-new-recover-stuck-at-a-fork.md), and do now. The runs with the fixes had a store's time as well. Of the shards' runs, only the last 1,200 had the fingerprints of empty segments.
 
+Run by their author, and held, with a store's time put back and with `log/outlasted`: those random scenes, with up to three more starts, and with a disk that goes back between two starts and keeps that file. Each end that
+`recover` was sure of was compared with the chain that the nodes had had. Fingerprints of later segments were switched off on 1,500 seeds of a shard and 1,200 of a bare log, so that the other rules had to decide. 600 more were of
+a log of three servers. About a thousand ends were compared, 71 of them by a store's time, and none was wrong. In one scripted scene, which was not kept, an end was wrong on each of 16 seeds if the file was believed whatever the log's tail, and on none as it is.
+
+Run on ten real processes, from folders of e51ed8b, once each: 0554a2cf lost 96 to 100 of 106 rows, and this build none, when the restarted server was lost, when e51ed8b started first, and when three of five had started three times.
+With the shard's servers on 0554a2cf, the first of those gave the old loss and the old warning. With them on e51ed8b it gave [no warning](bug-new-recover-silent-beside-an-old-build.md), and now does.
+
+Only read, and not mended: a store's time does not say which recovery's history the store is of. A store that an earlier recovery gave up could be believed, if a later one knew nothing of that recovery and gave out the same positions.
+
 Run on ten real processes, twice, and held, though also with a store's time and without the three fixes: folders of e51ed8b, in which `log/boots` was cut short, empty, a folder, or another node's beside a
 torn draft. e51ed8b and this build both started on them, and all 106 rows were found. Only read, and held: a copy of a disk that has the manifest's boot and a later record has that boot's part of the end.
 

@@ -10,7 +10,7 @@ They mixed kills, reboots, moves between machines, cuts, empty, late, old and fo
 | --- | ---: | --- |
 | the MetaStore, on 3 to 9 nodes | 1,000 | of 100: tokens not compared (19), a narrowing that counts before it is settled (1), a poller that gives up the core (4), no members file (8) |
 | the log with it | 300 | of 50: no extra witness for a restart (6), every restart taken for intact (5) |
-| whole nodes, with splits and moves | 280 | none was planted in these scenes |
+| whole nodes, with splits and moves | 280 | no extra witness for a restart, on the fifteenth seed |
 
 No seed lost a write or gave a wrong answer. The last 500 ran with the fixes below, and with most of the session's others. About a fifth ended in a wait after lost disks, and so had no last reading.
 A run of whole nodes also ended if `recover` failed or warned, as 18 of 58 did. Those were not looked into. A first version with no aim caught one planted bug of seven, and is not counted.

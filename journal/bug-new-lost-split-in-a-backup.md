@@ -9,9 +9,10 @@ The leader deleted [the note of a split](bug-b4-restore-split-with-skew.md) that
 
 ## Fix
 It first writes `forks/CHILD-TIME-UNTIL`, which takes the note's place, and refuses only the moments up to the archive's last.
+`backup wait` looks at these notes too. It did not, and on seed 11 could have printed such a moment, since the split came and went between two of its looks.
 
 ## Tests
-`a_lost_split_refuses_its_own_moments_and_no_later_one` fails without the fix. On half of its seeds the archive refuses deletes.
+`a_lost_split_refuses_its_own_moments_and_no_later_one` fails without the fix. On half of its seeds the archive refuses deletes. `a_backup_restores_what_it_offers` failed on seed 11 until `backup wait` was mended.
 
 ## Cost
 One more listing whenever a shard's catalog is read. Older builds ignore the new name, and do as they did.

@@ -63,13 +63,8 @@ impl Contents {
     /// shard would refuse rows that the map has no other place for.
     fn spans_of(&self, epoch: &Epoch) -> Vec<Span> {
         let shards = &epoch.last_map().shards;
-        let splits = shards.keys().flat_map(|id| self.shards[id].splits());
-        let unknown = splits.filter(|(child, ..)| !shards.contains_key(child));
-        unknown.fold(vec![epoch.span.clone()], |spans, (_, after, until)| {
-            // An entry is stamped a little before it is committed.
-            let before = WallTime(0)..=WallTime(after.0.saturating_sub(MARGIN.as_millis() as u64));
-            let since = until.map(|until| WallTime(until.0 + 1)..=WallTime(u64::MAX));
-            common(&spans, &Vec::from_iter([before].into_iter().chain(since)))
+        shards.keys().fold(vec![epoch.span.clone()], |spans, id| {
+            clear_of_splits(spans, &self.shards[id], |child| shards.contains_key(&child))
         })
     }
 
@@ -126,6 +121,21 @@ impl RestorePoint {
     pub fn shard_count(&self) -> usize {
         self.recipes.len()
     }
+}
+
+/// What is left of `spans` without the moments at which the shard may have had an unknown child.
+pub(super) fn clear_of_splits(
+    spans: Vec<Span>,
+    catalog: &Catalog,
+    is_known: impl Fn(LogId) -> bool,
+) -> Vec<Span> {
+    let unknown = catalog.splits().filter(|&(child, ..)| !is_known(child));
+    unknown.fold(spans, |spans, (_, after, until)| {
+        // An entry is stamped a little before it is committed.
+        let before = WallTime(0)..=WallTime(after.0.saturating_sub(MARGIN.as_millis() as u64));
+        let since = until.map(|until| WallTime(until.0 + 1)..=WallTime(u64::MAX));
+        common(&spans, &Vec::from_iter([before].into_iter().chain(since)))
+    })
 }
 
 /// In order, and with those that overlap made one.

@@ -11,6 +11,7 @@ use stratum_stack::WallTime;
 use stratum_types::LogId;
 
 use super::Backups;
+use super::contents::clear_of_splits;
 use super::map_copies::MapCopy;
 use crate::admin::unavailable;
 use crate::map::{from_json, to_json};
@@ -149,8 +150,12 @@ async fn check_listed(vault: Vault, shards: Vec<LogId>, time: WallTime) -> Resul
     if MapCopy::earliest(&vault).await?.is_none_or(|copy| copy.from > time) {
         return Err(BackupError::Incomplete("the map from before then".into()));
     }
-    for shard in shards {
-        Catalog::read(&vault, shard).await?.recipe(time)?.check_listed(&vault).await?;
+    for &shard in &shards {
+        let catalog = Catalog::read(&vault, shard).await?;
+        if clear_of_splits(vec![time..=time], &catalog, |it| shards.contains(&it)).is_empty() {
+            return Err(BackupError::Refused(format!("{shard} was splitting then")));
+        }
+        catalog.recipe(time)?.check_listed(&vault).await?;
     }
     Ok(())
 }

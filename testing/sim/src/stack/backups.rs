@@ -73,6 +73,9 @@ pub fn a_lost_split_refuses_its_own_moments_and_no_later_one(sim: &Sim) -> Resul
         }
         let later = scene.moment_amid(ms(10_000)).await;
         assert!(!scene.is_offered(lost).await, "it is offered with a map that lacks the child");
+        let archiver = scene.archiver.clone();
+        let asking = async move |node| Some(archiver.of(&node).status(Some(lost)).await.is_ok());
+        assert_eq!(scene.call(CALL_WAIT, asking).await, Some(false), "`backup wait` may print it");
         assert!(scene.is_offered(later).await, "the lost split refuses every later moment");
     })
 }

@@ -102,6 +102,8 @@ pub struct Growth {
     /// The same, of those that were committed and did not have this node.
     outside_at: Mutex<Option<u64>>,
     enlisted: Notify,
+    /// The place in the log of the last membership that this node heard of before it had a member.
+    empty_until: Mutex<Option<u64>>,
     /// The place in the log of the membership in which this node's member has gone on alone.
     alone_at: Mutex<Option<u64>>,
     /// Whether this node's member is a lone voter that has not been able to confirm that it is.
@@ -131,6 +133,7 @@ impl Growth {
             grown_at: Mutex::new(grown_at),
             outside_at: Mutex::new(grown_at),
             enlisted: Notify::new(),
+            empty_until: Mutex::default(),
             alone_at: Mutex::default(),
             is_doubted: AtomicBool::new(false),
             has_forked: watch::Sender::new(false),
@@ -213,7 +216,8 @@ impl Growth {
             };
             let (view, grown_at) = (views.borrow_and_update().clone(), *self.grown_at.lock());
             let is_outside = view.voters_since <= grown_at && !view.nodes().contains(&me);
-            let outside_at = kept.max(view.voters_since.filter(|_| is_outside));
+            let heard = view.voters_since.filter(|&at| Some(at) > *self.empty_until.lock());
+            let outside_at = kept.max(heard.filter(|_| is_outside));
             *self.outside_at.lock() = outside_at;
             if outside_at != written {
                 let note = view.cluster.zip(outside_at).map(|(id, at)| format!("{id} {at}"));
@@ -233,6 +237,12 @@ impl Growth {
     /// of a history that was given up, and would then keep it from ever voting.
     pub fn note_enlisting(&self) {
         self.enlisted.notify_one();
+    }
+
+    /// No earlier membership has a new member, so no old log will ask for its vote. What it has
+    /// heard so far can then only do harm, if that history was given up.
+    pub fn note_new_member(&self, view: &View) {
+        *self.empty_until.lock() = view.voters_since;
     }
 
     pub fn outside_at(&self) -> Option<u64> {

@@ -156,10 +156,14 @@ impl MemberSlot {
     }
 
     fn enlist(self: &Arc<Self>, Enlist(founding): Enlist, responder: Responder<Enlist>) {
+        let was_empty = self.taken.get().is_none();
         if let Some(taken) = self.take(Contents::blank(founding, self.fresh), Admission::Full)
             && !matches!(*self.node.standing.borrow(), Standing::Failed(_))
             && !self.node.peers.host().has_bad_disk()
         {
+            if was_empty {
+                self.node.directory.growth().note_new_member(&self.node.directory.view());
+            }
             self.node.directory.growth().note_enlisting();
             responder.reply(&taken.id);
         }

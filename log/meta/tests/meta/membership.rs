@@ -1,11 +1,12 @@
 use std::cell::Cell;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use stratum_log::{MetaStore, Version};
 use stratum_meta::{AdminError, Meta};
+use stratum_types::{ClusterId, NodeId};
 
 use crate::cluster::{Cluster, for_seeds, ids, millis, name};
-use stratum_types::NodeId;
 
 async fn set_members(cluster: &Cluster, nodes: &[u32]) -> Result<(), AdminError> {
     let nodes = ids(nodes.to_vec());
@@ -157,19 +158,49 @@ fn a_learner_with_the_longest_log_does_not_block_elections() {
     });
 }
 
+/// n6 is to replace n5. Its answer reaches the leader, n4, as that is cut off in mid-write.
+async fn add_a_learner_in_vain(cluster: &Cluster) {
+    let sim = &cluster.sim;
+    sim.delay("n6", "n4", millis(80));
+    let change = async |meta: Arc<Meta>| meta.set_members(ids([1, 2, 3, 4, 6])).await;
+    let cutting_off = async {
+        sim.sleep(millis(20)).await;
+        let sparing = async {
+            sim.heal("n4", "n6");
+            sim.heal("n6", "n4");
+            sim.sleep(millis(200)).await;
+            sim.isolate("n4");
+        };
+        tokio::join!(biased; cluster.write_in_vain(4), sparing);
+    };
+    let _ = tokio::join!(biased; cluster.on(4, change), cutting_off);
+}
+
+/// What the log of a former leader ends with, though it was never committed.
+#[derive(PartialEq)]
+enum Tail {
+    Nothing,
+    Writes,
+    WritesAndLearner,
+}
+
 /// Two were down when they were replaced. The disks of two more go back, with full health in between.
-fn check_that_former_members_stay_out(was_in_mid_write: bool) {
+fn check_that_former_members_stay_out(tail: Tail) {
     for_seeds(0..20, 7, async |cluster| {
         let sim = &cluster.sim;
         cluster.found(5).await;
         let stamp = cluster.peers(1).owner().cluster();
         let old = [2, 3].map(|node| cluster.machine(node).copy_disk());
         cluster.machine(5).lose_power();
-        if was_in_mid_write {
+        if tail != Tail::Nothing {
             let hand_over = async |meta: Arc<Meta>| meta.hand_over_leadership(NodeId(4)).await;
             cluster.on(4, hand_over).await.unwrap();
             sim.sleep(millis(1_000)).await;
-            cluster.write_in_vain(4).await;
+        }
+        match tail {
+            Tail::Nothing => {}
+            Tail::Writes => cluster.write_in_vain(4).await,
+            Tail::WritesAndLearner => add_a_learner_in_vain(&cluster).await,
         }
         cluster.machine(4).lose_power();
         sim.heal_all();
@@ -199,40 +230,82 @@ fn check_that_former_members_stay_out(was_in_mid_write: bool) {
 
 #[test]
 fn former_members_do_not_bring_back_the_store_that_they_had() {
-    check_that_former_members_stay_out(false);
+    check_that_former_members_stay_out(Tail::Nothing);
 }
 
 #[test]
 fn a_former_member_does_not_stand_with_a_log_that_is_long_but_old() {
-    check_that_former_members_stay_out(true);
+    check_that_former_members_stay_out(Tail::Writes);
+}
+
+/// An open bug: see `journal/bug-new-former-members-elected-an-old-log.md`.
+#[test]
+#[should_panic = "an acknowledged write is lost"]
+fn a_former_member_does_not_stand_with_a_membership_that_was_never_committed() {
+    check_that_former_members_stay_out(Tail::WritesAndLearner);
 }
 
 /// Only the members are put back, so the others have heard of a place that the log no longer has.
+/// Returns the cluster's stamp.
+async fn give_a_history_up(cluster: &Cluster) -> Option<ClusterId> {
+    let stamp = cluster.peers(1).owner().cluster();
+    let old = [1, 2, 3].map(|node| (node, cluster.machine(node).copy_disk()));
+    for _ in 0..100 {
+        cluster.put(1, "k", "given up").await.unwrap();
+    }
+    set_members(cluster, &[1, 2]).await.unwrap();
+    set_members(cluster, &[1, 2, 3]).await.unwrap();
+    cluster.sim.sleep(millis(10_000)).await;
+    old.iter().for_each(|(node, copy)| cluster.machine(*node).restore_disk(copy));
+    stamp
+}
+
+async fn restart(cluster: &Cluster, nodes: RangeInclusive<u32>, stamp: Option<ClusterId>) {
+    nodes.clone().for_each(|node| cluster.machine(node).kill());
+    for node in nodes.clone() {
+        cluster.boot_stamped(node, stamp).await;
+    }
+    cluster.until_caught_up(nodes).await;
+}
+
 #[test]
 fn nodes_that_heard_of_a_history_which_was_given_up_can_become_members() {
     for_seeds(0..10, 7, async |cluster| {
         cluster.found(3).await;
-        let stamp = cluster.peers(1).owner().cluster();
-        let start_all = async || {
-            (1..=7).for_each(|node| cluster.machine(node).kill());
-            for node in 1..=7 {
-                cluster.boot_stamped(node, stamp).await;
-            }
-            cluster.until_caught_up(1..=7).await;
-        };
-        let old = [1, 2, 3].map(|node| (node, cluster.machine(node).copy_disk()));
-        for _ in 0..100 {
-            cluster.put(1, "k", "given up").await.unwrap();
-        }
-        set_members(&cluster, &[1, 2]).await.unwrap();
-        set_members(&cluster, &[1, 2, 3]).await.unwrap();
-        cluster.sim.sleep(millis(10_000)).await;
-        old.iter().for_each(|(node, copy)| cluster.machine(*node).restore_disk(copy));
-        start_all().await;
+        let stamp = give_a_history_up(&cluster).await;
+        restart(&cluster, 1..=7, stamp).await;
 
         set_members(&cluster, &[4, 5, 6]).await.unwrap();
-        start_all().await;
+        restart(&cluster, 1..=7, stamp).await;
     });
+}
+
+/// Until they restart they believe in the members that they heard of, and so do not lead.
+fn move_to_nodes_that_outlasted_a_history(were_members: bool) {
+    for_seeds(0..10, 7, async |cluster| {
+        cluster.found(3).await;
+        if were_members {
+            set_members(&cluster, &[1, 2, 3, 4, 5]).await.unwrap();
+            set_members(&cluster, &[1, 2, 3]).await.unwrap();
+        }
+        let stamp = give_a_history_up(&cluster).await;
+        restart(&cluster, 1..=3, stamp).await;
+
+        let _ = set_members(&cluster, &[4, 5, 6]).await;
+        restart(&cluster, 1..=7, stamp).await;
+    });
+}
+
+#[test]
+fn new_members_that_ran_while_a_history_was_given_up_vote_after_a_restart() {
+    move_to_nodes_that_outlasted_a_history(false);
+}
+
+/// An open bug: see `journal/bug-new-former-members-elected-an-old-log.md`.
+#[test]
+#[should_panic = "a majority of the members, to elect a leader"]
+fn former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart() {
+    move_to_nodes_that_outlasted_a_history(true);
 }
 
 /// The first rebuilding, with a clock that is ahead, replaces two members. Only their disks outlast

@@ -614,6 +614,48 @@ fn a_new_leader_of_an_idle_shard_takes_no_snapshot() {
     });
 }
 
+/// A restore or a recovery also leaves many positions with no digest: a million, or a million million.
+#[test]
+fn an_idle_shard_loses_no_moment_however_long_ago_it_rolled_a_digest() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 1).await;
+        rig.shard.replica(1).switch("checksum", false).await.unwrap();
+        rig.write_for(1, 200).await;
+        rig.shard.replica(1).switch("checksum", true).await.unwrap();
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        sim.set_latency(SECOND / 50..SECOND / 40);
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(90 * SECOND).await;
+        assert_eq!(rig.catalog().await.windows().len(), 1);
+    });
+}
+
+/// It has no digest that differs. Only those that it lacks tell it from the others.
+#[test]
+fn a_lost_store_that_rolled_no_digest_does_not_join_a_backup_to_its_history() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        let first = rig.shard.replica(1).clone();
+        first.switch("checksum", false).await.unwrap();
+        let switching = async {
+            sim.sleep(12 * SECOND).await;
+            first.switch("checksum", true).await.unwrap();
+        };
+        let returning = async |rig: &mut Rig| {
+            rig.shard.restart(3).await;
+            rig.shard.log.set_leader(NodeId(3));
+            rig.assign(3);
+            sim.sleep(10 * SECOND).await;
+        };
+        let (moment, ()) = futures::join!(gone_back_without(&mut rig, 3, returning), switching);
+        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+    });
+}
+
 /// No entry is left to compare, and the shard is written to before the new job has looked.
 #[test]
 fn an_idle_shard_loses_no_moment_to_a_restart_of_all_or_a_new_plan() {

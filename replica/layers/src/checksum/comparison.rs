@@ -18,6 +18,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long others are waited for before a replica's state is copied on its own word.
 pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
+/// Each takes a question, and a restore or a recovery leaves millions of positions with no entry.
+const UNROLLED_ASKED_MAX: u64 = 32;
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -108,7 +110,7 @@ pub(super) async fn gather(
     replicas.into_iter().zip(digests).collect()
 }
 
-/// Whether a majority has this rolling digest, and has rolled no later entry before `applied`.
+/// Whether a majority has this rolling digest, and has rolled no later entry shortly before `applied`.
 pub(super) async fn do_most_agree(
     context: &Context<Checksum>,
     rolled: Option<(Position, u64)>,
@@ -117,8 +119,9 @@ pub(super) async fn do_most_agree(
     let ask = async |node, position| {
         context.peers().call(node, &Question::Rolling(position), ANSWER_WAIT).await.ok()
     };
+    let unrolled = rolled.map_or(0, |(at, _)| at.0 + 1);
     let agrees = async |node| {
-        for position in rolled.map_or(0, |(at, _)| at.0 + 1)..applied.0 {
+        for position in unrolled.max(applied.0.saturating_sub(UNROLLED_ASKED_MAX))..applied.0 {
             let Some(DigestReply::Unknown) = ask(node, Position(position)).await else {
                 return false;
             };

@@ -202,6 +202,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup had a hole after a long pause of all replicas](bug-new-backup-hole-after-a-pause.md)
 - [A backup had a hole after a move to all new nodes](bug-new-backup-hole-after-a-move.md)
 - [An idle note of a lost history joined a backup to it](bug-new-note-of-a-lost-history.md)
+- [The backup of a restored cluster got a hole at a restart](bug-new-backup-hole-after-a-restore.md)
 - [A hole in a backup took all the idle moments before it](bug-new-hole-took-idle-moments.md)
 - [A backup had a hole if an idle shard's last entry was later than its shipment](bug-new-entry-later-than-its-shipment.md)
 - [A backup offered moments of a lost split with the wrong map](bug-new-lost-split-in-a-backup.md)

@@ -23,3 +23,7 @@ Two more copies of the map whenever the home shard's leader or the plan changes.
 A shard's `head` has one name, so a write that lands late sets it back. The next round mends that. If there is none, since the cluster is lost or the backup is stopped or gets a hole just then, the idle moments
 for which that write was on its way are refused. None is restored wrong. The map's way does not serve, as every build reads that one name, and a folder has no write that depends on what is there.
 `a_head_that_lands_late_takes_no_moment_back` is expected to fail.
+
+## Attacked
+By a helper who wrote none of it; nothing found. **Run** on real processes: this build and 0554a2cf led in turn, both listed the same moments from the doubled copies, and both restored 13 of them rightly.
+**Only read:** two nodes that both believe that they lead add copies each round, for as long as that lasts. Late writes were run only in the author's scenes.

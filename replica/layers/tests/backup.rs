@@ -614,7 +614,7 @@ fn a_new_leader_of_an_idle_shard_takes_no_snapshot() {
     });
 }
 
-/// A restore or a recovery also leaves many positions with no digest: a million, or a million million.
+/// A restore leaves many positions with no digest too.
 #[test]
 fn an_idle_shard_loses_no_moment_however_long_ago_it_rolled_a_digest() {
     let sim = Sim::new(1);

@@ -18,7 +18,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long others are waited for before a replica's state is copied on its own word.
 pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
-/// Each takes a question, and a restore or a recovery leaves millions of positions with no entry.
+/// Each takes a question, and a restore leaves a million positions with no entry.
 const UNROLLED_ASKED_MAX: u64 = 32;
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
 

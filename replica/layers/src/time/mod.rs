@@ -93,10 +93,10 @@ struct State {
     timers: BTreeSet<(WallTime, Bytes)>,
     /// This node's own, and no part of the replicated state.
     clock: Clock,
-    /// Nor are these: the row of the last [`Timer::Rush`] while that is set, and how long the last
-    /// one took to fire.
+    /// Nor are these: the row of the last [`Timer::Rush`] while that is set, and how long ticks
+    /// have lately taken. A rushed tick also fires the steps of any other work that are due.
     rushed: Option<Bytes>,
-    rushed_took: Duration,
+    tick_took: Duration,
 }
 
 impl Time {
@@ -144,23 +144,22 @@ impl Time {
     }
 
     fn fire_due_timers(&self, txn: &mut LayerTxn, tick: &Entry) -> Result<(), Fault> {
+        let began = self.context.host().now();
         for _ in 0..TIMERS_PER_TICK_MAX {
             let first = self.state.lock().timers.first().cloned();
             let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
             let lost = || Fault::Damaged("the store has lost a timer".into());
-            let is_rushed = self.state.lock().rushed.as_ref() == Some(&row);
-            let began = is_rushed.then(|| self.context.host().now());
             let command = self.remove_timer(txn, row)?.ok_or_else(lost)?;
             let _nobody_waits = tick.revive(&command).apply(txn)?;
-            if let Some(began) = began {
-                self.state.lock().rushed_took = self.context.host().now() - began;
-            }
             // The command may have cancelled a timer that is due in this same tick.
             self.serve_asks(txn)?;
             if txn.is_entry_full() {
                 break;
             }
         }
+        let (took, mut state) = (self.context.host().now() - began, self.state.lock());
+        // Costly ticks may come by turns with cheap ones.
+        state.tick_took = took.max(state.tick_took * 3 / 4);
         Ok(())
     }
 
@@ -221,7 +220,7 @@ impl Time {
         {
             in_flight.push_back(self.context.propose(&Header::Tick(now)));
             // The steps leave half of the player's time to others.
-            let took = self.state.lock().rushed_took;
+            let took = self.state.lock().tick_took;
             self.context.host().sleep(RUSHED_PAUSE_MIN.max(2 * took)).await;
             while (in_flight.len() >= RUSHED_TICKS_IN_FLIGHT_MAX
                 || took * in_flight.len() as u32 >= RUSHED_TIME_IN_FLIGHT_MAX)

@@ -33,6 +33,8 @@ pub(crate) struct RangeCache {
     /// Of all that was ever added, so no less than it holds.
     bytes: usize,
     idle_batches: u32,
+    /// How many ranges this apply batch has read ahead.
+    ranges_read_ahead: usize,
 }
 
 impl RangeCache {
@@ -59,6 +61,12 @@ impl RangeCache {
         work: Work,
     ) {
         ranges.truncate((work / work::of_lookup(0)) as usize);
+        // A command may end before it needs any, and then nothing meters them. So however many such
+        // commands a batch has, it reads ahead less than twice what the largest of them names.
+        if ranges.len() <= cache.borrow().ranges_read_ahead.max(SEEKS_TOLERATED) {
+            return;
+        }
+        cache.borrow_mut().ranges_read_ahead += ranges.len();
         // It keeps the index in memory until the next range has been opened.
         let mut _last_read = None;
         while ranges.len() > SEEKS_TOLERATED {
@@ -85,6 +93,7 @@ impl RangeCache {
 
     /// Makes it true of the store once that has taken an apply batch's `changes`.
     pub fn follow<'a>(&mut self, changes: impl Iterator<Item = Change<'a>>) {
+        self.ranges_read_ahead = 0;
         if self.spans.is_empty() {
             return;
         }

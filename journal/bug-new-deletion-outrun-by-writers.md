@@ -14,7 +14,7 @@ A step also reads all of its keys before it records any. From about 4 KB a key, 
 
 ## Fix
 Steps do what they did, and come sooner. One that records less than an eighth of the keys that it read sets its timer as a `Timer::Rush`, which writes the same row.
-Until that fires, the leader proposes ordinary ticks without waiting for each: one every millisecond, or every two steps' time if that is longer, and at most 128 or half a second of steps in flight.
+Until that fires, the leader proposes ordinary ticks without waiting for each: one every millisecond, or every two ticks' time if that is longer, and at most 128 or half a second of them in flight.
 A step also finds the keys that the last one read in the player's cache of ranges.
 
 ## Tests
@@ -31,6 +31,13 @@ When the watcher heard, on five processes that shared four cores of a busy machi
 ## Cost
 While a deletion is rushed, its steps take up to half of the apply thread, and others may wait half a second more. Bystanders waited 0.6 s at most in those runs. With 128 ticks in flight and no limit on their time, they waited 2.2 s.
 Each tick is an entry of the log. A replica of an older build reads each step's keys anew, so it may fall behind meanwhile. A leader of an older build does not rush.
+
+## Attacked
+By a helper who did not write it. **The first fix made a new stall.** A tick fires every timer that is due, and only the rushed one was timed. So beside other work in steps, the ticks came far faster than they were applied.
+On one node, four leases of 150,000 keys were revoked during a deletion of 4,000 long keys. A bystander waited 0.3 s before the fix, and 9.3 s with it. Now the whole tick is timed, and it waited 1.1 s. Each is one run, on a busy machine.
+`rushed_ticks_are_few_while_they_fire_costly_steps_of_other_work_and_end_with_their_own` fails without that, and also shows that the log falls silent afterwards.
+
+Only read: a rushed tick bears the same time as any other, there are at most 1,000 a second, and a leader whose player has stopped sends no more once 128 are in flight.
 
 ## What is left
 It still takes a step for each long key, and must still pass every key that was added, which takes seconds when writers use all of the CPU.

@@ -24,17 +24,32 @@ The meter cannot count that, since every replica must stop a command at the same
 A store *has long keys* if its index is over 4 MiB, and the keys in its lists are over 1 KiB on average. Only for such a store:
 - New files have parts of 1 MiB, so their lists are an eighth as long. A range that misses the cache then reads about 1.3 MB.
 - An etcd Txn or a multi that reads over 128 keys or ranges has them read ahead, in the order of their keys, into the player's cache of ranges. So it reads each list and part once.
-  That is not metered, and changes no answer and no write.
+  That is not metered, and changes no answer and no write. It is skipped if its apply batch has read ahead as many already.
 
 And a shard of the cache has 16 MiB at least, so a small cache has fewer shards.
 
 ## Tests
 `a_seek_among_long_keys_does_not_read_megabytes`, `a_transaction_of_thousands_of_keys_reads_them_in_order_and_does_what_it_does_elsewhere` and `a_multi_of_thousands_of_nodes_reads_them_in_order`.
-Each was seen to fail without its part of the fix. The script that showed it passed three times of three, and is now `many_txns_among_long_keys` with `ONE=1`. C11's `long_keys_fill_memory` still passes, at 0.23 GB.
+Each was seen to fail without its part of the fix. The script that showed it, `ranges_among_long_keys`, passed three times of three, but [can still fail](#attacked) on a busy machine. C11's `long_keys_fill_memory` still passes, at 0.23 GB.
 
 ## Cost
 In a store that has long keys, every read that misses the index or the filter reads up to 1 MiB of it, also for a short key. A large command there seeks keys that it may not need, or that a filter would have ruled out.
 What is read ahead stays until the apply batch ends: by arithmetic, some hundreds of megabytes at worst. Each flush sums the properties of its store's files. No format changed.
+
+## Attacked
+By a helper who did not write it, on a machine that was heavily overloaded.
+
+**The first fix made a new stall.** Rows were read ahead for commands that never came to them, and so paid nothing. Among 0.9 GB of long keys, 600 Txns each failed their first comparison, and had 132 more in the branch not taken.
+They took 0.1 s before the fix, and with it a bystander waited for over 10 s. Nor did anything bound what one batch kept of them. Now a command is read ahead only if it names more ranges than its batch has read ahead,
+so a batch reads less than twice what its largest command names. Those Txns then took 2.6 s, and the bystander waited 0.6 s. `a_flood_of_transactions_is_not_all_read_ahead_for_a_branch_that_none_takes` fails without that.
+The cost is that of many such commands in a batch, most seek by themselves. With 39 Txns of 200 ranges the bystander waited 3.1 s either way, in one run of each.
+
+No divergence was found. `replicas_agree_on_random_transactions_though_only_some_read_ahead` has Txns at once, some of them too much work, with deletions of ranges, compactions and a replica that is cut off and trimmed past.
+It fails if reading ahead skips a row. It compares stores, and neither replies nor the meters. The namespace's part, and the choice of index parts, were only read.
+
+The script had been folded into `many_txns_among_long_keys`, with the same workload, but under a switch that CI never set. It is back as it was, so CI runs it. CI does not fail for such scripts: only the tests above guard the fix.
+**It failed in three of eight runs**, with waits of 2.1 to 3.7 s, where the others had 0.5 to 1.8 s. That was so both before and after the change above. Without any fix it waited for over 10 s.
+A test that counted the bytes which the node read was tried, and varied too much to be kept. In it the node sometimes failed that Txn for many seconds just after the long keys were written, which was not traced.
 
 ## What is left
 `many_txns_among_long_keys` is expected to fail: its bystander waited 2.5 s. A seek among such keys costs three to seven times what it did on e51ed8b, and each small command seeks by itself.

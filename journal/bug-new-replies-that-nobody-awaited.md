@@ -49,6 +49,9 @@ its bytes, unless its call was made after the count began, which shows that new 
 **The patient calls are lost with the stream**, though they were being served. The client sends them again, within their deadlines, and a write is in doubt until then.
 To keep the old stream for them, beside a new one, would spend the starved client's time on the rest of the surge.
 
+Another helper attacked this with 400 patient adds with IDs in a surge. 58 were answered, and 342 were lost with the stream, all as in doubt. Each was sent again, and had then been applied once.
+None of the 342 had taken effect before, and none was said not to have arrived. So those two cases were only read: the stream ends as any broken one does, and a write in doubt is never called refused.
+
 ## What is left
 Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
 If over a ninth of a surge's bytes are still awaited, the stream is kept, and new calls wait as they do behind any burst.

@@ -3,7 +3,6 @@
 
 The stores' indexes for such keys do not fit in the cache, so each range reads a megabyte of them, which no meter counts. A bystander must
 not wait for over 2 s. The node has little memory, to keep this small. With CONTROL=1 the keys differ early.
-With ONE=1 it sends one Txn of 7,800 ranges instead. That is mended, and must pass.
 """
 import os
 import time
@@ -12,7 +11,7 @@ from lib import Cluster, must_withstand, need, wait_for
 from lib.wire import TXN, field, nested, op_put, op_range, txn
 
 KEY_BYTES, TXNS, THREES_A_TXN = 32_000, 75, 14
-TXNS_OF_RANGES, RANGES = (1, 7800) if "ONE" in os.environ else (260, 60)
+TXNS_OF_RANGES, RANGES = 260, 60
 REVISION = 4
 
 

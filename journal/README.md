@@ -242,7 +242,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
 - [Former members of the MetaStore brought back the store that they had](bug-new-former-members-elected-an-old-log.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
-- [A split that began during `recover` left its child down (open)](bug-new-split-during-recovery.md)
+- [A store of an earlier recovery played on after a later one](bug-new-store-of-an-earlier-recovery.md)
+- [A split that began during `recover` left its child down](bug-new-split-during-recovery.md)
 - [Random scenes against the MetaStore and the log](attacking-the-meta-store.md)
 - [A core that was given up hid a move to another machine](bug-new-lost-core-hid-a-move.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)

@@ -19,9 +19,7 @@ After `recover` the MetaStore's term, which status and `meta_term` show, is abou
 
 ## What is left
 - The second recovery must be given on this build, with a clock that is past that of the first. Else it leaps as before.
-- **A shard's positions still leap by a fixed gap**, so both recoveries use the same. A node of the first is stopped by its log files, which contradict the chain, or by a store that is past the log's end. With neither, its store plays on
-  in the other history, and gives wrong rows until the checksum layer notices. That took 5 s. [`store_of_an_earlier_recovery`](../testing/defects/store_of_an_earlier_recovery.py) shows it, and is expected to fail.
-  It was found in the round's last half hour, and **no fix was tried**. One is left to try: to let the gap follow the clock too. Rows' versions, etcd's revisions and zxids would then follow it, and clients see those. Shards that were made after each recovery would still share their IDs.
+- A shard's positions leapt by a fixed gap too. That has [its own entry](bug-new-store-of-an-earlier-recovery.md).
 
 ## Attacked
 By its author's [random scenes](attacking-the-meta-store.md), which had not found the bug, and by another helper.

@@ -6,6 +6,12 @@ In [random faults](attacking-the-meta-store.md) on real processes, while an oper
 ## Cause
 By the logs and by reading. A split can be planned as soon as the MetaStore is rebuilt. `given_away_by` then finds a child with no store, and seals its log with a gap. But the shards to recover were listed before that child was, so nobody skips the gap.
 
-## What is left
-It is open. It was found in the round's last minutes, and no fix was tried. One is left to try: to add that child to the shards that are yet to be recovered.
-[`split_during_recovery`](../testing/defects/split_during_recovery.py) shows it, and is expected to fail.
+## Fix
+Once a shard has skipped its gap, `recover` reads the map again. If the child of its unfinished split has a gap in its chain, it joins the shards that are yet to be recovered.
+A child whose split began later has none, and is left alone.
+
+## Tests
+`recover_brings_up_the_child_of_a_split_that_begins_meanwhile` failed without the fix. The script that first showed it passes, and is gone.
+
+## Cost
+One more read of the map for each shard.

@@ -3,6 +3,10 @@
 //! A store that has met damage may only have been misread, and nothing in it tells. It is believed
 //! if another has the same rows, as in an audit. Otherwise it replaces no store that has any: the
 //! operator chooses, by moving the others away, which also keeps them.
+//!
+//! A store that seems sound is read whole first. No node would take a copy of one with a bad block.
+
+use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
 use stratum_layers::checksum::Checksum;
@@ -11,10 +15,21 @@ use stratum_stack::Replica;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Done, Order, Task};
-use super::recovery::{PROBE_WAIT, START_WAIT};
+use super::recovery::{PROBE_WAIT, SERVE_WAIT, START_WAIT};
 use super::{AdminError, unavailable};
 use crate::Node;
 use crate::fleet::Census;
+
+/// An audit also gives no digest if it could not begin, so one says little.
+const FAILED_AUDITS_MAX: usize = 3;
+
+pub(super) struct Best {
+    pub node: NodeId,
+    pub position: Position,
+    /// Whether it has shown that it can read all of itself.
+    pub is_read: bool,
+    pub caveats: Vec<String>,
+}
 
 /// A replica's store, once it has played all that it can.
 #[derive(Clone, Copy)]
@@ -34,18 +49,54 @@ enum State {
 }
 
 impl Node {
-    /// Returns the caveats too.
     pub(super) async fn best_store(
         &self,
         shard: LogId,
         nodes: &[NodeId],
-    ) -> Result<((NodeId, Position), Vec<String>), AdminError> {
-        let played = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
-        self.host().mark("recover.played_out");
-        let stores = self.with_suspects(shard, played).await?;
-        let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
-        let best = choose(shard, &stores, trimmed).map_err(unavailable)?;
-        Ok(((best.node, best.position), caveats(shard, &stores, best)))
+    ) -> Result<Best, AdminError> {
+        let (peers, mut unread) = (self.peers().about(shard), BTreeSet::new());
+        loop {
+            let played = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
+            self.host().mark("recover.played_out");
+            let stores = self.with_suspects(shard, played).await?;
+            let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
+            let best = choose(shard, &stores, trimmed, &unread).map_err(unavailable)?;
+            let Candidate { node, position, state } = best;
+            // One that is behind the trim point does not play, and so makes no digest.
+            let is_asked = state == State::Sound && position >= trimmed;
+            let is_read = match is_asked {
+                true => Checksum::digest_of(&peers, node, position).await.is_some(),
+                false => matches!(state, State::Suspect(Some(_))),
+            };
+            // If it has met damage it now says so. But an earlier build gives no digest either.
+            if is_read || !is_asked || !unread.insert(node) {
+                return Ok(Best {
+                    node,
+                    position,
+                    is_read,
+                    caveats: caveats(shard, &stores, best),
+                });
+            }
+        }
+    }
+
+    /// Ends only if the store of `node`, which has skipped the gap, cannot read all of itself.
+    pub(super) async fn until_unreadable(&self, shard: LogId, node: NodeId) -> AdminError {
+        let mut failed = 0;
+        while failed < FAILED_AUDITS_MAX {
+            self.host().sleep(SERVE_WAIT).await;
+            match self.order(node, Order(shard, Task::Verify)).await {
+                Ok(Done::Verified(_, digests)) if digests.get(&node) == Some(&None) => failed += 1,
+                Ok(_) => std::future::pending().await,
+                Err(_) => {}
+            }
+        }
+        unavailable(format!(
+            "it goes on from the store of {node}, which cannot read all of itself, so no other node \
+             takes a copy. That node's log names the damage. Save what it still serves, and restore \
+             a backup. Or give up its rows: stop it, move stores/{shard} away, start it, and give \
+             this command again"
+        ))
     }
 
     async fn play_out(&self, shard: LogId, node: NodeId) -> Result<Candidate, AdminError> {
@@ -114,14 +165,21 @@ impl Candidate {
 }
 
 /// If the best lacks entries that were trimmed, it is not chosen over one that cannot be used just
-/// now, as after a bad read or on a full disk.
-fn choose(shard: LogId, stores: &[Candidate], trimmed: Position) -> Result<Candidate, String> {
+/// now, as after a bad read or on a full disk. Those in `unread` gave no digest, and lose a tie: a bad
+/// sector leaves no other trace.
+fn choose(
+    shard: LogId,
+    stores: &[Candidate],
+    trimmed: Position,
+    unread: &BTreeSet<NodeId>,
+) -> Result<Candidate, String> {
     // The chain may be an old one, so an empty store is doubted even if it shows no trim.
     let is_full = |it: &Candidate| it.position >= trimmed && it.position > Position::ZERO;
     let is_unusable = |it: &Candidate| it.state == State::Unusable;
     let best = stores.iter().filter(|it| !is_unusable(it)).max_by_key(|it| {
         let is_believed = it.is_believed(stores);
-        (is_believed && is_full(it), it.position, is_believed, it.state == State::Sound)
+        let (is_sound, may_be_read) = (it.state == State::Sound, !unread.contains(&it.node));
+        (is_believed && is_full(it), it.position, is_believed, is_sound, may_be_read)
     });
     if let Some(Candidate { node, .. }) = stores.iter().find(|it| is_unusable(it))
         && !best.is_some_and(is_full)

@@ -18,7 +18,7 @@ use stratum_stack::{LayerTxn, Replica, Slice, StoredState};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Order, Task};
-use super::recovery::{Findings, GAP};
+use super::recovery::Findings;
 use super::strays::OPEN_WAIT;
 use super::{AdminError, unavailable};
 use crate::Node;
@@ -285,7 +285,7 @@ impl Node {
         let (mut chain, caveat) =
             self.with_all_found(child, &first, &copies, parents.segments(), false).await;
         found.caveats.extend(caveat);
-        chain.doubt(GAP);
+        chain.doubt(self.gap());
         let key = Key::Chain(child).to_string();
         let claimed = self.meta().read(&key).await.map_err(unavailable)?;
         // Another `recover` may have come first, and the chain be in use.

@@ -27,6 +27,7 @@ use stratum_meta::RecoverySurvey;
 use stratum_stack::Slice;
 use stratum_types::{LogId, NodeId, Position};
 
+use super::best_store::Best;
 use super::lost_splits::unfinished_split_of;
 use super::orders::{Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
@@ -38,11 +39,15 @@ use crate::{Node, Purpose};
 
 /// More entries than lost disks can have held and the others not.
 pub(super) const GAP: u64 = 1_000_000_000_000;
+/// A gap is wider by this much for each millisecond of the wall clock, which is faster than a log grows.
+const WIDENING_PER_MS: u64 = 100;
+/// That starts over after 29 days, so that four gaps still fit before the log of a child.
+const WIDENING_CYCLE_MS: u64 = GAP / 4 / WIDENING_PER_MS;
 
 /// How long a shard is given to show that it works, so that a failover does not pass for a loss.
 pub(super) const PROBE_WAIT: Duration = Duration::from_secs(5);
 /// The same, once the others have been recovered.
-const SERVE_WAIT: Duration = Duration::from_secs(20);
+pub(super) const SERVE_WAIT: Duration = Duration::from_secs(20);
 const RECOVERY_SURVEY_WAIT: Duration = Duration::from_secs(5);
 /// For nodes to open their logs and stores, once there is a MetaStore again.
 pub(super) const START_WAIT: Duration = Duration::from_secs(60);
@@ -63,7 +68,7 @@ pub struct Recovered {
 /// What the recovery of one shard turns up.
 #[derive(Default)]
 pub(super) struct Findings {
-    /// Its children that the map had lost, which are yet to be recovered.
+    /// Its children that the map had lost, or that are new, which are yet to be recovered.
     pub children: BTreeSet<LogId>,
     pub caveats: Vec<String>,
 }
@@ -100,7 +105,8 @@ impl Node {
 
     async fn recover_into(&self, recovered: &mut Recovered) -> Result<(), AdminError> {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
-        let mut gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
+        let mut gaps =
+            BTreeMap::from_iter(shards.iter().map(|it| (it.id, self.gap_of(&it.purpose))));
         if meta_store_down.is_some() {
             gaps.extend(self.find_further_losses(&gaps).await);
             recovered.caveats = self.rebuild_meta_store(&mut gaps).await?;
@@ -124,7 +130,7 @@ impl Node {
                 for (shard, source, found) in outcomes {
                     let source = source.map_err(|why| unavailable(format!("{shard}: {why}")))?;
                     recovered.shards.insert(shard, source);
-                    gaps.extend(found.children.into_iter().map(|child| (child, GAP)));
+                    gaps.extend(found.children.into_iter().map(|child| (child, self.gap())));
                 }
             }
             gaps.retain(|shard, _| !recovered.shards.contains_key(shard));
@@ -190,7 +196,7 @@ impl Node {
         let others = map.shards.iter().filter(|(shard, _)| !known.contains_key(shard));
         let probes = Vec::from_iter(others.map(async |(&shard, record)| {
             let probed = self.probe_through(shard, &record.nodes(), PROBE_WAIT).await;
-            probed.is_err().then(|| (shard, gap(&record.purpose)))
+            probed.is_err().then(|| (shard, self.gap_of(&record.purpose)))
         }));
         join_all(probes).await.into_iter().flatten().collect()
     }
@@ -205,7 +211,9 @@ impl Node {
         // No shard of such a map has been assessed.
         let mut registers = recovery_survey.registers();
         self.check_seeds(&self.map_of(&registers)).map_err(unavailable)?;
-        gaps.extend(self.add_planned_children(&mut registers).into_iter().map(|it| (it, GAP)));
+        gaps.extend(
+            self.add_planned_children(&mut registers).into_iter().map(|it| (it, self.gap())),
+        );
         let caveats = self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await;
         // A repeat would not find them again.
         caveats.iter().for_each(|caveat| tracing::error!("{caveat}"));
@@ -252,7 +260,7 @@ impl Node {
         }
         // A replica that comes to a fork stands there until the child is on the map.
         let mut playing = pin!(self.retry_for(START_WAIT, || self.best_store(shard, &replicas)));
-        let ((node, position), caveats) = loop {
+        let Best { node, position, is_read, caveats } = loop {
             match self.host().timeout(FORK_CHECK, &mut playing).await {
                 Ok(best) => break best?,
                 Err(_) => _ = self.record_lost_children(shard, &replicas, found).await,
@@ -265,8 +273,23 @@ impl Node {
         self.record_orphans(shard, node, found).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
-        self.until_settled(shard, &replicas).await?;
+        found.children.extend(self.child_at_gap(shard).await?);
+        tokio::select! {
+            biased;
+            settled = self.until_settled(shard, &replicas) => settled?,
+            why = self.until_unreadable(shard, node), if !is_read => return Err(why),
+        }
         Ok(Some((node, position)))
+    }
+
+    /// The child that [`given_away_by`](Self::given_away_by) has sealed, perhaps on another node. Its
+    /// split may have begun since the shards to recover were listed.
+    async fn child_at_gap(&self, parent: LogId) -> Result<Option<LogId>, AdminError> {
+        self.retry_for(START_WAIT, || self.refresh_own_map()).await?;
+        let map = self.map();
+        let has_gap = |chain: &Chain| chain.trimmed() + GAP <= chain.live().start;
+        let child = unfinished_split_of(&map, parent).map(|plan| plan.fork.child);
+        Ok(child.filter(|child| map.chains.get(child).is_some_and(has_gap)))
     }
 
     /// What splits have taken from a shard, by the map, oldest first, and the fork that it must
@@ -296,7 +319,7 @@ impl Node {
             return Ok((given, None));
         }
         // A store from the lost fork may yet turn up, and must not serve beside those from this one.
-        self.seal_with_gap(child, GAP).await?;
+        self.seal_with_gap(child, self.gap()).await?;
         // A replica gets past the fork only with one of the child's beside it.
         self.add_replicas(child, &self.replicas_of(shard).await?).await?;
         Ok((given, Some(fork)))
@@ -336,6 +359,16 @@ impl Node {
             self.order(node, fork()).await?;
         }
         Ok(())
+    }
+
+    /// An earlier recovery, of which no running node knows, may have leapt from the same place. Its
+    /// stores must not stand inside the new log, or they would play on there when they return.
+    pub(super) fn gap(&self) -> u64 {
+        GAP + self.host().wall_time().0 % WIDENING_CYCLE_MS * WIDENING_PER_MS
+    }
+
+    fn gap_of(&self, purpose: &Purpose) -> u64 {
+        if matches!(purpose, Purpose::Bare(_)) { 0 } else { self.gap() }
     }
 
     async fn seal_with_gap(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {
@@ -379,10 +412,6 @@ impl Node {
             }
         }
     }
-}
-
-fn gap(purpose: &Purpose) -> u64 {
-    if matches!(purpose, Purpose::Bare(_)) { 0 } else { GAP }
 }
 
 fn doubted(register: &Versioned, gap: u64) -> Result<Chain, AdminError> {

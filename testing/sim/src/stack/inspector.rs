@@ -7,12 +7,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_stack::{Context, Fault, Layer, Position, Roles, Tag, View};
+use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
 
 /// Reading a whole state is slow, so it is done at one position in this many.
 const SAMPLE_GAP: u64 = 32;
 /// The key of a row that no entry wrote, and that no client will read.
-const STRAY: [u8; 2] = Tag::of(Inspector::NAME).bytes();
+pub(super) const STRAY: [u8; 2] = Tag::of(Inspector::NAME).bytes();
+/// With this value, that row cannot be read.
+const BAD_BLOCK: &[u8] = b"bad block";
 
 /// The first digest of each shard at each position, and whose it was.
 pub type Digests = Arc<Mutex<BTreeMap<(LogId, Position), (NodeId, u64)>>>;
@@ -33,6 +36,15 @@ impl Inspector {
         self.context.host().mark("fault.divergence");
     }
 
+    /// Damage that nothing meets until the whole store is read.
+    pub fn plant_bad_block(&self) {
+        let (store, row) = (self.context.store(), (&STRAY[..], Some(BAD_BLOCK)));
+        store
+            .write(&mut [row].into_iter())
+            .and_then(|()| store.flush())
+            .expect("its disk is sound");
+    }
+
     /// `None` unless the replica is playing.
     pub fn has_stray_row(&self) -> Option<bool> {
         self.context.view().ok()?;
@@ -40,6 +52,9 @@ impl Inspector {
     }
 
     fn compare(&self, view: &View) {
+        if has_bad_block(&*self.context.store()) {
+            return;
+        }
         let mut hasher = DefaultHasher::new();
         let rows = view.everything().flatten().filter(|(key, _)| *key != STRAY[..]);
         rows.for_each(|row| row.hash(&mut hasher));
@@ -49,6 +64,10 @@ impl Inspector {
             *digests.entry((shard, position)).or_insert((self.context.me(), mine));
         assert!(mine == theirs, "ReplicasAgree: {shard} at {position} is not what {other} had");
     }
+}
+
+pub(super) fn has_bad_block(store: &dyn Store) -> bool {
+    store.snapshot().get(&STRAY).is_ok_and(|it| it.as_deref() == Some(BAD_BLOCK))
 }
 
 impl Layer for Inspector {

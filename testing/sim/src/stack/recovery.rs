@@ -1487,6 +1487,126 @@ pub fn recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all(
     })
 }
 
+/// Nothing has met the bad block. On half of the seeds the last entry is an audit, which that store passed.
+pub fn recover_passes_over_a_store_with_a_bad_block(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        if !sim.seed().is_multiple_of(2) {
+            scene.node(MEMBERS[0]).verify().await;
+        }
+        // It would win a tie.
+        let bad = SECOND_FIVE[4];
+        scene.replica(bad).layer::<Inspector>().expect("every stack has it").plant_bad_block();
+        SECOND_FIVE[1..4].iter().for_each(|&it| scene.kill(it));
+        SECOND_FIVE[1..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        // No emptied node asks for a snapshot, and so for an audit, before the log is down.
+        sim.sleep(ms(5000)).await;
+        scene.cluster.release_all();
+        assert_eq!(scene.recover().await.caveats, [""; 0]);
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+pub fn recover_soon_says_that_the_last_store_has_a_bad_block(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let last = SECOND_FIVE[4];
+        scene.replica(last).layer::<Inspector>().expect("every stack has it").plant_bad_block();
+        SECOND_FIVE[..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        let node = scene.node(MEMBERS[0]);
+        let outcome = sim.host().timeout(ms(180_000), node.recover()).await.expect("it ends");
+        let why = outcome.expect_err("it has one copy").to_string();
+        assert!(why.contains(&format!("of {last}, which cannot read all of itself")), "{why}");
+        scene.assert_rows().await;
+        // The other way on that it names.
+        scene.replace_file(last, "store-s1", &DiskCopy::default());
+        scene.recover().await;
+    })
+}
+
+/// The split begins once the log is sealed, while the replicas play out.
+pub fn recover_brings_up_the_child_of_a_split_that_begins_meanwhile(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let node = scene.node(MEMBERS[0]);
+        let splitting = async {
+            while node.chain(SHARD).await.expect("it is known").live().start.0 < 1_000_000 {
+                sim.sleep(ms(10)).await;
+            }
+            sim.sleep(sim.between(ms(200)..ms(2000))).await;
+            node.split_shard(SHARD).await.expect("every node runs")
+        };
+        let (recovered, child) = futures::join!(scene.recover(), splitting);
+        assert!(recovered.shards.contains_key(&child), "{recovered:?}");
+        scene.assert_rows().await;
+    })
+}
+
+/// An operator goes on with two nodes, and later with two others, which know nothing of that. One of
+/// the first returns with its store, but without its log. On odd seeds so many days lie between that
+/// the second gap is the narrower.
+pub fn a_store_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let (returning, emptied) = (MEMBERS[0], MEMBERS[2]);
+        let dataset = scene.system.stage.newest::<Table>(table::NAME).expect("it was made");
+        let is_here = |it: &String| dataset.shard_of(table::place_of(it.as_bytes()).hash) == SHARD;
+        let mut names = (0..).map(|index| format!("new{index}")).filter(is_here);
+        let [given_up, acknowledged] = [(); 2].map(|()| names.next().expect("they do not end"));
+        let go_on = async |node: NodeId, absent: &[NodeId], names: Vec<String>| {
+            scene.cluster.release_all();
+            absent.iter().for_each(|&it| scene.kill(it));
+            scene.cluster.machine(emptied).wipe();
+            sim.sleep(ms(5000)).await;
+            scene.node(node).recover().await.expect("three run");
+            let served = scene.system.stage.served::<Table>(node).expect("it is up");
+            for name in names {
+                let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+                written.expect("three run").expect("a plain put");
+            }
+        };
+        go_on(MEMBERS[0], &MEMBERS[3..], vec![given_up.clone(); 10]).await;
+        scene.replica(returning).flush().await.expect("its disk is sound");
+        let is_narrower = !sim.seed().is_multiple_of(2);
+        if is_narrower {
+            MEMBERS
+                .iter()
+                .for_each(|&it| scene.cluster.machine(it).step_wall_clock(28 * 86_400_000));
+        }
+        // The histories part here.
+        scene.system.digests.lock().clear();
+        go_on(MEMBERS[3], &MEMBERS[..2], vec![acknowledged.clone(); 45]).await;
+        scene.system.digests.lock().clear();
+        scene.lose_log(returning);
+        scene.cluster.release_all();
+        scene.kill(MEMBERS[1]);
+
+        let mut has_answered = false;
+        for _ in 0..600 {
+            sim.sleep(ms(50)).await;
+            let Some(replica) = scene.system.stage.replica(returning, SHARD) else { continue };
+            let Ok(_) = replica.catch_up().await else { continue };
+            let Some(Ok(view)) = replica.database::<Table>().map(|it| it.read_stale()) else {
+                continue;
+            };
+            let rows = |name: &str| {
+                let page = Partition::new(table::TABLE, name.as_bytes()).scan(&view, &[], &[], 0);
+                page.expect("it is sound").rows.len()
+            };
+            assert_eq!([rows(&given_up), rows(&acknowledged)], [0, table::BALLAST_ROWS]);
+            has_answered = true;
+        }
+        assert!(has_answered || is_narrower, "its store was not replaced");
+    })
+}
+
 /// Two servers were away while the log grew. One returns, and has copied only a part of that when two
 /// others lose their disks and the fifth goes back. On odd seeds more follows the hole, and on half
 /// of the seeds no map has the seals.

@@ -5,14 +5,17 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_cluster::Stores;
 use stratum_host::Host;
 use stratum_store::{
-    Buffered, Cached, Change, Checkpoint, Footprint, Incoming, MemoryStore, RowCache, Snapshot,
-    Store, StoreError,
+    Buffered, Cached, Change, Checkpoint, ColdRows, Direction, Footprint, Incoming, Lookup,
+    MemoryStore, RowCache, Rows, Snapshot, Store, StoreError,
 };
 use stratum_types::LogId;
+
+use super::inspector::{STRAY, has_bad_block};
 
 const PREFIX: &str = "store-";
 
@@ -70,7 +73,7 @@ impl Store for Hanging {
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        self.0.snapshot()
+        Arc::new(Decaying(self.0.snapshot(), self.0.clone()))
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
@@ -99,5 +102,36 @@ impl Store for Hanging {
 
     fn footprint(&self) -> Footprint {
         self.0.footprint()
+    }
+}
+
+/// Once its store has a bad block, a range over the stray row fails, however old the snapshot. Only a
+/// read of the whole store comes there.
+struct Decaying(Arc<dyn Snapshot>, MemoryStore);
+
+impl Snapshot for Decaying {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.0.get(key)
+    }
+
+    fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
+        self.0.get_at_once(key)
+    }
+
+    fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        if (from..until).contains(&&STRAY[..]) && has_bad_block(&self.1) {
+            return Box::new(std::iter::once(Err(StoreError::Damaged("a block is bad".into()))));
+        }
+        self.0.range(from, until, direction)
+    }
+
+    fn range_briefly(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+        cold: ColdRows,
+    ) -> Rows<'_> {
+        self.0.range_briefly(from, until, direction, cold)
     }
 }

@@ -276,6 +276,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
+- [`recover` trimmed a healthy log on the word of another history](bug-new-recover-repeated-a-foreign-trim.md)
+- [`recover` believed a lone server whose disk had gone back](bug-new-recover-believed-a-lone-server.md)
+- [`recover` took a damaged store for sound after its node's restart](bug-new-recover-missed-a-restart.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)

@@ -14,7 +14,7 @@ A shard of databases is trimmed past whatever its log lacks. A bare log is not, 
 
 ## Fix
 As its last step `recover` looks at every bare log, so also at those of an earlier try.
-- It trims the chain as far as any server has trimmed. That mends the second.
+- It trims the chain as far as any server [of those very segments](bug-new-recover-repeated-a-foreign-trim.md) has trimmed. That mends the second.
 - If one server has all, and supplies the first entry, the log is whole. Otherwise `recover` reads it. At a hole it fails, names the first missing entry, and gives the `stratum log trim` that passes the last.
 
 It does not trim that by itself: the entries before the hole would go too, and a disk may yet return. Nor does it end the log at the hole, which would drop what follows and give its positions out again.
@@ -29,3 +29,11 @@ On real processes the command now exits with 1, and the trim that it names heals
 ## Cost
 No message or format changed. If no server has all of a log within 5 s, the node that runs `recover` reads the whole of it.
 A log with a hole is not down, so a second `stratum recover` says that there is nothing to recover. Status goes on naming the record.
+
+## Attacked
+By a helper who wrote none of it, in the simulator.
+- Run, and mended: [a node of another history had a healthy log trimmed](bug-new-recover-repeated-a-foreign-trim.md).
+- Run, and held, with that fix: 150 random scenes of appends, trims, seals, moves and a server that lags, which the members miss, with up to two servers lost. Each ended healthy.
+  Six had a caveat. In the others no log was trimmed further than a client had asked, and every kept entry was at its position.
+- Run, and held, on one seed: with 60 bare logs that were sealed and trimmed at random, `recover` took 13 s, and each log kept its bounds. Five more beside appends, seals and trims took at most 0.12 s each, and none saw a hole.
+- Only read: a server that the log has left frees its copy without trimming it, so it shows no trim. A holder that does not answer for 15 s looks like a hole, but nothing is trimmed for that.

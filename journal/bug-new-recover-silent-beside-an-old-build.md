@@ -14,6 +14,7 @@ It could refuse to go on instead. That was not done: it would keep a whole clust
 
 ## Tests
 `recover_names_the_nodes_that_do_not_list_their_segments` failed without the fix on each of 32 seeds, and passes on those.
+`recover_finds_the_unflushed_rows_on_servers_of_an_old_build` is the same scene, but demands the rows too. It fails on each of eight seeds, and is expected to.
 
 ## Cost
 In a cluster of mixed builds, a `recover` that rebuilds the MetaStore gives that warning even if nothing is left out.

@@ -55,3 +55,11 @@ The first fix, by a helper who wrote none of it. What it found is mended above. 
 - The log is trimmed past the sound store. The damaged one was chosen, with every write, and a caveat said so: `recover_says_that_it_took_a_damaged_store_over_an_old_one`. So its damage replaced a sound store that was old.
 
 Only read: the chosen node trims the log to the gap before it skips it. If it dies between the two, no store reaches the trim point, and the next `recover` chose by position alone.
+
+The comparison of stores, by another helper who wrote none of it:
+- Run, and mended: [a restart made a damaged store pass for sound](bug-new-recover-missed-a-restart.md). In that scene too, doing as the refusal says ends it.
+- Only read: if the log is not trimmed at all but has a hole, the nodes that the operator has emptied play it up to there. They are sound, so one of them is chosen over the store that was kept, with the caveat.
+
+**That helper checked the two replaced tests**, by reading them beside the old ones. `recover_says_that_it_took_a_damaged_store_over_an_old_one` keeps its faults and assertions, and demands a refusal first, so it is stricter.
+`recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ` is stricter about the data: no store may be replaced, and every row must be there. It asks less in one way, since an operator now chooses.
+The old test was wrong to ask that of `recover`, as [shown above](#why-recover-cannot-choose-between-two). Its odd seeds have gained an audit, so the old scene itself runs on two seeds of four.

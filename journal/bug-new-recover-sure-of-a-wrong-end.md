@@ -46,3 +46,6 @@ and all that have called a member. So a cluster of one to four nodes that never 
 **The replacements were checked by a helper who wrote neither them nor the fix: they are as strict, and catch more.** The last assertion and the lost disks are the same. On seeds 0 to 31, each
 new test fails on all 32 without its half of the fix, and passes with it. There the survivors' files had the later entry and not the one before, which is the bug. The first versions showed that on 4 seeds and on none.
 In each of their 34 other failures, with the fix or without, no disk had the later entry, and the one before was there. So four seeds of the new tests ask for more than 32 of the old.
+
+The count of a small log's own servers, by another helper. Run, and mended: [a lone server was believed after a rollback](bug-new-recover-believed-a-lone-server.md).
+Only read, and held: with two or three servers, one that is not proven intact takes another witness, and a fingerprint that matches names the servers.

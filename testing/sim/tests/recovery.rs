@@ -25,10 +25,12 @@ stories!(
     recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ,
     recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit,
     recover_takes_no_store_for_sound_whose_report_is_late,
+    recover_takes_no_store_for_sound_whose_node_has_started_again,
     recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all,
     recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
     recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed,
     recover_repeats_a_trim_that_no_map_knows_of,
+    recover_repeats_no_trim_of_another_history,
     recover_finds_the_stores_that_no_map_knows_of,
     recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map,
     recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of,
@@ -61,6 +63,7 @@ stories!(
     recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice,
     recover_takes_a_segments_end_from_two_of_three_servers,
     recover_takes_a_local_segments_end_from_its_one_server,
+    recover_does_not_take_a_local_segments_end_from_a_disk_that_went_back,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -116,6 +119,16 @@ fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started
 #[should_panic = "failed: of p"]
 fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint() {
     use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug: see `journal/bug-new-recover-silent-beside-an-old-build.md`. It fails only after
+/// `recover` has named those servers.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build() {
+    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_on_servers_of_an_old_build as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

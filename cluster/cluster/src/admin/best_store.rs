@@ -40,11 +40,18 @@ impl Node {
         shard: LogId,
         nodes: &[NodeId],
     ) -> Result<((NodeId, Position), Vec<String>), AdminError> {
+        let incarnation = |node| (node, self.peers().incarnation(node));
+        let before = Vec::from_iter(nodes.iter().copied().map(incarnation));
         let played = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
         self.host().mark("recover.played_out");
         let stores = self.with_suspects(shard, played).await?;
         let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
         let best = choose(shard, &stores, trimmed).map_err(unavailable)?;
+        // After a start, a store that has met damage awaits no audit until it is tried again.
+        if !before.contains(&incarnation(best.node)) {
+            let node = best.node;
+            return Err(unavailable(format!("{node} has started again; repeat this command")));
+        }
         Ok(((best.node, best.position), caveats(shard, &stores, best)))
     }
 

@@ -33,11 +33,11 @@ impl Node {
             return Ok(());
         }
         let firsts = logs.iter().map(|(id, _, chain)| (*id, chain.first().number));
-        let copies = self.find_copies(firsts.collect()).await;
+        let (copies, none) = (self.find_copies(firsts.collect()).await, Copies::new());
         let checks = logs.iter().map(async |(id, name, chain)| {
             // A rebuilt MetaStore may have lost a trim that the servers have carried out.
-            let trimmed = copies.get(id).and_then(|copies| trim_shown_by(chain, copies));
-            let chain = self.trim_chain(*id, trimmed.unwrap_or_default()).await?;
+            let trimmed = self.trim_shown_by(*id, chain, copies.get(id).unwrap_or(&none)).await;
+            let chain = self.trim_chain(*id, trimmed).await?;
             Ok(self.find_holes(*id, &chain).await?.map(|Range { start, end }| {
                 format!(
                     "{id} takes appends, but no running node has its entry {start}, and it is \
@@ -49,6 +49,23 @@ impl Node {
         let complaints: Result<_, AdminError> = try_join_all(checks).await;
         let complaints = Vec::from_iter(complaints?.into_iter().flatten());
         if complaints.is_empty() { Ok(()) } else { Err(unavailable(complaints.join(". "))) }
+    }
+
+    /// The furthest that any server has trimmed the segments that have ended.
+    ///
+    /// A node may be from another recovery's history. There a number may have named another segment,
+    /// and the same segment may have ended sooner.
+    async fn trim_shown_by(&self, log: LogId, chain: &Chain, copies: &Copies) -> Position {
+        let mut trimmed = chain.trimmed();
+        for segment in chain.segments().iter().filter(|it| it.number < chain.live().number) {
+            for (&node, copy) in copies.get(&segment.number).into_iter().flatten() {
+                let before = copy.trimmed.min(copy.tail).min(chain.kept(segment).end);
+                if before > segment.offset(trimmed) && self.has_served(node, log, segment).await {
+                    trimmed = segment.position(before);
+                }
+            }
+        }
+        trimmed
     }
 
     /// From the start of the first to the end of the last.
@@ -137,13 +154,4 @@ impl Node {
         }
         Some(range.start..end).filter(|hole| !hole.is_empty())
     }
-}
-
-/// The furthest that any server has trimmed the segments that have ended.
-fn trim_shown_by(chain: &Chain, copies: &Copies) -> Option<Position> {
-    let trims = copies.range(..chain.live().number).filter_map(|(&number, held)| {
-        let (segment, before) = (chain.segment(number)?, held.values().map(|it| it.trimmed).max()?);
-        (before > Offset::ZERO).then(|| segment.position(before.min(chain.kept(segment).end)))
-    });
-    trims.max()
 }

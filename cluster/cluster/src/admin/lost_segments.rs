@@ -445,6 +445,13 @@ impl Node {
         });
         let suspects = witnesses.len() - intact.count();
         let extra = suspects.min(self.settings().loglets.rollbacks_tolerated);
+        // A lone server has no other to speak for it, so its disk must be from after the end.
+        if count == 1 && extra > 0 {
+            let later = self.find_copies(vec![(log, segment.number + 1)]).await;
+            let has_gone_on =
+                |node: &NodeId| later.values().flatten().any(|it| it.1.contains_key(node));
+            witnesses.retain(has_gone_on);
+        }
         // One that is known to have gone back is no witness, however many are tolerated.
         let rolled_back = memories.iter().filter(|(node, memory)| {
             let is_older = |now: &Incarnation| native::has_gone_back(mapped, *node, *now);
@@ -469,6 +476,12 @@ impl Node {
         let (id, servers) = (LogletId { log, segment: segment.number }, &mapped.servers);
         let named = [Segment { config: mapped.clone(), ..segment.clone() }];
         self.find_start(id, segment.start..=segment.start, servers, servers, &named).await.is_some()
+    }
+
+    /// Whether `node`'s copy is of this very segment, and not of another with its number.
+    pub(super) async fn has_served(&self, node: NodeId, log: LogId, segment: &Segment) -> bool {
+        let memories = self.memories(LogletId { log, segment: segment.number }, &[node]).await;
+        memories.iter().any(|it| it.1.fingerprint == Some(segment.fingerprint()))
     }
 
     async fn memories(&self, loglet: LogletId, nodes: &[NodeId]) -> Vec<(NodeId, Memory)> {

@@ -469,20 +469,16 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
 
 /// The shard's servers run e51ed8b, which does not know the request, so no seal can be found.
 pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| scene.recover_beside_an_old_build().await)
+}
+
+/// The same, and the rows must be there too.
+pub fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build(
+    sim: &Sim,
+) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
-        scene.move_and_write_unknown_to_two_members().await;
-        let sealed =
-            scene.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
-        sealed.expect("a majority runs");
-        scene.write_last_rows_and_lose_maps(ms(1)).await;
-        scene.reboot_without_members().await;
-        for node in SECOND_FIVE {
-            // It takes the place of the node's own, and then none is left.
-            drop(scene.node(node).peers().serve(|_, ListSegments(_), _| {}));
-        }
-        let caveats = scene.recover().await.caveats;
-        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
-        assert!(caveats.iter().any(is_told), "{caveats:?}");
+        scene.recover_beside_an_old_build().await;
+        scene.assert_rows().await;
     })
 }
 
@@ -823,6 +819,33 @@ pub fn recover_takes_a_local_segments_end_from_its_one_server(sim: &Sim) -> Resu
         scene.lose_saved_maps();
         assert_eq!(scene.lose_members_and_recover().await.caveats, [""; 0]);
         assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
+/// That server is put back to before its last entry. The entry is trimmed, so nobody has copied it.
+pub fn recover_does_not_take_a_local_segments_end_from_a_disk_that_went_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        let change =
+            |kind: &str| Change { kind: Some(kind.into()), ..Change::because("a test says so") };
+        scene.keep_small(id, change("local")).await;
+        if sim.seed().is_multiple_of(2) {
+            append_and_trim(log()).await;
+        }
+        sim.sleep(ms(1000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+        append_and_trim(log()).await;
+        let grown = Change { servers: Some(SECOND_FIVE[..2].into()), ..change(native::KIND) };
+        log().reconfigure(grown).await.expect("both run");
+        let (position, _) = append(log(), "kept".into()).await.expect("both run");
+        scene.cluster.nodes.iter().for_each(|&node| scene.kill(node));
+        scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
+        scene.cluster.machine(SECOND_FIVE[0]).lose_power();
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
     })
 }
 
@@ -1471,6 +1494,34 @@ pub fn recover_takes_no_store_for_sound_whose_report_is_late(sim: &Sim) -> Resul
     })
 }
 
+/// The node of the damaged store starts again after it has played, while another is slow to answer.
+pub fn recover_takes_no_store_for_sound_whose_node_has_started_again(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store(true).await;
+        scene.cluster.release_all();
+        let (slow, damaged) = (scene.cluster.machine(SECOND_FIVE[0]), SECOND_FIVE[4]);
+        let restarting = async {
+            while sim.marked("stack.store_retried") == 0 {
+                sim.next_mark("recover.played_out").await;
+            }
+            // The other shard has played out by the second.
+            sim.next_mark("recover.played_out").await;
+            sim.next_mark("recover.played_out").await;
+            sim.sleep(ms(50)).await;
+            slow.pause();
+            sim.sleep(ms(4000)).await;
+            scene.cluster.machine(damaged).kill();
+            // It has opened its store by then, and has not tried it again.
+            sim.sleep(ms(1000)).await;
+            slow.resume();
+        };
+        futures::join!(scene.assert_refused_and_keep(SECOND_FIVE[0]), restarting);
+        scene.recover_without_the_new_rows().await;
+    })
+}
+
 /// As if a `recover` had died between trimming the log and having a store skip the gap.
 pub fn recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all(
     sim: &Sim,
@@ -1595,6 +1646,60 @@ pub fn recover_repeats_a_trim_that_no_map_knows_of(sim: &Sim) -> Result<(), Stri
         let (position, text) = scene.recover_after(trimming).await;
         assert_eq!(log().bounds().await.expect("it serves"), position..position + 1);
         assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
+/// A second recovery knows nothing of the first, and so gives out its segment numbers again. The nodes
+/// that had those, and trimmed them, return to a healthy log. Then there is a third.
+pub fn recover_repeats_no_trim_of_another_history(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.move_shards_to(MEMBERS).await;
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = |node| scene.node(node).log(id).expect("it is there");
+        let recover_without = async |lost: &[NodeId], absent: &[NodeId]| {
+            lost.iter().for_each(|&node| scene.cluster.machine(node).wipe());
+            scene.cluster.release_all();
+            absent.iter().for_each(|&node| scene.kill(node));
+            sim.sleep(ms(5000)).await;
+            scene.node(MEMBERS[0]).recover().await.expect("most servers run");
+        };
+        append(log(SECOND_FIVE[0]), "first".into()).await.expect("all is well");
+        sim.sleep(ms(3000)).await;
+        // Only the second recovery finds this one.
+        scene.kill(SECOND_FIVE[2]);
+        let mut acknowledged = Vec::from_iter(append(log(SECOND_FIVE[0]), "second".into()).await);
+        sim.sleep(ms(100)).await;
+        let unaware = [&MEMBERS[3..], &SECOND_FIVE[3..]].concat();
+        unaware.iter().for_each(|&node| scene.kill(node));
+        recover_without(&SECOND_FIVE[..2], &unaware).await;
+        scene.node(MEMBERS[0]).move_shard(id, THIRD_FIVE.into()).await.expect("a majority runs");
+        for _ in 0..5 {
+            log(THIRD_FIVE[0])
+                .reconfigure(Change::because("a test says so"))
+                .await
+                .expect("all run");
+            append_and_trim(log(THIRD_FIVE[0])).await;
+        }
+        let reused = log(THIRD_FIVE[0]).chain().live().number;
+        sim.sleep(ms(3000)).await;
+        recover_without(&[&MEMBERS[..3], &SECOND_FIVE[..3]].concat(), &THIRD_FIVE).await;
+
+        let log = log(SECOND_FIVE[0]);
+        // A chain vouches for its last 32 segments, and those nodes would put the log in quarantine.
+        while log.chain().live().number <= reused + 40 {
+            acknowledged.extend(append(log.clone(), "kept".into()).await);
+            log.reconfigure(Change::because("a test says so")).await.expect("all run");
+        }
+        assert!(log.chain().segment(reused).is_some(), "the number must be used again");
+        scene.cluster.release_all();
+        sim.sleep(ms(5000)).await;
+        let recovered = scene.node(MEMBERS[0]).recover().await.expect("all run");
+        assert!(!recovered.shards.contains_key(&id), "it serves: {recovered:?}");
+        let kept = log.bounds().await.expect("it serves");
+        for (position, text) in acknowledged {
+            assert!(kept.contains(&position), "{position} is lost: the log has {kept:?}");
+            assert_eq!(log.read(position, 1).await.expect("it is kept")[0], text);
+        }
     })
 }
 
@@ -1856,6 +1961,23 @@ impl Scene {
         self.node(MEMBERS[0]).move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
         MEMBERS[3..].iter().for_each(|&node| self.kill(node));
         self.write_ballast("early".into()).await;
+    }
+
+    /// It must name those nodes.
+    async fn recover_beside_an_old_build(&self) {
+        self.move_and_write_unknown_to_two_members().await;
+        let sealed =
+            self.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
+        sealed.expect("a majority runs");
+        self.write_last_rows_and_lose_maps(ms(1)).await;
+        self.reboot_without_members().await;
+        for node in SECOND_FIVE {
+            // It takes the place of the node's own, and then none is left.
+            drop(self.node(node).peers().serve(|_, ListSegments(_), _| {}));
+        }
+        let caveats = self.recover().await.caveats;
+        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
+        assert!(caveats.iter().any(is_told), "{caveats:?}");
     }
 
     /// Of the second five, and not the one that takes the writes.

@@ -1,0 +1,22 @@
+# `recover` took a damaged store for sound after its node's restart
+
+## How it showed
+In the simulator, in an attack on [the choice of a store](bug-new-recover-spread-a-damaged-store.md). The node of a damaged store was killed at random while another was slow. On one seed of twelve
+that store replaced a sound one, with no caveat. On five more `recover` chose it, and then failed.
+
+## Cause
+`recover` has each store play out, and then asks which await an audit. After a start, one that has met damage awaits none until it is tried again. So if the start came between the two, it passed for sound.
+
+## Fix
+The choice is made again if the chosen node's incarnation has changed since it was told to play.
+
+To ask each node as soon as it had played was tried first, and was not enough: `recover` may be busy with lost children for seconds before it takes the answer.
+
+## Tests
+`recover_takes_no_store_for_sound_whose_node_has_started_again` fails without the fix on each of eight seeds.
+
+## Cost
+No message changed. If the stores had played for over a minute before such a start, the command fails and must be repeated.
+
+## What is left
+Only read: a replica also starts over when its store's disk has failed and works again, and that need not change the incarnation.

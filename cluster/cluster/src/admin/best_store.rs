@@ -55,13 +55,19 @@ impl Node {
         nodes: &[NodeId],
     ) -> Result<Best, AdminError> {
         let (peers, mut unread) = (self.peers().about(shard), BTreeSet::new());
+        let incarnation = |node| (node, self.peers().incarnation(node));
         loop {
+            let before = Vec::from_iter(nodes.iter().copied().map(incarnation));
             let played = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
             self.host().mark("recover.played_out");
             let stores = self.with_suspects(shard, played).await?;
             let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
             let best = choose(shard, &stores, trimmed, &unread).map_err(unavailable)?;
             let Candidate { node, position, state } = best;
+            // After a start, a store that has met damage awaits no audit until it is tried again.
+            if !before.contains(&incarnation(node)) {
+                return Err(unavailable(format!("{node} has started again; repeat this command")));
+            }
             // One that is behind the trim point does not play, and so makes no digest.
             let is_asked = state == State::Sound && position >= trimmed;
             let is_read = match is_asked {

@@ -202,6 +202,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup had a hole after a long pause of all replicas](bug-new-backup-hole-after-a-pause.md)
 - [A backup had a hole after a move to all new nodes](bug-new-backup-hole-after-a-move.md)
 - [An idle note of a lost history joined a backup to it](bug-new-note-of-a-lost-history.md)
+- [The backup of a restored cluster got a hole at a restart](bug-new-backup-hole-after-a-restore.md)
 - [A hole in a backup took all the idle moments before it](bug-new-hole-took-idle-moments.md)
 - [A backup had a hole if an idle shard's last entry was later than its shipment](bug-new-entry-later-than-its-shipment.md)
 - [A backup offered moments of a lost split with the wrong map](bug-new-lost-split-in-a-backup.md)
@@ -242,7 +243,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
 - [Former members of the MetaStore brought back the store that they had](bug-new-former-members-elected-an-old-log.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
-- [A split that began during `recover` left its child down (open)](bug-new-split-during-recovery.md)
+- [A store of an earlier recovery played on after a later one](bug-new-store-of-an-earlier-recovery.md)
+- [A split that began during `recover` left its child down](bug-new-split-during-recovery.md)
 - [Random scenes against the MetaStore and the log](attacking-the-meta-store.md)
 - [A core that was given up hid a move to another machine](bug-new-lost-core-hid-a-move.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
@@ -276,6 +278,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
+- [`recover` trimmed a healthy log on the word of another history](bug-new-recover-repeated-a-foreign-trim.md)
+- [`recover` believed a lone server whose disk had gone back](bug-new-recover-believed-a-lone-server.md)
+- [`recover` took a damaged store for sound after its node's restart](bug-new-recover-missed-a-restart.md)
 - [A test's moderate load was a flood, now and then](bug-new-relay-test-was-a-flood.md)
 - [A starved client's new calls waited behind replies that nobody awaited](bug-new-replies-that-nobody-awaited.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)

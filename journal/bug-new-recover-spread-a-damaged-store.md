@@ -41,9 +41,18 @@ On five real processes, with one wrong bit in each store's file that was put rig
 Entries that only a store that has met damage still has are given up for a sound store, though it may only have been misread. No message or format changed.
 Each store that awaits an audit is read whole. If nothing shows which is right, the shard stays down until an operator chooses, even if one of two cannot be read at all. A skip is now refused for a damaged store that has applied the entry even before that store is tried again.
 
+## A bad block that nobody had met
+`recover` did not read a store that seemed sound. If the chosen one had a bad block, no node took its snapshot. `recover` waited for an hour and failed, with an intact store left behind the gap.
+
+Now every store that plays digests itself, as the suspects do, and `recover` waits for the digest of the one that it would choose. If none comes, it asks all stores again, and that one now says that it has met damage.
+If a store that gave no digest is chosen all the same, `recover` has it audited while the others wait for their copies. After three audits with no digest it fails, and says what to do.
+
+`recover_passes_over_a_store_with_a_bad_block` and `recover_soon_says_that_the_last_store_has_a_bad_block` failed without the fix. The script that first showed it passes, and is gone.
+
+It costs one more read of each store while the shard is down, and about 6 s for each best store on a node of an earlier build, which gives no digest.
+
 ## What is left
-`recover` does not read a store that seems sound. If the chosen one has a bad block that nobody has met, or met when its mark could not be flushed, no node takes its snapshot. `recover` waits for an hour and fails, and the other stores stay as they were.
-`recover_from_an_unreadable_store` shows it, and is expected to fail. It was found too late to mend. Every store could digest itself as the suspects do, with no new message, but a last store that cannot must still be chosen.
+Only read: a block that goes bad after it was read, and before the others have their copies, still makes `recover` wait. Status names it: move that store away, and recover again.
 
 Only read: a node of an earlier build makes no such digest, so `recover` refuses. But if the shard's last entry was an audit, it answers with its digest from before the damage, and may pass for alike. A caveat still says that the store had met damage.
 
@@ -55,3 +64,11 @@ The first fix, by a helper who wrote none of it. What it found is mended above. 
 - The log is trimmed past the sound store. The damaged one was chosen, with every write, and a caveat said so: `recover_says_that_it_took_a_damaged_store_over_an_old_one`. So its damage replaced a sound store that was old.
 
 Only read: the chosen node trims the log to the gap before it skips it. If it dies between the two, no store reaches the trim point, and the next `recover` chose by position alone.
+
+The comparison of stores, by another helper who wrote none of it:
+- Run, and mended: [a restart made a damaged store pass for sound](bug-new-recover-missed-a-restart.md). In that scene too, doing as the refusal says ends it.
+- Only read: if the log is not trimmed at all but has a hole, the nodes that the operator has emptied play it up to there. They are sound, so one of them is chosen over the store that was kept, with the caveat.
+
+**That helper checked the two replaced tests**, by reading them beside the old ones. `recover_says_that_it_took_a_damaged_store_over_an_old_one` keeps its faults and assertions, and demands a refusal first, so it is stricter.
+`recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ` is stricter about the data: no store may be replaced, and every row must be there. It asks less in one way, since an operator now chooses.
+The old test was wrong to ask that of `recover`, as [shown above](#why-recover-cannot-choose-between-two). Its odd seeds have gained an audit, so the old scene itself runs on two seeds of four.

@@ -15,25 +15,39 @@ It neither stands with a log whose newest membership is older than that, nor sup
 ## Tests
 `former_members_do_not_bring_back_the_store_that_they_had` lost the write without the fix.
 
-The model `old_members` came after the code. It breaks with `FormerMemberVotes` and with `NoNote`. No log is refused that has every committed entry (619,586 states).
+The model `old_members` came after the code. It has a cut-off leader's entries. An old log leads with `FormerMemberVotes`, `NoNote`, `OnlyCandidateJudges` and `LengthCounts`, which is the rule's first form.
+A log with every committed entry is refused with `NoProbe` and `NoteOutlivesHistory`, which is the note's first form. Neither happens as designed (65,123 states), but for what is left below.
 
 ## Cost
 One more call in an election, by a voter whose own log is older than its note.
 
 ## What is left
 - A former member that runs an older build votes as before.
-- A node that is enlisted as it starts, before it has heard who the members are, has no note until it hears or is fed. If several former members are cut off in just that moment, the old case returns.
-  The model shows that as `EnlistedIsNotFed`. It was not tried on the code.
+- **A lost write.** A node that is enlisted as it starts, before it has heard who the members are, has no note until it hears or is fed. If several former members are cut off in just that moment, the old case returns.
+  `former_members_that_are_enlisted_and_then_cut_off_elect_no_old_log` is expected to fail, in the model. It was not tried on the code. To keep the note instead is the dead end below.
+- **A lost write.** A leader that is cut off may append a membership after its writes, as when a newcomer answers just then. That index can be past the note, so the old log looks new.
+  `a_former_member_does_not_stand_with_a_membership_that_was_never_committed` is expected to fail (9 of 10 seeds lost the write), and so is `former_members_elect_no_old_log_that_ends_with_a_membership` in the model.
+  One mend was tried, in the model only: a node looks in its own log for the very entry that it noted. The old log was still elected, at a candidate whose note went back with its disk.
+  Its voters would need the term of the noted membership, and no message has that. The term of the last leader that they heard of might do, but it would refuse some sound logs. That is one more rule of elections, and was not tried.
+- **A dead end.** All members are put back, a former member runs on meanwhile, and the store is then moved to it. It has heard of the history that was given up since its start, so it keeps its note, and a restart does not help.
+  `former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` is expected to fail (10 of 10 seeds). It could tell only by trusting the leader that feeds it, and a deposed leader looks the same for a moment.
+  By reading, a rebuilding after their restart ends it. That was run only with nodes that had never been members.
+- No note is kept of a store that has shrunk to one member, and the write was lost on 10 of 10 seeds. By reading, the controller never shrinks it, and no command does. So that scene is not kept.
 
 ## Attacked
-Another helper **broke it twice**. First, the note outlived its history, as when only the members were put back, or a second recovery leapt less far than the first. A store that was then moved to such nodes had no leader for good. The model has no such history.
+Another helper **broke it twice**. First, the note outlived its history, as when only the members were put back, or a second recovery leapt less far than the first. A store that was then moved to such nodes had no leader for good.
 That is why the note is dropped: `nodes_that_heard_of_a_history_which_was_given_up_can_become_members` and `members_that_a_lost_history_had_replaced_vote_in_a_rebuilt_store` failed without that.
 On eight real processes, the five members were put back and three of them then drained. The cluster stayed down before that mend. After it, with notes that 0554a2cf had written, it served.
 
 Second, the rule went by a log's length. A leader that is cut off in mid-write has a long log that lacks its removal, and former members elected that one. So it now goes by the newest membership.
-`a_former_member_does_not_stand_with_a_log_that_is_long_but_old` lost the write before. No test has a long log at a candidate that has no note.
-The model is as it was: in it, a log is the longest only if it has the entry. The note does not use the term that it heard of, since that leader may have committed nothing.
+`a_former_member_does_not_stand_with_a_log_that_is_long_but_old` lost the write before. Only the model has a long log at a candidate that has no note.
+The note does not use the term that it heard of, since that leader may have committed nothing.
 
 Also run: 300 seeds of a scene that is not kept, with 14 rounds each of moves to and from former members, deaths, reboots, single rollbacks, and recoveries with clocks ten years off.
 No write was lost. On 10 a restarted member waited for another, and on the same 10 without this rule. That was before the second mend, and 120 seeds were run after it.
 Only read: e51ed8b writes no note. One of 0554a2cf may name a membership that was never committed, and is dropped like any other.
+
+A third helper read those two mends, put them into the model, and **broke both**, as [above](#what-is-left). It ran the model and the MetaStore's own simulated tests, and no whole nodes or real processes.
+The dead end also struck nodes that had never been members, on 10 of 10 seeds. Without the rule a restart of all had ended it, and with the rule it took a rebuilding.
+That is mended: no earlier membership has a node that is enlisted while empty, so it forgets all that it has heard. `new_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` failed without that.
+The model has no such node, and nobody else has attacked this mend. Until such nodes restart, the store that was moved to them still has no leader, since they believe in the members that they heard of.

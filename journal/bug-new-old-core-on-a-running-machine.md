@@ -15,7 +15,8 @@ the member waits until a longer log answers, or all the voters have. The rest of
 `a_core_that_an_operator_went_on_without_does_not_go_on_if_a_machine_saw_that` and `a_core_that_was_given_up_does_not_go_on_if_a_machine_saw_the_store_go_on` lost the write without the fix.
 `one_of_the_core_may_go_back_in_mid_write_on_a_machine_that_stays_up` holds it to its cost.
 
-The model `old_members` came after the code. It breaks with `OutdatedCoreGoesOn`, and `AppendedCounts` shows why the entry must have been applied. No log is refused that has every committed entry (228,072 states).
+The model `old_members` came after the code. It breaks with `OutdatedCoreGoesOn`, and with `IndexWithoutTerm`, which is the rule's first form. `AppendedCounts` shows why the entry must have been applied.
+No log is refused that has every committed entry (32,287 states).
 Its polls are whole, and it applies an entry as it is committed.
 
 ## Cost
@@ -26,7 +27,10 @@ The two known issues: that machine reboots too, or the node comes back on anothe
 
 ## Attacked
 By its author's [random scenes](attacking-the-meta-store.md), and by another helper, who **broke it**. At first only the index was kept. But a leader that was cut off in mid-write has entries that were never committed,
-and with those the old core looked new enough. Now the term comes first. `entries_that_were_never_committed_do_not_make_an_old_core_look_new` lost the write before. The model is as it was, and has no such log.
+and with those the old core looked new enough. Now the term comes first. `entries_that_were_never_committed_do_not_make_an_old_core_look_new` lost the write before. A third helper then gave the model such a log.
 
 That helper's [random scene](bug-new-former-members-elected-an-old-log.md#attacked) found no new wait. Nor did real processes whose members were all put back on a machine that stayed up, which ran with the index alone.
 Only read: a watermark that outlives its history holds a member back only while a voter is silent, and the next entry that it applies replaces it.
+
+The third helper only read the code, and found no dead end. Two things fall short, and neither was run or modelled. Two leaders can have the same term, and the watermark does not say which it was, so the first one's long log would pass.
+And a restarted member applies its log again, which lowers the watermark for that moment. Either leaves the rule as it was before this fix.

@@ -188,8 +188,8 @@ every entry at its position, and a table's unflushed row.
 
 `log/outlasted` and a store's time, by a helper who wrote neither. Run, and held, on 60 seeds: a segment's last entries were on three disks, of which two were lost. The third was put back once or twice, with its log,
 `log/outlasted` and `log/boots` each from a random time before or after the seal and the reboots. No entry moved unless `recover` said so. It said so on 59, and the last had lost the end with its copies.
-Only read, and held: the file bounds only a tail, so it does not matter which records reach that again. A store's time never falls, and the time layer cannot be switched off. No scene was run against a store's time, or with
-segment numbers that were used again.
+Only read, and held: the file bounds only a tail, so it does not matter which records reach that again. A store's time never falls, and the time layer cannot be switched off. No new scene was run against a store's time:
+`recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot` held on 100 seeds. None was run against the file with segment numbers that were used again.
 
 **That helper checked the two changed tests**, by reading them beside the old ones. `recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice` has the same two reboots, waits and seeds, and still demands every row.
 It had also demanded the warning that rows were lost, which no right outcome gives. That is now demanded by its harder sibling. Removing `log/outlasted` only adds a fault to the scenes that stand in for e51ed8b. Both are as strict.

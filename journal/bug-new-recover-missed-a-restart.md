@@ -13,7 +13,8 @@ The choice is made again if the chosen node's incarnation has changed since it w
 To ask each node as soon as it had played was tried first, and was not enough: `recover` may be busy with lost children for seconds before it takes the answer.
 
 ## Tests
-`recover_takes_no_store_for_sound_whose_node_has_started_again` fails without the fix on each of eight seeds.
+`recover_takes_no_store_for_sound_whose_node_has_started_again` failed without the fix on each of eight seeds.
+That was before `recover` asked the chosen store for a digest, which should catch this scene too. It does not ask one that is behind the trim point, so the check stays.
 
 ## Cost
 No message changed. If the stores had played for over a minute before such a start, the command fails and must be repeated.

@@ -14,7 +14,8 @@ To ask each node as soon as it had played was tried first, and was not enough: `
 
 ## Tests
 `recover_takes_no_store_for_sound_whose_node_has_started_again` failed without the fix on each of eight seeds.
-That was before `recover` asked the chosen store for a digest, which should catch this scene too. It does not ask one that is behind the trim point, so the check stays.
+That was before `recover` asked the chosen store for a digest, which catches this scene too: the test now passes with the check taken out.
+It does not ask a store that is behind the trim point, so the check stays. No test shows that case.
 
 ## Cost
 No message changed. If the stores had played for over a minute before such a start, the command fails and must be repeated.

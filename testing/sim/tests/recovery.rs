@@ -136,3 +136,48 @@ fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build() {
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
+
+/// An open bug: see `journal/bug-new-store-of-an-earlier-recovery.md`.
+#[test]
+#[should_panic = "it gives rows that were given up"]
+fn a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one() {
+    use stratum_sim::stack::recovery::a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug, in the same file.
+#[test]
+#[should_panic = "a running node's rows are lost"]
+fn a_third_recovery_does_not_go_on_from_a_store_of_the_first() {
+    use stratum_sim::stack::recovery::a_third_recovery_does_not_go_on_from_a_store_of_the_first as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug: see `journal/bug-new-split-during-recovery.md`. It fails only after the parent has served.
+#[test]
+#[should_panic = "the split does not fit"]
+fn recover_finishes_a_split_however_often_it_was_cut_short() {
+    use stratum_sim::stack::recovery::recover_finishes_a_split_however_often_it_was_cut_short as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug: see `journal/bug-new-recover-spread-a-damaged-store.md`.
+#[test]
+#[should_panic = "the damage has spread: [true, true, true, true, true]"]
+fn recover_does_not_silently_choose_between_two_stores_that_differ() {
+    use stratum_sim::stack::recovery::recover_does_not_silently_choose_between_two_stores_that_differ as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug, in the same file. It fails only after a repeat has kept every row.
+#[test]
+#[should_panic = "four stores agree"]
+fn recover_passes_over_a_store_that_the_others_outvote() {
+    use stratum_sim::stack::recovery::recover_passes_over_a_store_that_the_others_outvote as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}

@@ -1658,6 +1658,110 @@ pub fn a_store_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
     })
 }
 
+/// As above, but the shard is split after each recovery. Both children have the same ID, and their logs
+/// begin at the same position.
+pub fn a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let returning = MEMBERS[0];
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        let child = scene.node(MEMBERS[0]).split_shard(SHARD).await.expect("three run");
+        let given_up = scene.write_to(child, MEMBERS[0], "given up", 10).await;
+        let flushed = scene.node(returning).replica(child).expect("it has one").flush().await;
+        flushed.expect("its disk is sound");
+        scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        let child = scene.node(MEMBERS[3]).split_shard(SHARD).await.expect("three run");
+        scene.write_to(child, MEMBERS[3], "acknowledged", 45).await;
+        scene.bring_back_the_first_without_its_log();
+
+        for _ in 0..600 {
+            sim.sleep(ms(50)).await;
+            let rows = scene.rows_once_caught_up(returning, child, &given_up).await;
+            assert!(rows.unwrap_or(0) == 0, "it gives rows that were given up");
+        }
+    })
+}
+
+/// The second gap is the narrower, so the store that returns is far ahead, and stops. The log is then
+/// lost once more, but not the second history's store.
+pub fn a_third_recovery_does_not_go_on_from_a_store_of_the_first(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        scene.write_to(SHARD, MEMBERS[0], "given up", 10).await;
+        scene.replica(MEMBERS[0]).flush().await.expect("its disk is sound");
+        MEMBERS.iter().for_each(|&it| scene.cluster.machine(it).step_wall_clock(28 * 86_400_000));
+        scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        let acknowledged = scene.write_to(SHARD, MEMBERS[3], "acknowledged", 45).await;
+        scene.bring_back_the_first_without_its_log();
+        sim.sleep(ms(30_000)).await;
+
+        scene.replica(MEMBERS[3]).flush().await.expect("its disk is sound");
+        [2, 4].iter().for_each(|&at| scene.cluster.machine(MEMBERS[at]).wipe());
+        scene.lose_log(MEMBERS[3]);
+        sim.sleep(ms(5000)).await;
+        let caveats = scene.node(MEMBERS[3]).recover().await.expect("four run").caveats;
+        let rows = scene.rows_once_caught_up(MEMBERS[3], SHARD, &acknowledged).await;
+        assert!(rows.expect("it serves") > 0, "a running node's rows are lost: {caveats:?}");
+    })
+}
+
+/// Each attempt adds a gap, and these take the parent past where its child's log is to begin.
+pub fn recover_finishes_a_split_however_often_it_was_cut_short(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        let node = scene.node(MEMBERS[0]);
+        let split = sim.host().timeout(ms(3000), node.split_shard(SHARD)).await;
+        assert!(split.is_err(), "the log is down");
+        for _ in 0..10 {
+            tokio::select! {
+                biased;
+                _ = sim.next_mark("recover.played_out") => {}
+                outcome = node.recover() => panic!("it has ended: {outcome:?}"),
+            }
+        }
+        let outcome = node.recover().await;
+        scene.assert_rows().await;
+        scene.write_to(SHARD, SECOND_FIVE[4], "later", 1).await;
+        outcome.expect("every node runs");
+    })
+}
+
+/// Only two stores are left, and nothing has noticed the stray row. `recover` may refuse, or warn.
+pub fn recover_does_not_silently_choose_between_two_stores_that_differ(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.let_the_last_store_differ().await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        if scene.node(MEMBERS[0]).recover().await.is_ok_and(|it| it.caveats.is_empty()) {
+            scene.assert_no_stray_row().await;
+        }
+    })
+}
+
+/// All five stores are left. The one with the stray row is condemned only once it has been chosen.
+pub fn recover_passes_over_a_store_that_the_others_outvote(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.let_the_last_store_differ().await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.lose_log(it));
+        sim.sleep(ms(5000)).await;
+        let outcome = scene.node(MEMBERS[0]).recover().await;
+        if outcome.is_err() {
+            scene.replace_file(SECOND_FIVE[4], "store-s1", &DiskCopy::default());
+            scene.recover().await;
+        }
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+        outcome.expect("four stores agree");
+    })
+}
+
 /// Two servers were away while the log grew. One returns, and has copied only a part of that when two
 /// others lose their disks and the fifth goes back. On odd seeds more follows the hole, and on half
 /// of the seeds no map has the seals.
@@ -2173,6 +2277,21 @@ impl Scene {
         self.damage(SECOND_FIVE[4]);
     }
 
+    /// It would win a tie.
+    async fn let_the_last_store_differ(&self) {
+        self.fill_shards_on(SECOND_FIVE).await;
+        self.cluster.sim.sleep(ms(60_000)).await;
+        for node in SECOND_FIVE {
+            self.replica(node).flush().await.expect("its disk is sound");
+        }
+        let last = SECOND_FIVE[4];
+        self.replica(last).layer::<Inspector>().expect("every stack has it").plant_stray_row();
+        self.replica(last).flush().await.expect("its disk is sound");
+        // The view that it would digest is from before that row.
+        self.cluster.machine(last).kill();
+        self.cluster.sim.sleep(ms(10_000)).await;
+    }
+
     fn damage(&self, node: NodeId) {
         self.replica(node).layer::<Inspector>().expect("every stack has it").plant_stray_row();
         self.report_damage(node);
@@ -2240,6 +2359,48 @@ impl Scene {
         SECOND_FIVE[1..4].iter().for_each(|&it| self.cluster.hold_down(it, ms(2000)));
         self.cluster.sim.sleep(ms(1000)).await;
         self.lose_log(SECOND_FIVE[4]);
+    }
+
+    /// The third member is emptied, so that it carries nothing from one history to the next.
+    async fn go_on_without(&self, through: NodeId, absent: &[NodeId]) {
+        self.system.digests.lock().clear();
+        self.cluster.release_all();
+        absent.iter().for_each(|&it| self.kill(it));
+        self.cluster.machine(MEMBERS[2]).wipe();
+        self.cluster.sim.sleep(ms(5000)).await;
+        self.node(through).recover().await.expect("three run");
+    }
+
+    fn bring_back_the_first_without_its_log(&self) {
+        self.system.digests.lock().clear();
+        self.lose_log(MEMBERS[0]);
+        self.cluster.release_all();
+        self.kill(MEMBERS[1]);
+    }
+
+    /// Returns the partition, whose name begins with `prefix`.
+    async fn write_to(&self, shard: LogId, through: NodeId, prefix: &str, times: usize) -> String {
+        let dataset = Directory::<Table>::find(&self.node(through), table::NAME);
+        let dataset = dataset.expect("it was made");
+        let is_there = |it: &String| dataset.shard_of(table::place_of(it.as_bytes()).hash) == shard;
+        let name = (0..).map(|index| format!("{prefix}{index}")).find(is_there);
+        let name = name.expect("they do not end");
+        let served = self.system.stage.served::<Table>(through).expect("it is up");
+        for _ in 0..times {
+            let command = table::ballast(name.clone());
+            let written = served.within(RECOVERY_TIME_MAX).propose(command).await;
+            written.expect("a majority runs").expect("a plain put");
+        }
+        name
+    }
+
+    /// `None` if that replica does not answer.
+    async fn rows_once_caught_up(&self, node: NodeId, shard: LogId, name: &str) -> Option<usize> {
+        let replica = self.system.stage.replica(node, shard)?;
+        replica.catch_up().await.ok()?;
+        let view = replica.database::<Table>()?.read_stale().ok()?;
+        let page = Partition::new(table::TABLE, name.as_bytes()).scan(&view, &[], &[], 0);
+        Some(page.expect("it is sound").rows.len())
     }
 
     fn lose_log(&self, node: NodeId) {

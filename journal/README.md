@@ -217,7 +217,6 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [New: a core that was given up in error lost a write](bug-new-core-given-up-in-error.md)
 - [One client's long writes on many shards starved another's large Txn](bug-new-costly-turns-starved-others.md)
 - [A client escaped the rest after its long writes by connecting anew](bug-new-costly-rest-escaped.md)
-- [Open: a large etcd deletion is outrun by fast writers, and crawls over long keys](bug-new-deletion-outrun-by-writers.md)
 - [A seal never ended while every disk was very slow](bug-new-seal-never-ended-on-slow-disks.md)
 - [A large etcd deletion is outrun by fast writers, and crawls over long keys (mended in part)](bug-new-deletion-outrun-by-writers.md)
 - [New: an election waited for a disk that had just begun to hang](bug-new-election-waited-for-a-hung-disk.md)
@@ -277,6 +276,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
+- [`recover` chose a store with a bad block that nobody had met](bug-new-recover-chose-a-bad-block.md)
 - [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
 - [`recover` trimmed a healthy log on the word of another history](bug-new-recover-repeated-a-foreign-trim.md)
 - [`recover` believed a lone server whose disk had gone back](bug-new-recover-believed-a-lone-server.md)

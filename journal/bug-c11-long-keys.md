@@ -8,7 +8,7 @@ RocksDB kept each file's index and filter in memory, outside its cache. Keys tha
 The check of a snapshot that has arrived opened its files in the same way.
 
 ## Fix
-Indexes and filters are in the cache of blocks, in parts of 128 KiB, and nothing is pinned. That cache now has a quarter of
+Indexes and filters are in the cache of blocks, in parts of 128 KiB ([now 1 MiB among long keys](bug-new-ranges-among-long-keys.md#fix)), and nothing is pinned. That cache now has a quarter of
 `store_memory_mib`, and not an eighth. The check of a snapshot has a small cache of its own.
 
 ## Tests

@@ -17,3 +17,6 @@ It asks about the last 32 of them. Its last digest is compared as before.
 ## Cost
 Two histories are not told apart if the lost one has rolled no digest since they parted, and the shard's has rolled none in its last 32 positions. That takes the checksum layer off, or as many audits in a row, in both,
 on top of the coincidence that the notes guard against.
+
+## Attacked
+By no other helper. This mend came from an attack, and was not attacked in turn.

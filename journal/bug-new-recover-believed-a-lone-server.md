@@ -18,3 +18,6 @@ No message changed. If the log left that server at the seal, nobody copied the s
 
 ## What is left
 Only read: a server that was put back while the cluster still ran may have copied a later record since. It is then believed.
+
+## Attacked
+By no other helper. This mend came from an attack, and was not attacked in turn.

@@ -17,3 +17,6 @@ Such a server counts only as any other does: if it has records of the segment, o
 ## Cost
 A server that was left out and stays dead is no longer the fourth witness beside [three that are not believed](bug-new-recover-loses-a-moved-log.md#three-of-five). Unless a fingerprint shows the end, a shard then loses
 its later unflushed writes, and `recover` says so.
+
+## Attacked
+By no other helper.

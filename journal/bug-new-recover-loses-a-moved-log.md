@@ -171,8 +171,8 @@ Only read, by that helper, and held: the boots that a disk named. They only add 
 Its old scene is still run on a shard, where all rows and no warning are demanded, as `recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of`.
 
 Read by a fourth helper, who wrote none of it: the three tests that changed with the kept boots are as strict. `recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` and
-`recover_takes_a_segments_end_from_three_servers_that_have_rebooted` have the same faults, waits and seeds, still demand every row, and now fail on a warning of lost entries. The warning is still demanded by their two harder
-siblings, which are expected to fail. `recover_says_where_it_had_to_guess_a_position` has the same assertions and seeds, and only more faults: the lost file, and the kill that precedes its removal.
+`recover_takes_a_segments_end_from_three_servers_that_have_rebooted` have the same faults, waits and seeds, still demand every row, and now fail on a warning of lost entries. The warning was still demanded by their two harder
+siblings, which were then expected to fail. `recover_says_where_it_had_to_guess_a_position` has the same assertions and seeds, and only more faults: the lost file, and the kill that precedes its removal.
 
 Run by that helper, on four seeds, and [since looked into](bug-new-recover-left-a-hole.md): two of five servers were lost while the other three had copied only part of the last segment, and one of those had gone back. `recover` ended, but all five then
 awaited a record that none had, and the log was not healthy within the scene's limit. That scene was not kept.

@@ -20,3 +20,6 @@ No message changed. If the stores had played for over a minute before such a sta
 
 ## What is left
 Only read: a replica also starts over when its store's disk has failed and works again, and that need not change the incarnation.
+
+## Attacked
+By no other helper. This mend came from an attack, and was not attacked in turn.

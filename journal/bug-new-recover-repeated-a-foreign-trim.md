@@ -16,3 +16,6 @@ A node's trim counts only if it has that segment's fingerprint, and only as far 
 ## Cost
 No message changed. A lost trim is not repeated if the only servers that show it had lagged, or if its segment was one that an earlier `recover` found, and so has another fingerprint in the chain.
 `recover` then names the hole, and the trim that passes it.
+
+## Attacked
+By no other helper. This mend came from an attack, and was not attacked in turn.

@@ -18,3 +18,6 @@ It could refuse to go on instead. That was not done: it would keep a whole clust
 
 ## Cost
 In a cluster of mixed builds, a `recover` that rebuilds the MetaStore gives that warning even if nothing is left out.
+
+## Attacked
+By no other helper.

@@ -41,19 +41,7 @@ On five real processes, with one wrong bit in each store's file that was put rig
 Entries that only a store that has met damage still has are given up for a sound store, though it may only have been misread. No message or format changed.
 Each store that awaits an audit is read whole. If nothing shows which is right, the shard stays down until an operator chooses, even if one of two cannot be read at all. A skip is now refused for a damaged store that has applied the entry even before that store is tried again.
 
-## A bad block that nobody had met
-`recover` did not read a store that seemed sound. If the chosen one had a bad block, no node took its snapshot. `recover` waited for an hour and failed, with an intact store left behind the gap.
-
-Now every store that plays digests itself, as the suspects do, and `recover` waits for the digest of the one that it would choose. If none comes, it asks all stores again, and that one now says that it has met damage.
-If a store that gave no digest is chosen all the same, `recover` has it audited while the others wait for their copies. After three audits with no digest it fails, and says what to do.
-
-`recover_passes_over_a_store_with_a_bad_block` and `recover_soon_says_that_the_last_store_has_a_bad_block` failed without the fix. The script that first showed it passes, and is gone.
-
-It costs one more read of each store while the shard is down, and about 6 s for each best store on a node of an earlier build, which gives no digest.
-
 ## What is left
-Only read: a block that goes bad after it was read, and before the others have their copies, still makes `recover` wait. Status names it: move that store away, and recover again.
-
 Only read: a node of an earlier build makes no such digest, so `recover` refuses. But if the shard's last entry was an audit, it answers with its digest from before the damage, and may pass for alike. A caveat still says that the store had met damage.
 
 ## Attacked

@@ -52,7 +52,7 @@ The MetaStore's limits [stretch](bug-d8-slow-disks-no-leader.md) to 16 times, so
 ## Attacked
 By another. **Broken once, and mended.** Storage also calls a segment sealed once a later one is. A copy that was still open, as after a chain has gone back, then answered
 a seal at once with too low a tail, and acknowledged stores after it. Now only the copy's own seal counts. `the_seal_of_a_later_segment_does_not_pass_for_this_ones` was seen to fail before.
-The runs on real processes above were made before that.
+The runs on real processes above were made before that mend, which was not attacked in turn.
 
 Only read: storage shows a seal only once it is synced, also after a restart or a failed sync.
 

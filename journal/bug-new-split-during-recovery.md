@@ -15,3 +15,6 @@ A child whose split began later has none, and is left alone.
 
 ## Cost
 One more read of the map for each shard.
+
+## Attacked
+By no other helper.

@@ -25,3 +25,6 @@ All of this is only read. Still empty the nodes that a second recovery left out 
 - It is a matter of odds, and no proof. The old store must not stand among the entries that the new log keeps when it returns. With a million of those, and unrelated clocks, that is 4 in a million.
 - The later recovery must be given on this build.
 - Shards that were made after each recovery may share an ID, and begin at the same position. No gap parts those. Their log files and the checksum layer are all that stops such a store.
+
+## Attacked
+By no other helper.

@@ -24,7 +24,7 @@ enough:
    conditional write may come out differently.
 2. **An offline tool** that rewrites data folders. It has to be run on every machine, in the right order,
    and the operator has to pick the best one.
-3. **Leave a gap** (chosen). The next segment starts 10^12 positions on. Replicas play what they can and
+3. **Leave a gap** (chosen). The next segment starts 10^12 positions on ([now a little more](bug-new-store-of-an-earlier-recovery.md#fix)). Replicas play what they can and
    stop at the gap. Then the gap is trimmed, and the furthest store skips it.
 
 With a gap, "ahead", "behind" and "came back later" all become *behind the trim point*, which replicas

@@ -56,6 +56,7 @@ Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
 | --- | --- |
 | The first node of a grown cluster on a wrong folder | **A bug** that loses data, with a [known issue](../README.md#known-issues): `grown_first_node_loses_its_whole_machine`. |
 | An old MetaStore can serve again | **A bug** that loses data, with two known issues and a test for each. |
+| One recovery can undo a later one; seeks among long keys | **Bugs** that were listed later, each with a known issue. |
 | A replica stops when its store cannot be flushed | **A bug** where that takes a shard's reads down, with a known issue: `all_disks_full_no_reads`. |
 | Floods to many logs or shards hold others up | **A bug** where that lasts seconds, with a known issue: `long_writes_to_many_shards`. What is left of [the floods to bare logs](bug-new-floods-to-many-logs.md) is under a second, and has none. |
 | A paused node is noticed later in an overload; a table client turns slowly | By design: [the price](bug-d1-collapse-after-a-cut.md) of an overload that ends. That [a few slow peers](bug-new-few-slow-peers-pass-for-an-overload.md) passed for one was not, and is mended. |
@@ -67,7 +68,7 @@ Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
 | A stack overflow in apply ends the node | **A bug** that cannot be caught, with a known issue: `a_stack_overflow_halts_only_its_shard`. |
 | A hung disk is found only by using it; a slow node is never replaced | By design: they cannot be told from a sound node. |
 | Tables share the disks; the controller evens out only replicas; an early table stays on the home shard; a log server waits for its shard's split; backups are whole copies | Features that were not built. None loses data or gives a wrong answer. |
-| No real upgrade in `make test`; no backups in the whole-stack simulation; no test against Amazon's S3 | Gaps in the tests, and no known bug. |
+| No real upgrade in `make test`; the simulation of backups has only tables; no test against Amazon's S3 | Gaps in the tests, and no known bug. |
 
 ## What the promises admit elsewhere
 These are in the guarantees' own text, or in a fix's cost. Each breaks a row of [the frozen list](../docs/promises.md), and so has a known issue and a test that is expected to fail.
@@ -83,3 +84,36 @@ No fix was tried: each is the price of avoiding a wrong answer or a worse stall,
 
 These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy, a scan whose read hangs,
 a MetaStore disk that goes back while another is rejoining, and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
+
+## Admitted in the last session, with no test
+The files of that session's fixes admit these. None has a test that is expected to fail. Only those marked *seen* were ever run into.
+
+**They could lose data, or give a wrong answer**
+
+| what | it takes |
+| --- | --- |
+| [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build, or several are cut off just as they are enlisted at their start. The model shows the second. |
+| [An old core goes on](bug-new-old-core-on-a-running-machine.md#what-is-left) with no reboot | Its last member ran an older build, came back on another machine, or went back before it had applied anything of the new store. |
+| [A store of an earlier recovery plays on](bug-new-store-of-an-earlier-recovery.md#what-is-left) | A second recovery that knew nothing of the first. And a chance of some in a million, or an older build, or a shard that was made after each with the same ID. |
+| [`recover` believes the time of a store that was given up](bug-new-recover-loses-a-moved-log.md#attacked) | Such a second recovery, which gave out the same positions. |
+| [`recover` believes a lone server that went back](bug-new-recover-believed-a-lone-server.md#what-is-left) | It was put back while the cluster ran, and has copied a later record since. |
+| [`recover` takes a damaged store for sound](bug-new-recover-missed-a-restart.md#what-is-left) | Its disk fails and works again during the command. |
+| [`recover` takes two damaged stores for alike](bug-new-recover-spread-a-damaged-store.md#what-is-left), with a caveat | A node of an older build, and a shard whose last entry was an audit. |
+| [`recover` chooses an emptied node over the store that was kept](bug-new-recover-spread-a-damaged-store.md#attacked), with a caveat | A log with a hole that was never trimmed. |
+| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | The known issue's coincidence, with the checksum layer off, or with 0554a2cf on the node that has the note, or with [no digest in either history](bug-new-backup-hole-after-a-restore.md#cost). Its row names the first two, and its test has neither. |
+
+**They cost time**
+
+| what | it takes |
+| --- | --- |
+| [A recovered MetaStore never becomes healthy](bug-new-second-recovery-undone.md#attacked) (*seen*, on 2 of 10 seeds) | A second recovery, after a first whose clock was ahead and whose disks are gone. |
+| [`recover` does not end](attacking-the-meta-store.md#on-real-processes) (*seen*) | Replicas that still run e51ed8b. |
+| [`recover` waits](bug-new-recover-chose-a-bad-block.md#what-is-left) | A block that goes bad after it was read, and before the others have their copies. |
+| [An idle shard's backup gets a hole](bug-new-note-of-a-lost-history.md#attacked) (the wait was *seen*) | Most of its replicas are down for over a minute as it gets a new leader. That is a cost of a fix. |
+| [A write waits for a whole drain](bug-new-small-rows-outran-the-drain.md#what-is-left) | A disk that stalls for many seconds, or writes of tens of megabytes. |
+| [A large Txn fails for many seconds](bug-new-ranges-among-long-keys.md#attacked) (*seen*, and not traced) | Many long keys that have just been written. |
+| [A multi's deletions are not read ahead](bug-new-ranges-among-long-keys.md#what-is-left) | Many long paths. |
+| [A new member is not enlisted](bug-new-seal-never-ended-on-slow-disks.md#siblings) | Its disk crawls. Syncs of over 10 s were not tried on the MetaStore either. |
+| [A slow client's new calls wait](bug-new-replies-that-nobody-awaited.md#what-is-left) | Over a ninth of its surge is still awaited. |
+
+In [the random scenes](attacking-the-meta-store.md#in-the-simulation), `recover` failed or warned in 18 runs of 58, which were not looked into.

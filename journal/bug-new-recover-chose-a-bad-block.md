@@ -1,0 +1,23 @@
+# `recover` chose a store with a bad block that nobody had met
+
+## How it showed
+In a script on real processes. No node took the chosen store's snapshot. `recover` waited for an hour and failed, with an intact store left behind the gap.
+
+## Cause
+`recover` did not read a store that seemed sound. It read only [those that had met damage](bug-new-recover-spread-a-damaged-store.md).
+
+## Fix
+Every store that plays digests itself, as the suspects do, and `recover` waits for the digest of the one that it would choose. If none comes, it asks all stores again, and that one now says that it has met damage.
+If a store that gave no digest is chosen all the same, `recover` has it audited while the others wait for their copies. After three audits with no digest it fails, and says what to do.
+
+## Tests
+`recover_passes_over_a_store_with_a_bad_block` and `recover_soon_says_that_the_last_store_has_a_bad_block` failed without the fix. The script that first showed it passes, and is gone.
+
+## Cost
+One more read of each store while the shard is down, and about 6 s for each best store on a node of an earlier build, which gives no digest.
+
+## What is left
+Only read: a block that goes bad after it was read, and before the others have their copies, still makes `recover` wait. Status names it: move that store away, and recover again.
+
+## Attacked
+By no other helper.

@@ -240,7 +240,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A ZooKeeper Connect that landed late took the session back](bug-new-late-connect.md)
 - [One client's longest writes, on many shards, ended a node](bug-new-long-writes-on-many-shards.md)
 - [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
-- [Former members of the MetaStore brought back the store that they had](bug-new-former-members-elected-an-old-log.md)
+- [Former members of the MetaStore brought back the store that they had (partly open)](bug-new-former-members-elected-an-old-log.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
 - [A store of an earlier recovery played on after a later one](bug-new-store-of-an-earlier-recovery.md)
 - [A split that began during `recover` left its child down](bug-new-split-during-recovery.md)

@@ -242,8 +242,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
 - [Former members of the MetaStore brought back the store that they had (partly open)](bug-new-former-members-elected-an-old-log.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
-- [A store of an earlier recovery played on after a later one](bug-new-store-of-an-earlier-recovery.md)
-- [A split that began during `recover` left its child down](bug-new-split-during-recovery.md)
+- [A store of an earlier recovery played on after a later one (partly open)](bug-new-store-of-an-earlier-recovery.md)
+- [A split that began during `recover` left its child down (partly open)](bug-new-split-during-recovery.md)
 - [Random scenes against the MetaStore and the log](attacking-the-meta-store.md)
 - [A core that was given up hid a move to another machine](bug-new-lost-core-hid-a-move.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)
@@ -276,7 +276,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
-- [`recover` chose a store with a bad block that nobody had met](bug-new-recover-chose-a-bad-block.md)
+- [`recover` chose a store with a bad block that nobody had met (partly open)](bug-new-recover-chose-a-bad-block.md)
 - [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
 - [`recover` trimmed a healthy log on the word of another history](bug-new-recover-repeated-a-foreign-trim.md)
 - [`recover` believed a lone server whose disk had gone back](bug-new-recover-believed-a-lone-server.md)

@@ -19,4 +19,4 @@ Two histories are not told apart if the lost one has rolled no digest since they
 on top of the coincidence that the notes guard against.
 
 ## Attacked
-By no other helper. This mend came from an attack, and was not attacked in turn.
+Only read, by a helper who wrote none of it, and nothing more was found. The questions are bounded, and one with no answer still counts against the store.

@@ -50,4 +50,4 @@ Only read: e51ed8b writes no note. One of 0554a2cf may name a membership that wa
 A third helper read those two mends, put them into the model, and **broke both**, as [above](#what-is-left). It ran the model and the MetaStore's own simulated tests, and no whole nodes or real processes.
 The dead end also struck nodes that had never been members, on 10 of 10 seeds. Without the rule a restart of all had ended it, and with the rule it took a rebuilding.
 That is mended: no earlier membership has a node that is enlisted while empty, so it forgets all that it has heard. `new_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` failed without that.
-The model has no such node, and nobody else has attacked this mend. Until such nodes restart, the store that was moved to them still has no leader, since they believe in the members that they heard of.
+The model has no such node. A fourth helper only read this mend, and found nothing: a node that already has a member forgets no more than before, and a later membership is still noted. Until such nodes restart, the store that was moved to them still has no leader, since they believe in the members that they heard of.

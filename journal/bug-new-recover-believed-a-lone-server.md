@@ -20,4 +20,4 @@ No message changed. If the log left that server at the seal, nobody copied the s
 Only read: a server that was put back while the cluster still ran may have copied a later record since. It is then believed.
 
 ## Attacked
-By no other helper. This mend came from an attack, and was not attacked in turn.
+Only read, by a helper who wrote none of it, and nothing more was found. The rule only takes a witness away, so it can add a doubt and no wrong certainty.

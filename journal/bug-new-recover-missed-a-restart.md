@@ -24,4 +24,4 @@ No message changed. If the stores had played for over a minute before such a sta
 Only read: a replica also starts over when its store's disk has failed and works again, and that need not change the incarnation.
 
 ## Attacked
-By no other helper. This mend came from an attack, and was not attacked in turn.
+Only read, by a helper who wrote none of it, and nothing more was found. The check comes before the digest is asked for, and its failure is retried for a minute.

@@ -18,4 +18,4 @@ No message changed. A lost trim is not repeated if the only servers that show it
 `recover` then names the hole, and the trim that passes it.
 
 ## Attacked
-By no other helper. This mend came from an attack, and was not attacked in turn.
+Only read, by a helper who wrote none of it, and nothing more was found. The trim is never further than before this mend, nor past the end of an ended segment.

@@ -16,5 +16,11 @@ A child whose split began later has none, and is left alone.
 ## Cost
 One more read of the map for each shard.
 
+## What is left
+Each attempt at `recover` adds a gap, even one that fails. If those take the parent past where its child's log is to begin, it can never fork. The parent serves all rows, but the child stays down, the split does not end,
+and each `recover` fails with "the split does not fit". For a shard that was never recovered that took nine attempts, and eight were fine. By reading it took ten with the fixed gap, and it can now take as few as five.
+`recover_finishes_a_split_however_often_it_was_cut_short` is expected to fail. It was found after the round's code was frozen, and no fix was tried.
+
 ## Attacked
-By no other helper.
+By a helper who wrote none of it, in the simulator only. On 200 seeds a split was asked for at any time from 5 s before `recover` to 25 s after it began, on half of them with the MetaStore lost too. One `recover` was enough each time, with every row.
+Repeated attempts showed the case above.

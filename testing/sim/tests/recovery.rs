@@ -164,7 +164,7 @@ fn recover_finishes_a_split_however_often_it_was_cut_short() {
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
-/// An open bug: see `journal/bug-new-recover-spread-a-damaged-store.md`.
+/// An open bug: see `journal/bug-new-recover-chose-a-bad-block.md`.
 #[test]
 #[should_panic = "the damage has spread: [true, true, true, true, true]"]
 fn recover_does_not_silently_choose_between_two_stores_that_differ() {

@@ -19,11 +19,6 @@ One more read of each store while the shard is down, and about 6 s for each best
 ## What is left
 Only read: a block that goes bad after it was read, and before the others have their copies, still makes `recover` wait. Status names it: move that store away, and recover again.
 
-The stores' digests are not compared before the choice. So one that differs, though nothing has noticed, may be chosen. Both cases were found after the round's code was frozen, and no fix was tried.
-- If too few stores are left to outvote it, its rows replace the others', and nothing says so. By reading that was so before this fix too. `recover_does_not_silently_choose_between_two_stores_that_differ` is expected to fail.
-- If a majority differs from it, it is condemned just after it was chosen. `recover` fails, and succeeds with every row once that store is moved away. `recover_passes_over_a_store_that_the_others_outvote` is expected to fail.
-  Only read: if the others are slower with their digests, it skips the gap first, and spreads as in the first case.
-
 ## Attacked
-By a helper who wrote none of it, in the simulator only, with a stray row in the store that wins a tie. That showed the two cases above, on eight seeds each.
+By a helper who wrote none of it, in the simulator only, with a stray row in the store that wins a tie. That showed that [the stores were not compared](bug-new-recover-did-not-compare-stores.md).
 Only read: a digest that hangs is given up, each store is asked again at most once, and each retry of the choice has the sound stores read again. Mixed builds were not run.

@@ -164,18 +164,14 @@ fn recover_finishes_a_split_however_often_it_was_cut_short() {
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
-/// An open bug: see `journal/bug-new-recover-chose-a-bad-block.md`.
 #[test]
-#[should_panic = "the damage has spread: [true, true, true, true, true]"]
 fn recover_does_not_silently_choose_between_two_stores_that_differ() {
     use stratum_sim::stack::recovery::recover_does_not_silently_choose_between_two_stores_that_differ as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
-/// An open bug, in the same file. It fails only after a repeat has kept every row.
 #[test]
-#[should_panic = "four stores agree"]
 fn recover_passes_over_a_store_that_the_others_outvote() {
     use stratum_sim::stack::recovery::recover_passes_over_a_store_that_the_others_outvote as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});

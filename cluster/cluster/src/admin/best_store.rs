@@ -4,7 +4,8 @@
 //! if another has the same rows, as in an audit. Otherwise it replaces no store that has any: the
 //! operator chooses, by moving the others away, which also keeps them.
 //!
-//! A store that seems sound is read whole first. No node would take a copy of one with a bad block.
+//! Stores that seem sound are read whole first, and compared. No node would take a copy of one with a
+//! bad block, and every node would take that of one which differs unnoticed.
 
 use std::collections::BTreeSet;
 
@@ -54,7 +55,7 @@ impl Node {
         shard: LogId,
         nodes: &[NodeId],
     ) -> Result<Best, AdminError> {
-        let (peers, mut unread) = (self.peers().about(shard), BTreeSet::new());
+        let mut unread = BTreeSet::new();
         let incarnation = |node| (node, self.peers().incarnation(node));
         loop {
             let before = Vec::from_iter(nodes.iter().copied().map(incarnation));
@@ -62,18 +63,19 @@ impl Node {
             self.host().mark("recover.played_out");
             let stores = self.with_suspects(shard, played).await?;
             let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
-            let best = choose(shard, &stores, trimmed, &unread).map_err(unavailable)?;
-            let Candidate { node, position, state } = best;
+            let chosen = choose(shard, &stores, trimmed, &unread).map_err(unavailable)?;
+            // One that is behind the trim point does not play, and so makes no digest.
+            let is_asked = chosen.state == State::Sound && chosen.position >= trimmed;
+            let agreed = match is_asked {
+                true => self.most_agreed(shard, &stores, chosen.position).await?,
+                false => None,
+            };
+            let best @ Candidate { node, position, state } = agreed.unwrap_or(chosen);
             // After a start, a store that has met damage awaits no audit until it is tried again.
             if !before.contains(&incarnation(node)) {
                 return Err(unavailable(format!("{node} has started again; repeat this command")));
             }
-            // One that is behind the trim point does not play, and so makes no digest.
-            let is_asked = state == State::Sound && position >= trimmed;
-            let is_read = match is_asked {
-                true => Checksum::digest_of(&peers, node, position).await.is_some(),
-                false => matches!(state, State::Suspect(Some(_))),
-            };
+            let is_read = agreed.is_some() || matches!(state, State::Suspect(Some(_)));
             // If it has met damage it now says so. But an earlier build gives no digest either.
             if is_read || !is_asked || !unread.insert(node) {
                 return Ok(Best {
@@ -84,6 +86,36 @@ impl Node {
                 });
             }
         }
+    }
+
+    /// Of the stores at `position` that seem sound, one with the rows that most of them have, since
+    /// one may differ unnoticed. `None` if none gives a digest.
+    async fn most_agreed(
+        &self,
+        shard: LogId,
+        stores: &[Candidate],
+        position: Position,
+    ) -> Result<Option<Candidate>, AdminError> {
+        let peers = self.peers().about(shard);
+        let digest = async |&store: &Candidate| {
+            Some((store, Checksum::digest_of(&peers, store.node, position).await?))
+        };
+        let is_rival = |it: &&Candidate| it.state == State::Sound && it.position == position;
+        let asking = Vec::from_iter(stores.iter().filter(is_rival).map(digest));
+        let digests = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+        let alike = |digest| digests.iter().filter(|it| it.1 == digest).count();
+        let Some(&(best, most)) = digests.iter().max_by_key(|it| alike(it.1)) else {
+            return Ok(None);
+        };
+        if digests.iter().all(|it| it.1 == most || alike(it.1) < alike(most)) {
+            return Ok(Some(best));
+        }
+        let describe = |(it, digest): &(Candidate, _)| format!("{} has {digest:032x}", it.node);
+        Err(unavailable(format!(
+            "nothing shows which store is right: at {position} their digests differ: {}. {}",
+            Vec::from_iter(digests.iter().map(describe)).join(", "),
+            how_to_choose(shard)
+        )))
     }
 
     /// Ends only if the store of `node`, which has skipped the gap, cannot read all of itself.
@@ -200,13 +232,19 @@ fn choose(
     let rivals = Vec::from_iter(rivals.map(Candidate::describe));
     if rivals.len() > 1 && !best.is_believed(stores) {
         return Err(format!(
-            "nothing shows which store is right: {}. Their nodes' logs name the damage. Start a \
-             node that has another, or keep one: stop the other nodes, move stores/{shard} away \
-             there, and start them. Then give this command again",
-            rivals.join("; ")
+            "nothing shows which store is right: {}. Their nodes' logs name the damage. {}",
+            rivals.join("; "),
+            how_to_choose(shard)
         ));
     }
     Ok(best)
+}
+
+fn how_to_choose(shard: LogId) -> String {
+    format!(
+        "Start a node that has another, or keep one: stop the other nodes, move stores/{shard} away \
+         there, and start them. Then give this command again"
+    )
 }
 
 fn caveats(shard: LogId, stores: &[Candidate], best: Candidate) -> Vec<String> {

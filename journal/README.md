@@ -102,6 +102,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The simulations' fourth ending took seeds from the other three](replaced-ending-of-the-simulations.md)
 - [`testing/promises/room.py` filled a disk under a compaction](replaced-scene-of-room.md)
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
+- [The simulation planted a stray row in a store that could take none](replaced-stray-row-on-a-failing-disk.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
 - [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)
 

@@ -99,6 +99,7 @@ The files of that session's fixes admit these. None has a test that is expected 
 | [`recover` believes the time of a store that was given up](bug-new-recover-loses-a-moved-log.md#attacked) | Such a second recovery, which gave out the same positions. |
 | [`recover` believes a lone server that went back](bug-new-recover-believed-a-lone-server.md#what-is-left) | It was put back while the cluster ran, and has copied a later record since. |
 | [`recover` takes a damaged store for sound](bug-new-recover-missed-a-restart.md#what-is-left) | Its disk fails and works again during the command. |
+| [`recover` takes the wrong one of two stores that differ](bug-new-recover-did-not-compare-stores.md#attacked) | One differs unnoticed, and the other's node falls silent or restarts while it digests. |
 | [`recover` takes two damaged stores for alike](bug-new-recover-spread-a-damaged-store.md#what-is-left), with a caveat | A node of an older build, and a shard whose last entry was an audit. |
 | [`recover` chooses an emptied node over the store that was kept](bug-new-recover-spread-a-damaged-store.md#attacked), with a caveat | A log with a hole that was never trimmed. |
 | [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | The known issue's coincidence, with the checksum layer off, or with 0554a2cf on the node that has the note, or with [no digest in either history](bug-new-backup-hole-after-a-restore.md#cost). Its row names the first two, and its test has neither. |

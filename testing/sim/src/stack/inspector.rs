@@ -31,9 +31,15 @@ pub struct Inspector {
 impl Inspector {
     /// Makes this replica differ from the others, as a bug or bad memory might.
     pub fn plant_stray_row(&self) {
+        self.try_to_plant_stray_row().expect("it is only memory");
+    }
+
+    /// A store whose buffers are full drains one first, and so takes no row while its disk fails.
+    pub fn try_to_plant_stray_row(&self) -> Result<(), stratum_store::StoreError> {
         let row = (&STRAY[..], Some(&[][..]));
-        self.context.store().write(&mut [row].into_iter()).expect("it is only memory");
+        self.context.store().write(&mut [row].into_iter())?;
         self.context.host().mark("fault.divergence");
+        Ok(())
     }
 
     /// Damage that nothing meets until the whole store is read.

@@ -34,7 +34,7 @@ impl Inspector {
         self.try_to_plant_stray_row().expect("it is only memory");
     }
 
-    /// A store whose buffers are full drains one first, and so takes no row while its disk fails.
+    /// A store whose buffers are full drains one first, and that may meet a failure of its disk.
     pub fn try_to_plant_stray_row(&self) -> Result<(), stratum_store::StoreError> {
         let row = (&STRAY[..], Some(&[][..]));
         self.context.store().write(&mut [row].into_iter())?;

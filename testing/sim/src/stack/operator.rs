@@ -94,8 +94,12 @@ impl StackSystem {
         let victim = self.stage.replica(*sim.pick(&self.site.nodes), self.stage.shards[0]);
         if let (Hazard::Divergence, Some(victim)) = (self.hazard, victim) {
             tracing::info!("fault.divergence {}", victim.node());
-            // One whose disk fails just now is spared, as one that is down is.
-            _ = victim.layer::<Inspector>().expect("every stack has it").try_to_plant_stray_row();
+            match victim.layer::<Inspector>().expect("every stack has it").try_to_plant_stray_row()
+            {
+                // One whose fork has failed on its disk is spared, as one that is down is.
+                Err(stratum_store::StoreError::Disk(_)) => {}
+                planted => planted.expect("it is only memory"),
+            }
         }
     }
 }

@@ -103,6 +103,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`testing/promises/room.py` filled a disk under a compaction](replaced-scene-of-room.md)
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The simulation planted a stray row in a store that could take none](replaced-stray-row-on-a-failing-disk.md)
+- [Seed 96000384 of `wide` fails (open)](wide-seed-96000384.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
 - [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)
 

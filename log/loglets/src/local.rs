@@ -3,6 +3,7 @@
 //! A record is committed when it is durable, so the loglet carries on after a restart. It does not
 //! survive its disk. Other nodes can read it, which is how a log grows from local to native.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use async_trait::async_trait;
 use stratum_host::Task;
 use stratum_log::{Change, Condition, Loglet, LogletConfig, LogletId, Offset, Record, Unavailable};
 use stratum_net::Peers;
-use stratum_types::{DiskId, NodeId, wire};
+use stratum_types::{DiskId, Incarnation, NodeId, wire};
 use tokio::sync::watch;
 
 use crate::copies::{Copies, Phase, SegmentCopy};
@@ -24,6 +25,15 @@ const SEAL_GRACE: Duration = Duration::from_millis(200);
 /// its disk.
 pub fn founding(node: NodeId) -> LogletConfig {
     config(node, None)
+}
+
+/// Every loglet on `servers` that names the disk of one of the `known` incarnations.
+pub fn possible_configs(
+    servers: &[NodeId],
+    known: &BTreeSet<(NodeId, Incarnation)>,
+) -> impl Iterator<Item = LogletConfig> {
+    let own = known.iter().filter(move |it| servers == [it.0]);
+    own.map(|&(node, incarnation)| config(node, Some(incarnation.disk)))
 }
 
 fn config(node: NodeId, disk: Option<DiskId>) -> LogletConfig {

@@ -26,6 +26,13 @@ stories!(
     recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit,
     recover_takes_no_store_for_sound_whose_report_is_late,
     recover_takes_no_store_for_sound_whose_node_has_started_again,
+    recover_takes_no_trimmed_store_for_sound_whose_node_has_started_again,
+    recover_takes_no_store_for_sound_whose_replica_has_started_over,
+    recover_does_not_pass_over_a_store_that_gives_no_digest,
+    recover_compares_no_stores_of_an_earlier_build,
+    recover_soon_names_a_replica_that_has_halted,
+    recover_soon_says_that_a_block_has_gone_bad_since_it_was_read,
+    recover_does_not_replace_the_store_that_was_kept_by_an_emptied_one,
     recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all,
     recover_passes_over_a_store_with_a_bad_block,
     recover_soon_says_that_the_last_store_has_a_bad_block,
@@ -68,6 +75,7 @@ stories!(
     recover_takes_a_segments_end_from_two_of_three_servers,
     recover_takes_a_local_segments_end_from_its_one_server,
     recover_does_not_take_a_local_segments_end_from_a_disk_that_went_back,
+    recover_does_not_believe_a_lone_server_that_went_back_and_copied_on,
     recover_finds_a_child_whose_elder_is_lost,
     recover_finds_two_children_whose_elders_are_lost,
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
@@ -83,6 +91,7 @@ stories!(
     a_shard_whose_chain_fills_during_a_split_comes_back,
     recover_says_where_it_had_to_guess_a_position,
     recover_names_the_nodes_that_do_not_list_their_segments,
+    recover_finds_the_unflushed_rows_on_servers_of_an_old_build,
     recover_names_a_stray_store_that_cannot_be_opened,
     recover_does_not_wait_for_a_store_in_quarantine,
     recover_passes_over_no_node_that_is_slow_to_list_its_stores,
@@ -123,16 +132,6 @@ fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started
 #[should_panic = "failed: of p"]
 fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint() {
     use stratum_sim::stack::recovery::recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint as story;
-    let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// An open bug: see `journal/bug-new-recover-silent-beside-an-old-build.md`. It fails only after
-/// `recover` has named those servers.
-#[test]
-#[should_panic = "failed: of p"]
-fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build() {
-    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_on_servers_of_an_old_build as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

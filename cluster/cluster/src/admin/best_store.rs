@@ -7,7 +7,7 @@
 //! Stores that seem sound are read whole first, and compared. No node would take a copy of one with a
 //! bad block, and every node would take that of one which differs unnoticed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join_all, try_join_all};
 use stratum_layers::checksum::Checksum;
@@ -19,16 +19,16 @@ use super::orders::{Done, Order, Task};
 use super::recovery::{PROBE_WAIT, SERVE_WAIT, START_WAIT};
 use super::{AdminError, unavailable};
 use crate::Node;
-use crate::fleet::Census;
+use crate::fleet::{Census, Report};
 
 /// An audit also gives no digest if it could not begin, so one says little.
 const FAILED_AUDITS_MAX: usize = 3;
+/// A replica that has halted for its disk starts over once that works again.
+const HALTED_CHECKS_MAX: usize = 3;
 
 pub(super) struct Best {
     pub node: NodeId,
     pub position: Position,
-    /// Whether it has shown that it can read all of itself.
-    pub is_read: bool,
     pub caveats: Vec<String>,
 }
 
@@ -45,8 +45,10 @@ enum State {
     Sound,
     /// It awaits an audit. It has no digest if it cannot read all of itself, or does not play.
     Suspect(Option<u128>),
-    /// It has halted, or has met damage and has not been tried again.
+    /// It has met damage, and has not been tried again.
     Unusable,
+    /// Its replica has stopped, as on a full disk. Its rows may well be right.
+    Halted,
 }
 
 impl Node {
@@ -56,76 +58,80 @@ impl Node {
         nodes: &[NodeId],
     ) -> Result<Best, AdminError> {
         let mut unread = BTreeSet::new();
-        let incarnation = |node| (node, self.peers().incarnation(node));
         loop {
-            let before = Vec::from_iter(nodes.iter().copied().map(incarnation));
-            let played = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
-            self.host().mark("recover.played_out");
-            let stores = self.with_suspects(shard, played).await?;
+            let stores = self.examine_stores(shard, nodes).await?;
+            // A node that was blank has not been asked yet.
+            self.check_builds(nodes).await?;
             let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
-            let chosen = choose(shard, &stores, trimmed, &unread).map_err(unavailable)?;
+            let chosen = choose(shard, &stores, trimmed).map_err(unavailable)?;
             // One that is behind the trim point does not play, and so makes no digest.
-            let is_asked = chosen.state == State::Sound && chosen.position >= trimmed;
-            let agreed = match is_asked {
-                true => self.most_agreed(shard, &stores, chosen.position).await?,
-                false => None,
+            let digests = match chosen.state == State::Sound && chosen.position >= trimmed {
+                true => self.digests_at(shard, &stores, chosen.position).await,
+                false => Vec::new(),
             };
+            let agreed = most_agreed(shard, &digests);
+            // One that gave none is asked again. If it has met damage it then says so.
+            let silent = digests.iter().filter(|it| it.1.is_none());
+            if !matches!(agreed, Ok(Some(_)))
+                && silent.filter(|it| unread.insert(it.0.node)).count() > 0
+            {
+                continue;
+            }
+            let agreed = agreed.map_err(unavailable)?;
             let best @ Candidate { node, position, state } = agreed.unwrap_or(chosen);
-            // After a start, a store that has met damage awaits no audit until it is tried again.
-            if !before.contains(&incarnation(node)) {
-                return Err(unavailable(format!("{node} has started again; repeat this command")));
+            // If a replica starts over after it has played, its store awaits no audit until it is
+            // tried again. It then gives no digest, and does not play a second time.
+            if agreed.is_none()
+                && state == State::Sound
+                && self.examine_stores(shard, &[node]).await?[0].state != State::Sound
+            {
+                return Err(unavailable(format!(
+                    "{node} no longer seems sound; repeat this command"
+                )));
             }
-            let is_read = agreed.is_some() || matches!(state, State::Suspect(Some(_)));
-            // If it has met damage it now says so. But an earlier build gives no digest either.
-            if is_read || !is_asked || !unread.insert(node) {
-                return Ok(Best {
-                    node,
-                    position,
-                    is_read,
-                    caveats: caveats(shard, &stores, best),
-                });
-            }
+            return Ok(Best { node, position, caveats: caveats(shard, &stores, best) });
         }
     }
 
-    /// Of the stores at `position` that seem sound, one with the rows that most of them have, since
-    /// one may differ unnoticed. `None` if none gives a digest.
-    async fn most_agreed(
+    async fn examine_stores(
+        &self,
+        shard: LogId,
+        nodes: &[NodeId],
+    ) -> Result<Vec<Candidate>, AdminError> {
+        self.host().mark("recover.play_out_begun");
+        let played = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
+        self.host().mark("recover.played_out");
+        self.with_suspects(shard, played).await
+    }
+
+    /// Of the stores at `position` that are not known to have met damage.
+    async fn digests_at(
         &self,
         shard: LogId,
         stores: &[Candidate],
         position: Position,
-    ) -> Result<Option<Candidate>, AdminError> {
+    ) -> Vec<(Candidate, Option<u128>)> {
+        self.host().mark("recover.digests_asked");
         let peers = self.peers().about(shard);
-        let digest = async |&store: &Candidate| {
-            Some((store, Checksum::digest_of(&peers, store.node, position).await?))
+        let digest = async |&store: &Candidate| match store.state {
+            State::Sound => (store, Checksum::digest_of(&peers, store.node, position).await),
+            _ => (store, None),
         };
-        let is_rival = |it: &&Candidate| it.state == State::Sound && it.position == position;
-        let asking = Vec::from_iter(stores.iter().filter(is_rival).map(digest));
-        let digests = Vec::from_iter(join_all(asking).await.into_iter().flatten());
-        let alike = |digest| digests.iter().filter(|it| it.1 == digest).count();
-        let Some(&(best, most)) = digests.iter().max_by_key(|it| alike(it.1)) else {
-            return Ok(None);
+        let is_rival = |it: &&Candidate| {
+            matches!(it.state, State::Sound | State::Halted) && it.position == position
         };
-        if digests.iter().all(|it| it.1 == most || alike(it.1) < alike(most)) {
-            return Ok(Some(best));
-        }
-        let describe = |(it, digest): &(Candidate, _)| format!("{} has {digest:032x}", it.node);
-        Err(unavailable(format!(
-            "nothing shows which store is right: at {position} their digests differ: {}. {}",
-            Vec::from_iter(digests.iter().map(describe)).join(", "),
-            how_to_choose(shard)
-        )))
+        join_all(Vec::from_iter(stores.iter().filter(is_rival).map(digest))).await
     }
 
-    /// Ends only if the store of `node`, which has skipped the gap, cannot read all of itself.
+    /// Ends only if the store of `node`, which has skipped the gap, cannot read all of itself. A block
+    /// may go bad at any time, but each audit reads every store, so they come ever more seldom.
     pub(super) async fn until_unreadable(&self, shard: LogId, node: NodeId) -> AdminError {
-        let mut failed = 0;
+        let (mut failed, mut pause) = (0, SERVE_WAIT);
         while failed < FAILED_AUDITS_MAX {
-            self.host().sleep(SERVE_WAIT).await;
+            self.host().sleep(if failed > 0 { SERVE_WAIT } else { pause }).await;
             match self.order(node, Order(shard, Task::Verify)).await {
                 Ok(Done::Verified(_, digests)) if digests.get(&node) == Some(&None) => failed += 1,
-                Ok(_) => std::future::pending().await,
+                Ok(_) => (failed, pause) = (0, pause * 2),
                 Err(_) => {}
             }
         }
@@ -135,6 +141,33 @@ impl Node {
              a backup. Or give up its rows: stop it, move stores/{shard} away, start it, and give \
              this command again"
         ))
+    }
+
+    /// Ends only if one of `nodes` keeps a replica that has halted, which will take no copy.
+    pub(super) async fn until_halted(&self, shard: LogId, nodes: &[NodeId]) -> AdminError {
+        let mut checks = 0;
+        loop {
+            self.host().sleep(SERVE_WAIT).await;
+            let reports = self.reports_of(shard, nodes).await;
+            let Some((node, why)) = reports.iter().find_map(|(node, it)| Some((node, it.halt()?)))
+            else {
+                checks = 0;
+                continue;
+            };
+            checks += 1;
+            if checks == HALTED_CHECKS_MAX {
+                return unavailable(format!(
+                    "{node} says: {why}. Mend that and restart it, or stop it to go on without, and \
+                     give this command again"
+                ));
+            }
+        }
+    }
+
+    async fn reports_of(&self, shard: LogId, nodes: &[NodeId]) -> BTreeMap<NodeId, Report> {
+        let census = Census::take_directly(self.peers(), nodes, PROBE_WAIT).await;
+        let reports = census.reports().remove(&shard).unwrap_or_default();
+        reports.into_iter().map(|(node, report)| (node, report.clone())).collect()
     }
 
     async fn play_out(&self, shard: LogId, node: NodeId) -> Result<Candidate, AdminError> {
@@ -149,15 +182,14 @@ impl Node {
         Ok(Candidate { node, position, state: State::Unusable })
     }
 
-    /// Finds which of those that have played await an audit.
+    /// Finds which of those that have played await an audit, and which of the others have halted.
     async fn with_suspects(
         &self,
         shard: LogId,
         stores: Vec<Candidate>,
     ) -> Result<Vec<Candidate>, AdminError> {
         let nodes = Vec::from_iter(stores.iter().map(|it| it.node));
-        let census = Census::take_directly(self.peers(), &nodes, PROBE_WAIT).await;
-        let reports = census.reports().remove(&shard).unwrap_or_default();
+        let reports = self.reports_of(shard, &nodes).await;
         let peers = self.peers().about(shard);
         let examine = async |store: Candidate| {
             let Candidate { node, position, state } = store;
@@ -167,6 +199,10 @@ impl Node {
                      stop it to go on without, and give this command again"
                 ))
             })?;
+            // It may have started over by now.
+            if state == State::Unusable && (report.halt().is_some() || report.outage.is_none()) {
+                return Ok(Candidate { state: State::Halted, ..store });
+            }
             let says_so = |problem: &String| problem.ends_with(Replica::AWAITS_AUDIT);
             if state == State::Unusable || !report.problem.as_ref().is_some_and(says_so) {
                 return Ok(store);
@@ -196,28 +232,47 @@ impl Candidate {
             State::Sound => "is sound, but lacks entries that were trimmed".into(),
             State::Suspect(Some(digest)) => format!("has met damage, and has digest {digest:032x}"),
             State::Suspect(None) => "has met damage, and gives no digest".into(),
-            State::Unusable => "cannot be used".into(),
+            State::Unusable | State::Halted => "cannot be used".into(),
         };
         format!("that of {} is at {} and {state}", self.node, self.position)
     }
 }
 
-/// If the best lacks entries that were trimmed, it is not chosen over one that cannot be used just
-/// now, as after a bad read or on a full disk. Those in `unread` gave no digest, and lose a tie: a bad
-/// sector leaves no other trace.
-fn choose(
+/// One with the rows that most have, since a store may differ unnoticed. One that gives no digest may
+/// be the right one, so it takes two alike to pass over it. `None` if a lone store gives none.
+fn most_agreed(
     shard: LogId,
-    stores: &[Candidate],
-    trimmed: Position,
-    unread: &BTreeSet<NodeId>,
-) -> Result<Candidate, String> {
+    digests: &[(Candidate, Option<u128>)],
+) -> Result<Option<Candidate>, String> {
+    let alike = |digest: Option<u128>| {
+        digests.iter().filter(|it| digest.is_some() && it.1 == digest).count()
+    };
+    let Some(&(best, most)) = digests.iter().max_by_key(|it| alike(it.1)) else { return Ok(None) };
+    let is_outvoted = |other| other == most || alike(other) < alike(most);
+    if digests.len() == 1 || alike(most) > 1 && digests.iter().all(|it| is_outvoted(it.1)) {
+        return Ok(most.map(|_| best));
+    }
+    let describe = |&(Candidate { node, .. }, digest): &(_, Option<u128>)| match digest {
+        Some(digest) => format!("{node} has digest {digest:032x}"),
+        None => format!("{node} gives no digest, so mend what its log names if you can"),
+    };
+    Err(format!(
+        "nothing shows which store is right: at {}, {}. {}",
+        best.position,
+        Vec::from_iter(digests.iter().map(describe)).join("; "),
+        how_to_choose(shard)
+    ))
+}
+
+/// If the best lacks entries that were trimmed, it is not chosen over one that cannot be used just
+/// now, as after a bad read or on a full disk.
+fn choose(shard: LogId, stores: &[Candidate], trimmed: Position) -> Result<Candidate, String> {
     // The chain may be an old one, so an empty store is doubted even if it shows no trim.
     let is_full = |it: &Candidate| it.position >= trimmed && it.position > Position::ZERO;
-    let is_unusable = |it: &Candidate| it.state == State::Unusable;
+    let is_unusable = |it: &Candidate| matches!(it.state, State::Unusable | State::Halted);
     let best = stores.iter().filter(|it| !is_unusable(it)).max_by_key(|it| {
         let is_believed = it.is_believed(stores);
-        let (is_sound, may_be_read) = (it.state == State::Sound, !unread.contains(&it.node));
-        (is_believed && is_full(it), it.position, is_believed, is_sound, may_be_read)
+        (is_believed && is_full(it), it.position, is_believed, it.state == State::Sound)
     });
     if let Some(Candidate { node, .. }) = stores.iter().find(|it| is_unusable(it))
         && !best.is_some_and(is_full)
@@ -235,6 +290,18 @@ fn choose(
             "nothing shows which store is right: {}. Their nodes' logs name the damage. {}",
             rivals.join("; "),
             how_to_choose(shard)
+        ));
+    }
+    // An emptied node plays such a log up to its first hole, so the operator may have kept the other.
+    if trimmed == Position::ZERO
+        && let Some(further) = stores.iter().find(|it| it.position > best.position)
+    {
+        return Err(format!(
+            "the log is whole only up to {}. One store has later entries: {}. It would be replaced, \
+             so mend what its node's log names, or give those entries up: stop that node, move \
+             stores/{shard} away, and start it. Then give this command again",
+            best.position,
+            further.describe()
         ));
     }
     Ok(best)

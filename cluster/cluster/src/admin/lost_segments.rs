@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use stratum_log::{
     AppendId, Chain, LogletConfig, LogletId, Offset, Segment, SegmentNumber, Versioned,
 };
-use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
+use stratum_loglets::{local, native};
 use stratum_net::{CallError, Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
@@ -378,7 +378,7 @@ impl Node {
         }
     }
 
-    /// Which of `starts` gives a native loglet the fingerprint that its `holders` have. It is on them,
+    /// Which of `starts` gives a loglet the fingerprint that its `holders` have. It is on them,
     /// or has stayed on `servers`.
     async fn find_start(
         &self,
@@ -402,7 +402,10 @@ impl Node {
         let fingerprint = fingerprints.pop_first().filter(|_| fingerprints.is_empty())?;
         let groups = BTreeSet::from([servers.to_vec(), holders.to_vec()]);
         let search = move |servers: &Vec<NodeId>| {
-            let configs = tries.iter().flat_map(|known| native::possible_configs(servers, known));
+            let configs = tries.iter().flat_map(|known| {
+                local::possible_configs(servers, known)
+                    .chain(native::possible_configs(servers, known))
+            });
             let guesses = configs.flat_map(|config| {
                 (starts.start().0..=starts.end().0).map(move |start| Segment {
                     number: loglet.segment,
@@ -445,12 +448,9 @@ impl Node {
         });
         let suspects = witnesses.len() - intact.count();
         let extra = suspects.min(self.settings().loglets.rollbacks_tolerated);
-        // A lone server has no other to speak for it, so its disk must be from after the end.
+        // A lone server has no other to speak for it. A later record on its disk may be a copy.
         if count == 1 && extra > 0 {
-            let later = self.find_copies(vec![(log, segment.number + 1)]).await;
-            let has_gone_on =
-                |node: &NodeId| later.values().flatten().any(|it| it.1.contains_key(node));
-            witnesses.retain(has_gone_on);
+            return false;
         }
         // One that is known to have gone back is no witness, however many are tolerated.
         let rolled_back = memories.iter().filter(|(node, memory)| {

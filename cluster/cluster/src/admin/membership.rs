@@ -58,7 +58,7 @@ pub enum MemberState {
 }
 
 #[derive(Serialize, Deserialize)]
-struct AreYouThere;
+pub(super) struct AreYouThere;
 
 impl Message for AreYouThere {
     const NAME: &'static str = "cluster.presence";

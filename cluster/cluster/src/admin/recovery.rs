@@ -107,6 +107,12 @@ impl Node {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
         let mut gaps =
             BTreeMap::from_iter(shards.iter().map(|it| (it.id, self.gap_of(&it.purpose))));
+        // Without a MetaStore, any node may hold what the map has lost.
+        let concerned = match meta_store_down {
+            Some(_) => self.all_nodes().await,
+            None => self.replicas_of_all(gaps.keys().copied()),
+        };
+        self.check_builds(&concerned).await?;
         if meta_store_down.is_some() {
             gaps.extend(self.find_further_losses(&gaps).await);
             recovered.caveats = self.rebuild_meta_store(&mut gaps).await?;
@@ -137,6 +143,31 @@ impl Node {
         }
         self.until_all_serve().await?;
         self.check_no_holes().await
+    }
+
+    fn replicas_of_all(&self, shards: impl Iterator<Item = LogId>) -> Vec<NodeId> {
+        let shards = Vec::from_iter(shards.filter(|&shard| self.runs_stack(shard)));
+        let map = self.map();
+        let records = shards.iter().filter_map(|shard| map.shards.get(shard));
+        records.fold(Vec::new(), |all, record| union(&all, &record.replicas))
+    }
+
+    /// Fails if one of `nodes` runs an earlier build. Its segments and stores would be left out, its
+    /// digests cannot be relied on, and its replica may stop at the store that it is given.
+    pub(super) async fn check_builds(&self, nodes: &[NodeId]) -> Result<(), AdminError> {
+        let running = nodes.iter().filter(|&&node| !self.peers().health(node).is_down());
+        let ask = async |&node| self.runs_earlier_build(node).await.then(|| node.to_string());
+        let answers = join_all(Vec::from_iter(running.map(ask))).await;
+        let earlier = Vec::from_iter(answers.into_iter().flatten());
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        Err(unavailable(format!(
+            "an earlier build runs on {}. It cannot show all that it holds, and may stop at a \
+             recovered store. Start those nodes with this build, or stop them to go on without, and \
+             give this command again",
+            earlier.join(", ")
+        )))
     }
 
     async fn until_all_serve(&self) -> Result<(), AdminError> {
@@ -260,7 +291,7 @@ impl Node {
         }
         // A replica that comes to a fork stands there until the child is on the map.
         let mut playing = pin!(self.retry_for(START_WAIT, || self.best_store(shard, &replicas)));
-        let Best { node, position, is_read, caveats } = loop {
+        let Best { node, position, caveats } = loop {
             match self.host().timeout(FORK_CHECK, &mut playing).await {
                 Ok(best) => break best?,
                 Err(_) => _ = self.record_lost_children(shard, &replicas, found).await,
@@ -277,7 +308,8 @@ impl Node {
         tokio::select! {
             biased;
             settled = self.until_settled(shard, &replicas) => settled?,
-            why = self.until_unreadable(shard, node), if !is_read => return Err(why),
+            why = self.until_unreadable(shard, node) => return Err(why),
+            why = self.until_halted(shard, &replicas) => return Err(why),
         }
         Ok(Some((node, position)))
     }

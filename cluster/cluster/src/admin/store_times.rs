@@ -13,10 +13,11 @@ use stratum_layers::checksum::{self, Checksum};
 use stratum_layers::observe::Observe;
 use stratum_layers::quota::DiskPressure;
 use stratum_layers::time::{self, Time};
-use stratum_net::{Handler, Message, Request};
+use stratum_net::{CallError, Handler, Message, Request};
 use stratum_stack::{Layer, StoredState, Tag};
-use stratum_types::{LogId, Position, wire};
+use stratum_types::{LogId, NodeId, Position, wire};
 
+use super::membership::AreYouThere;
 use crate::Node;
 
 const ANSWER_WAIT: Duration = Duration::from_secs(10);
@@ -57,7 +58,16 @@ impl Node {
         Some((view.position(), Time::stored_in(&view).ok()??))
     }
 
-    /// A node of an older build does not know the request, and is passed over like one with no store.
+    /// This is the last request that `recover` has gained. A blank node does not serve it either.
+    pub(super) async fn runs_earlier_build(&self, node: NodeId) -> bool {
+        let (peers, of_no_shard) = (self.peers(), AskStoreTime(LogId(u32::MAX)));
+        peers.call(node, &AreYouThere, ANSWER_WAIT).await.is_ok()
+            && matches!(
+                peers.call(node, &of_no_shard, ANSWER_WAIT).await,
+                Err(CallError::Unhandled(_))
+            )
+    }
+
     pub(super) async fn store_times(&self, shard: LogId) -> Vec<(Position, WallTime)> {
         let request = AskStoreTime(shard);
         let ask = async |&node| self.peers().call(node, &request, ANSWER_WAIT).await.ok()?;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::Backup;
-use stratum_stack::{Headroom, Priority, Replica, StuckEntry};
+use stratum_stack::{Condition, Headroom, Priority, Replica, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -102,6 +102,11 @@ impl Node {
 }
 
 impl Report {
+    /// Why its replica has halted, if it has.
+    pub fn halt(&self) -> Option<&str> {
+        self.outage.as_deref().filter(|why| why.contains(Condition::HAS_STOPPED))
+    }
+
     /// A mere log server can vouch only for a bare log.
     pub fn is_serving(&self, runs_stack: bool) -> bool {
         self.outage.is_none() && (self.playing.is_some() || !runs_stack)

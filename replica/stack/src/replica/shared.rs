@@ -41,13 +41,15 @@ pub enum Condition {
 impl Condition {
     /// The name of the service that gives a replica the snapshot that it needs.
     pub const SNAPSHOT_SERVICE: &str = "snapshot";
+    /// Other nodes know a replica that has halted by these words.
+    pub const HAS_STOPPED: &str = "has stopped: ";
 
     pub fn view(&self) -> Result<&View, Failure> {
         let state = match self {
             Self::Playing(view) => return Ok(view),
             Self::Loading => "is loading its store".to_owned(),
             Self::NeedsSnapshot(why) => format!("is waiting for a snapshot, since {why}"),
-            Self::Halted(why) => format!("has stopped: {why}"),
+            Self::Halted(why) => format!("{}{why}", Self::HAS_STOPPED),
         };
         Err(FailureKind::Unavailable.because(format!("this replica {state}; try another node")))
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_access::{Grant, Right};
 use stratum_cluster::{AdminError, Node, Purpose, Recovered};
+use stratum_host::WallTime;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_log::{
     Chain, Change, MetaStore, Offset, REGISTER_BYTES_MAX, SegmentNumber, VirtualLog, chain_key,
@@ -467,17 +468,26 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
     })
 }
 
-/// The shard's servers run e51ed8b, which does not know the request, so no seal can be found.
+/// The shard's servers do not answer that request, so no seal can be found.
 pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Result<(), String> {
-    Scene::play(sim, 10, async |scene| scene.recover_beside_an_old_build().await)
+    Scene::play(sim, 10, async |scene| {
+        scene.miss_a_seal_that_no_server_lists().await;
+        let caveats = scene.recover().await.caveats;
+        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
+        assert!(caveats.iter().any(is_told), "{caveats:?}");
+    })
 }
 
-/// The same, and the rows must be there too.
+/// The same, but they run e51ed8b. The operator starts them with this build, and the rows must be there.
 pub fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build(
     sim: &Sim,
 ) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
-        scene.recover_beside_an_old_build().await;
+        scene.miss_a_seal_that_no_server_lists().await;
+        SECOND_FIVE.iter().for_each(|&it| scene.pass_for_an_old_build(it));
+        scene.assert_refused("an earlier build runs on n6, n7, n8, n9, n10.").await;
+        SECOND_FIVE.iter().for_each(|&it| scene.cluster.machine(it).kill());
+        assert_eq!(scene.recover().await.caveats, [""; 0]);
         scene.assert_rows().await;
     })
 }
@@ -492,6 +502,18 @@ impl Message for ListSegments {
 
 impl Request for ListSegments {
     type Reply = Vec<(LogId, SegmentNumber, Summary)>;
+}
+
+/// No earlier build serves it.
+#[derive(Serialize, Deserialize)]
+struct AskStoreTime(LogId);
+
+impl Message for AskStoreTime {
+    const NAME: &'static str = "cluster.store_time";
+}
+
+impl Request for AskStoreTime {
+    type Reply = Option<(Position, WallTime)>;
 }
 
 async fn append_and_trim(log: VirtualLog) {
@@ -845,6 +867,33 @@ pub fn recover_does_not_take_a_local_segments_end_from_a_disk_that_went_back(
         scene.cluster.nodes.iter().for_each(|&node| scene.kill(node));
         scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
         scene.cluster.machine(SECOND_FIVE[0]).lose_power();
+        scene.recover_with_no_reboot_and_assert_kept(id, position).await;
+    })
+}
+
+/// The same, but it is put back while the cluster runs, and copies the later entry.
+pub fn recover_does_not_believe_a_lone_server_that_went_back_and_copied_on(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let (lone, log) =
+            (SECOND_FIVE[0], || scene.node(SECOND_FIVE[0]).log(id).expect("it is there"));
+        let change =
+            |kind: &str| Change { kind: Some(kind.into()), ..Change::because("a test says so") };
+        scene.keep_small(id, change("local")).await;
+        append_and_trim(log()).await;
+        sim.sleep(ms(1000)).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let before = scene.cluster.machine(lone).copy_disk();
+        append_and_trim(log()).await;
+        let grown = Change { servers: Some(SECOND_FIVE[..2].into()), ..change(native::KIND) };
+        log().reconfigure(grown).await.expect("both run");
+        let (position, _) = append(log(), "kept".into()).await.expect("both run");
+        log().reconfigure(Change::because("a test says so")).await.expect("both run");
+        scene.cluster.machine(lone).restore_disk(&before);
+        scene.cluster.machine(lone).lose_power();
+        sim.sleep(ms(10_000)).await;
         scene.recover_with_no_reboot_and_assert_kept(id, position).await;
     })
 }
@@ -1522,6 +1571,190 @@ pub fn recover_takes_no_store_for_sound_whose_node_has_started_again(
     })
 }
 
+/// The same, but both stores are behind the trim point, so neither is asked for a digest.
+pub fn recover_takes_no_trimmed_store_for_sound_whose_node_has_started_again(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.retry_a_damaged_store_while_a_sound_one_is_away().await;
+        let log = scene.node(SECOND_FIVE[4]).log(SHARD).expect("it is open");
+        log.trim(log.chain().live().start).await.expect("it was sealed");
+        drop(log);
+        scene.cluster.release_all();
+        let slow = scene.cluster.machine(SECOND_FIVE[0]);
+        let restarting = async {
+            sim.next_mark("recover.play_out_begun").await;
+            slow.pause();
+            sim.sleep(ms(1000)).await;
+            scene.cluster.machine(SECOND_FIVE[4]).kill();
+            // It has opened its store by then, and has not tried it again.
+            sim.sleep(ms(1000)).await;
+            slow.resume();
+        };
+        futures::join!(scene.recover(), restarting);
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Only the replica starts over, since its disk fails and works again. It does so once more when it is
+/// asked again for the digest that it did not give.
+pub fn recover_takes_no_store_for_sound_whose_replica_has_started_over(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.damage_the_further_store(true).await;
+        scene.cluster.release_all();
+        let [slow, driver] = [SECOND_FIVE[0], MEMBERS[0]].map(|it| scene.cluster.machine(it));
+        let failing = async {
+            sim.next_mark("stack.store_retried").await;
+            // Until the other shard has been recovered.
+            sim.sleep(ms(15_000)).await;
+            for _ in 0..2 {
+                sim.next_mark("recover.play_out_begun").await;
+                slow.pause();
+                sim.sleep(ms(3200)).await;
+                scene.fail_store(SECOND_FIVE[4], Fault::Disk);
+                sim.next_mark("cluster.replica_healed").await;
+                sim.sleep(ms(500)).await;
+                slow.resume();
+                sim.next_mark("recover.played_out").await;
+                // It is tried again meanwhile.
+                driver.pause();
+                sim.sleep(ms(2500)).await;
+                driver.resume();
+            }
+        };
+        futures::join!(scene.assert_refused_and_keep(SECOND_FIVE[0]), failing);
+        scene.recover_without_the_new_rows().await;
+    })
+}
+
+/// Two stores are left, and nothing has noticed the stray row. Just as the right one has played, its
+/// node is paused, or restarts, or its replica halts for its disk. Or it has halted for good.
+pub fn recover_does_not_pass_over_a_store_that_gives_no_digest(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.let_the_last_store_differ().await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let (right, machine) = (SECOND_FIVE[3], scene.cluster.machine(SECOND_FIVE[3]));
+        let silencing = async {
+            if sim.seed() % 4 == 3 {
+                return scene.fail_store(right, Fault::Fatal);
+            }
+            sim.next_mark("recover.digests_asked").await;
+            // By then the other shard has been recovered.
+            sim.sleep(ms(20_000)).await;
+            sim.next_mark("recover.digests_asked").await;
+            match sim.seed() % 4 {
+                0 => machine.pause(),
+                1 => machine.kill(),
+                _ => scene.fail_store(right, Fault::Disk),
+            }
+            sim.sleep(ms(3500)).await;
+            machine.resume();
+        };
+        futures::join!(scene.assert_refused("nothing shows which store is right"), silencing);
+        machine.kill();
+        scene.replace_file(SECOND_FIVE[4], "store-s1", &DiskCopy::default());
+        scene.recover().await;
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Both stores have met damage since an audit. An earlier build would give its digest from that audit.
+pub fn recover_compares_no_stores_of_an_earlier_build(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        scene.node(MEMBERS[0]).verify().await;
+        scene.lose_three_and_damage_the_last();
+        scene.report_damage(SECOND_FIVE[0]);
+        scene.pass_for_an_old_build(SECOND_FIVE[4]);
+        let before = scene.node(MEMBERS[0]).chain(SHARD).await.expect("it is known").live().start;
+        scene.assert_refused("an earlier build runs on n10.").await;
+        let after = scene.node(MEMBERS[0]).chain(SHARD).await.expect("it is known").live().start;
+        assert_eq!(after, before);
+        scene.cluster.machine(SECOND_FIVE[4]).kill();
+        scene.assert_refused_and_keep(SECOND_FIVE[0]).await;
+        scene.recover().await;
+        scene.assert_no_stray_row().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// It will take no copy. Four stores agree.
+pub fn recover_soon_names_a_replica_that_has_halted(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.lose_log(it));
+        sim.sleep(ms(2000)).await;
+        scene.fail_store(SECOND_FIVE[0], Fault::Fatal);
+        scene.assert_refused("n6 says: this replica has stopped").await;
+        scene.cluster.machine(SECOND_FIVE[0]).kill();
+        scene.recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// The block goes bad once the store has given its digest.
+pub fn recover_soon_says_that_a_block_has_gone_bad_since_it_was_read(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let last = SECOND_FIVE[4];
+        SECOND_FIVE[..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let decaying = async {
+            let log = scene.node(last).log(SHARD).expect("it is open");
+            while log.trimmed().0 < 1_000_000 {
+                sim.sleep(ms(1) / 10).await;
+            }
+            scene.replica(last).layer::<Inspector>().expect("every stack has it").plant_bad_block();
+        };
+        futures::join!(scene.assert_refused("of n10, which cannot read all of itself"), decaying);
+        scene.assert_rows().await;
+        scene.replace_file(last, "store-s1", &DiskCopy::default());
+        scene.recover().await;
+    })
+}
+
+/// The log was never trimmed, and has lost its end. The nodes with no store play the rest, and so
+/// seem sound. The operator has kept a store that has met damage, and has all the rows.
+pub fn recover_does_not_replace_the_store_that_was_kept_by_an_emptied_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play_with(
+        sim,
+        5,
+        |it| it.trim.flush_every = ms(3_600_000),
+        async |scene| {
+            let kept = MEMBERS[4];
+            let log = |node| scene.node(node).log(SHARD).expect("it is open");
+            scene.write_to(SHARD, kept, "early", 3).await;
+            sim.sleep(ms(1000)).await;
+            let old = scene.cluster.machine(kept).copy_disk();
+            let name = scene.write_to(SHARD, kept, "late", 1).await;
+            scene.report_damage(kept);
+            MEMBERS[..4].iter().for_each(|&it| scene.kill(it));
+            // Until the store bears the mark.
+            sim.sleep(ms(1000)).await;
+            assert_eq!(log(kept).trimmed(), Position::ZERO);
+            MEMBERS[..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+            let disk = scene.cluster.machine(kept).copy_disk();
+            scene
+                .cluster
+                .machine(kept)
+                .restore_disk(&disk.with_files_of(&old, |it| it.starts_with("log")));
+            scene.cluster.release_all();
+            scene.assert_refused("One store has later entries: that of n5").await;
+            scene.system.digests.lock().clear();
+            scene.replace_file(kept, "store-s1", &DiskCopy::default());
+            scene.recover().await;
+            assert_eq!(scene.rows_once_caught_up(kept, SHARD, &name).await, Some(0));
+        },
+    )
+}
+
 /// As if a `recover` had died between trimming the log and having a store skip the gap.
 pub fn recover_prefers_a_sound_store_though_the_log_is_trimmed_past_all(
     sim: &Sim,
@@ -2187,8 +2420,7 @@ impl Scene {
         self.write_ballast("early".into()).await;
     }
 
-    /// It must name those nodes.
-    async fn recover_beside_an_old_build(&self) {
+    async fn miss_a_seal_that_no_server_lists(&self) {
         self.move_and_write_unknown_to_two_members().await;
         let sealed =
             self.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
@@ -2199,9 +2431,19 @@ impl Scene {
             // It takes the place of the node's own, and then none is left.
             drop(self.node(node).peers().serve(|_, ListSegments(_), _| {}));
         }
-        let caveats = self.recover().await.caveats;
-        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
-        assert!(caveats.iter().any(is_told), "{caveats:?}");
+    }
+
+    /// Until it starts again.
+    fn pass_for_an_old_build(&self, node: NodeId) {
+        drop(self.node(node).peers().serve(|_, AskStoreTime(_), _| {}));
+    }
+
+    async fn assert_refused(&self, words: &str) {
+        let sim = &self.cluster.sim;
+        sim.sleep(ms(5000)).await;
+        let outcome = sim.host().timeout(ms(300_000), self.node(MEMBERS[0]).recover()).await;
+        let why = outcome.expect("it ends").expect_err("it must refuse").to_string();
+        assert!(why.contains(words), "{why}");
     }
 
     /// Of the second five, and not the one that takes the writes.
@@ -2428,8 +2670,12 @@ impl Scene {
     }
 
     fn report_damage(&self, node: NodeId) {
+        self.fail_store(node, Fault::Damaged);
+    }
+
+    fn fail_store(&self, node: NodeId, fault: fn(String) -> Fault) {
         let inspector = self.replica(node).layer::<Inspector>().expect("every stack has it");
-        inspector.context.report(Fault::Damaged("a test says so".into()));
+        inspector.context.report(fault("a test says so".into()));
     }
 
     async fn assert_no_stray_row(&self) {

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use stratum_cluster::backup::{Backups, Destination, Plan};
-use stratum_cluster::{Node, Verification};
+use stratum_cluster::{LayerSettings, Node, Verification};
 use stratum_host::Host;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_log::{MetaStore, Version};
@@ -290,8 +290,18 @@ impl Archive for SlowArchive {
 
 impl Scene {
     pub fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
+        Self::play_with(sim, nodes, |_| {}, story)
+    }
+
+    pub fn play_with(
+        sim: &Sim,
+        nodes: usize,
+        tune: fn(&mut LayerSettings),
+        story: impl AsyncFnOnce(Self),
+    ) -> Result<(), String> {
         sim.try_run(async {
-            let drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
+            let mut drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
+            tune(&mut drawn.layers);
             let system = Arc::new(StackSystem { hazard: Hazard::Amnesia, ..drawn });
             let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
             system.found(&cluster).await;

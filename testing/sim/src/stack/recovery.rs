@@ -882,7 +882,6 @@ pub fn recover_does_not_believe_a_lone_server_that_went_back_and_copied_on(
         let change =
             |kind: &str| Change { kind: Some(kind.into()), ..Change::because("a test says so") };
         scene.keep_small(id, change("local")).await;
-        append_and_trim(log()).await;
         sim.sleep(ms(1000)).await;
         MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
         let before = scene.cluster.machine(lone).copy_disk();
@@ -1610,16 +1609,18 @@ pub fn recover_takes_no_store_for_sound_whose_replica_has_started_over(
             sim.next_mark("stack.store_retried").await;
             // Until the other shard has been recovered.
             sim.sleep(ms(15_000)).await;
+            sim.delay(&SECOND_FIVE[4].to_string(), &MEMBERS[0].to_string(), ms(40));
             for _ in 0..2 {
                 sim.next_mark("recover.play_out_begun").await;
                 slow.pause();
-                sim.sleep(ms(3200)).await;
+                sim.sleep(ms(3300)).await;
                 scene.fail_store(SECOND_FIVE[4], Fault::Disk);
                 sim.next_mark("cluster.replica_healed").await;
                 sim.sleep(ms(500)).await;
                 slow.resume();
                 sim.next_mark("recover.played_out").await;
-                // It is tried again meanwhile.
+                // Its report is on the way, and it is tried again before that is read.
+                sim.sleep(ms(20)).await;
                 driver.pause();
                 sim.sleep(ms(2500)).await;
                 driver.resume();

@@ -278,8 +278,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
-- [`recover` chose a store with a bad block that nobody had met (partly open)](bug-new-recover-chose-a-bad-block.md)
+- [`recover` chose a store with a bad block that nobody had met](bug-new-recover-chose-a-bad-block.md)
 - [`recover` did not compare the stores that seemed sound](bug-new-recover-did-not-compare-stores.md)
+- [`recover` passed over the right store, which gave no digest](bug-new-recover-passed-over-a-silent-store.md)
+- [`recover` chose an emptied node over the store that was kept](bug-new-recover-chose-an-emptied-node.md)
+- [`recover` went on beside nodes of an earlier build](bug-new-recover-beside-an-earlier-build.md)
+- [`recover` waited for an hour for copies that nobody would take](bug-new-recover-waited-for-an-hour.md)
 - [`recover` left a hole in a bare log, and said that it served](bug-new-recover-left-a-hole.md)
 - [`recover` trimmed a healthy log on the word of another history](bug-new-recover-repeated-a-foreign-trim.md)
 - [`recover` believed a lone server whose disk had gone back](bug-new-recover-believed-a-lone-server.md)

@@ -19,7 +19,7 @@ A run of whole nodes also ended if `recover` failed or warned, as 18 of 58 did. 
 Five or six nodes, of which up to three ran e51ed8b, took much the same faults under writes, new tables, splits and moves. With `rollbacks_tolerated = 0` the checks found lost tables in the first run.
 Otherwise no read was wrong in seven runs of 100 to 330 s. Four ended with every acknowledged write read back. The other three ended unhealthy after `recover`, and were not read back:
 
-- In two, the replicas of e51ed8b stopped at [a field that a recovery writes](bug-new-etcd-watch-crossed-a-loss.md#cost), and `recover` had not ended after 120 s. The runbook now says to finish an upgrade first.
+- In two, the replicas of e51ed8b stopped at [a field that a recovery writes](bug-new-etcd-watch-crossed-a-loss.md#cost), and `recover` had not ended after 120 s. It now [refuses to begin beside them](bug-new-recover-beside-an-earlier-build.md).
 - In one, [a split began meanwhile](bug-new-split-during-recovery.md).
 
 ## What reading found

@@ -14,10 +14,10 @@ If a store that gave no digest is chosen all the same, `recover` has it audited 
 `recover_passes_over_a_store_with_a_bad_block` and `recover_soon_says_that_the_last_store_has_a_bad_block` failed without the fix. The script that first showed it passes, and is gone.
 
 ## Cost
-One more read of each store while the shard is down, and about 6 s for each best store on a node of an earlier build, which gives no digest.
+One more read of each store while the shard is down.
 
 ## What is left
-Only read: a block that goes bad after it was read, and before the others have their copies, still makes `recover` wait. Status names it: move that store away, and recover again.
+A block that goes bad after it was read, and before the others have their copies, still made `recover` wait. [That is mended](bug-new-recover-waited-for-an-hour.md).
 
 ## Attacked
 By a helper who wrote none of it, in the simulator only, with a stray row in the store that wins a tie. That showed that [the stores were not compared](bug-new-recover-did-not-compare-stores.md).

@@ -18,10 +18,10 @@ Every store digested itself, but `recover` asked only the chosen one, and only t
 `recover` waits for the slowest of those digests, not only for one. A shard whose last two stores differ stays down until the operator chooses.
 
 ## What is left
-A store that is alone at its position has nothing to be compared with. Nor has one whose rivals run an earlier build, or are behind the trim point.
+A store that is alone at its position has nothing to be compared with. Nor has one whose rivals are behind the trim point.
 
 ## Attacked
 Run, on five processes under load on all three databases, three of which lost their disks: 17 recoveries, with restarts, a snapshot, splits, drops, TTLs, the checksum layer off, a survivor of 0554a2cf, and folders of
 e51ed8b. None was refused or lost a write. With a survivor that still ran e51ed8b, whose replica [stops at a recovered store](../docs/runbook.md), the command had not ended after 100 s, as before this fix.
 With a forged row in one of two stores it refused after 82 s, and its advice kept the right row. The eleven defect scripts that call `recover` pass.
-Only read: a store that gives no digest has no vote. So if the right one of two falls silent or restarts while it digests, in any attempt of the minute for which a refusal is retried, the other still wins, and nothing says so.
+Read, and since mended: [a store that gave no digest had no vote](bug-new-recover-passed-over-a-silent-store.md).

@@ -23,7 +23,8 @@ A `recover` that fails now gives the caveats that it had found, since a repeat w
 
 ## Tests
 `recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it` and `recover_repeats_a_trim_that_no_map_knows_of` failed without the fix on each of four seeds.
-`recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed` is the third way. 1,500 random scenes now all end healthy, one of them after the trim that it was told to make, and none was trimmed further than a client had asked, unless `recover` gave a caveat.
+`recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed` is the third way. It fails on 24 of 32 seeds without the fix, three of its own four among them, and on the same 24 if only the first entry is not asked for. On the others the entry is not lost.
+1,500 random scenes now all end healthy, one of them after the trim that it was told to make, and none was trimmed further than a client had asked, unless `recover` gave a caveat.
 On real processes the command now exits with 1, and the trim that it names heals the log.
 
 ## Cost

@@ -8,16 +8,15 @@ and the command gave no warning.
 A node of e51ed8b [cannot list its segments](bug-new-recover-loses-a-moved-log.md#cost), and was passed over like one that has none. So was one that answered too late.
 
 ## Fix
-The command names those nodes, and says what may be left out. **The rows are still lost**, as they are with e51ed8b's own `recover`. Only a newer build on those nodes can find them.
-
-It could refuse to go on instead. That was not done: it would keep a whole cluster down until its upgrade is finished, for a seal that most likely was not missed.
+The command names the nodes that did not list their segments, and says what may be left out. That did not save the rows, which only a newer build on those nodes can find.
+So it now [refuses to go on beside an earlier build](bug-new-recover-beside-an-earlier-build.md). The warning is left for a node that answers too late.
 
 ## Tests
-`recover_names_the_nodes_that_do_not_list_their_segments` failed without the fix on each of 32 seeds, and passes on those.
-`recover_finds_the_unflushed_rows_on_servers_of_an_old_build` is the same scene, but demands the rows too. It fails on each of eight seeds, and is expected to.
+`recover_names_the_nodes_that_do_not_list_their_segments` failed without the warning on each of 32 seeds, and passes on those.
+`recover_finds_the_unflushed_rows_on_servers_of_an_old_build` is the same scene, but demands the rows too. It was expected to fail until `recover` refused.
 
 ## Cost
-In a cluster of mixed builds, a `recover` that rebuilds the MetaStore gives that warning even if nothing is left out.
+A `recover` that rebuilds the MetaStore beside a slow node gives that warning even if nothing is left out.
 
 ## Attacked
 By no other helper.

@@ -42,7 +42,7 @@ Entries that only a store that has met damage still has are given up for a sound
 Each store that awaits an audit is read whole. If nothing shows which is right, the shard stays down until an operator chooses, even if one of two cannot be read at all. A skip is now refused for a damaged store that has applied the entry even before that store is tried again.
 
 ## What is left
-Only read: a node of an earlier build makes no such digest, so `recover` refuses. But if the shard's last entry was an audit, it answers with its digest from before the damage, and may pass for alike. A caveat still says that the store had met damage.
+Only read: a node of an earlier build makes no such digest. If the shard's last entry was an audit, it answered with its digest from before the damage, and could pass for alike. `recover` now [refuses beside such a node](bug-new-recover-beside-an-earlier-build.md).
 
 ## Attacked
 The first fix, by a helper who wrote none of it. What it found is mended above. Run in the simulator, on four seeds each: the sound store's node missed three writes, the damaged store has them, and three disks are lost. `recover` ended every time.
@@ -55,7 +55,7 @@ Only read: the chosen node trims the log to the gap before it skips it. If it di
 
 The comparison of stores, by another helper who wrote none of it:
 - Run, and mended: [a restart made a damaged store pass for sound](bug-new-recover-missed-a-restart.md). In that scene too, doing as the refusal says ends it.
-- Only read: if the log is not trimmed at all but has a hole, the nodes that the operator has emptied play it up to there. They are sound, so one of them is chosen over the store that was kept, with the caveat.
+- Read, and since run: if the log is not trimmed at all but has a hole, [an emptied node was chosen over the store that was kept](bug-new-recover-chose-an-emptied-node.md).
 
 **That helper checked the two replaced tests**, by reading them beside the old ones. `recover_says_that_it_took_a_damaged_store_over_an_old_one` keeps its faults and assertions, and demands a refusal first, so it is stricter.
 `recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ` is stricter about the data: no store may be replaced, and every row must be there. It asks less in one way, since an operator now chooses.

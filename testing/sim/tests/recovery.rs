@@ -25,8 +25,6 @@ stories!(
     recover_replaces_neither_of_two_stores_that_await_an_audit_and_differ,
     recover_finds_the_two_that_agree_of_three_stores_that_await_an_audit,
     recover_takes_no_store_for_sound_whose_report_is_late,
-    recover_takes_no_store_for_sound_whose_node_has_started_again,
-    recover_takes_no_trimmed_store_for_sound_whose_node_has_started_again,
     recover_takes_no_store_for_sound_whose_replica_has_started_over,
     recover_does_not_pass_over_a_store_that_gives_no_digest,
     recover_compares_no_stores_of_an_earlier_build,
@@ -106,6 +104,19 @@ stories!(
     a_store_that_cannot_be_opened_is_replaced,
     a_replica_with_no_room_for_its_store_is_replaced,
 );
+
+/// In the first scene a missing digest gives it away too.
+#[test]
+fn recover_takes_no_store_for_sound_whose_node_has_started_again() {
+    use stratum_sim::stack::recovery as stories;
+    for story in [
+        stories::recover_takes_no_store_for_sound_whose_node_has_started_again,
+        stories::recover_takes_no_trimmed_store_for_sound_whose_node_has_started_again,
+    ] {
+        let report = runner::run(story, 0..4, 2, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    }
+}
 
 /// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`. It fails only after `recover` has
 /// said what it left out.

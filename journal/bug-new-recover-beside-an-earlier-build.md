@@ -21,7 +21,8 @@ A node is taken for an earlier build if it says that it is there, and does not s
 So did `recover_finds_the_unflushed_rows_on_servers_of_an_old_build`, which was expected to fail. It has the same faults and seeds, and still demands every row. It demanded those of servers that cannot list them, which no `recover` can do.
 Now it demands the refusal, restarts the servers on this build as that says, and demands that there is no warning. The old warning is still demanded by `recover_names_the_nodes_that_do_not_list_their_segments`.
 
-REAL
+On five real processes, once each, three disks were lost. With a survivor on e51ed8b, 6a16fc57's `recover` had not ended after 130 s, and this one refused after 20 s. With an emptied node on e51ed8b it refused after 83 s.
+After a restart of that node on this build, both went on with every row.
 
 ## Cost
 No message changed. A cluster that loses its MetaStore in the middle of an upgrade stays down until the upgrade is finished, or the other nodes are stopped. It used to go on, most often with nothing lost.

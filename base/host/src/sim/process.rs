@@ -107,6 +107,7 @@ impl Machine for Process {
         let mut world = self.world.lock();
         if world.is_alive(self.id) {
             *world.marks.entry(path).or_default() += 1;
+            *world.machines[self.id.machine].marks.entry(path).or_default() += 1;
             for (_, waiter) in world.mark_waiters.extract_if(.., |(awaited, _)| *awaited == path) {
                 let _may_have_left = waiter.send(self.id.machine);
             }

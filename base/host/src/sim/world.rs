@@ -59,6 +59,7 @@ pub(super) struct MachineState {
     pub drive: Drive,
     /// They die with the power, and stay when the disk is changed.
     pub watermarks: BTreeMap<String, Watermark>,
+    pub marks: BTreeMap<&'static str, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +113,7 @@ impl World {
                 clock: Clock::new(self.now, uptime),
                 drive: Drive::default(),
                 watermarks: BTreeMap::new(),
+                marks: BTreeMap::new(),
             });
             self.machines.len() - 1
         })

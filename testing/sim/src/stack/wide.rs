@@ -1,9 +1,12 @@
 //! Shards with a replica on each of twenty nodes, most of which come to need a snapshot at once.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use stratum_types::NodeId;
 
 use super::StackSystem;
+use super::inspector::Inspector;
 use crate::cluster::RECOVERY_TIME_MAX;
 use crate::faults::USUAL_LATENCY;
 use crate::meta::site::GROUP;
@@ -55,18 +58,28 @@ impl StackSystem {
         cluster.expect_progress("the log is trimmed past those who are away", kept).await;
 
         let counts = || ["snapshot.transfer_failed", "checksum.diverged"].map(|it| sim.marked(it));
-        let [failed_before, diverged_before] = counts();
+        let strayed = BTreeSet::from_iter(staying.iter().filter(|&&it| self.has_stray_row(it)));
+        let refusals = |&&donor| cluster.machine(donor).marked("checksum.copy_refused");
+        let ([failed_before, diverged_before], refused_before) =
+            (counts(), strayed.iter().map(refusals).sum::<u64>());
         staying.iter().for_each(|&it| cluster.machine(it).set_disk_latency(ms(50)..ms(150)));
         cluster.release_all();
         cluster.expect_health("after many returned at once").await;
         staying.iter().for_each(|&it| cluster.machine(it).set_disk_latency(USUAL_LATENCY));
-        // The audits may find that a donor diverged earlier, and its snapshot is rightly refused.
+        // The audits may find that a donor diverged earlier. Until a majority is back they cannot
+        // outvote it, but it refuses its own snapshot, since no other replica has its digest.
+        let refused = strayed.iter().map(refusals).sum::<u64>() - refused_before;
         let [failed, diverged] = counts();
         assert!(
-            failed == failed_before || diverged > diverged_before,
+            failed - failed_before <= refused || diverged > diverged_before,
             "OneTransferEach: {} failed, with no fault",
-            failed - failed_before
+            failed - failed_before - refused
         );
         sim.host().mark("wide.caught_up");
+    }
+
+    fn has_stray_row(&self, node: NodeId) -> bool {
+        let has_it = |shard| self.stage.replica(node, shard)?.layer::<Inspector>()?.has_stray_row();
+        self.stage.known_shards().into_iter().any(|shard| has_it(shard) == Some(true))
     }
 }

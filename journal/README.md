@@ -103,7 +103,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`testing/promises/room.py` filled a disk under a compaction](replaced-scene-of-room.md)
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The simulation planted a stray row in a store that could take none](replaced-stray-row-on-a-failing-disk.md)
-- [Seed 96000384 of `wide` fails (open)](wide-seed-96000384.md)
+- [The simulation `wide` took a rightly refused snapshot for a failed one](replaced-check-of-wide.md)
+- [The simulator's changes from 0554a2cf to 6a16fc57 left its checks as strict](simulator-changes-checked.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
 - [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)
 
@@ -276,6 +277,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` believed servers that were still copying a segment](bug-new-recover-sure-of-a-wrong-end.md)
 - [`recover` counted a lost server as a witness, because a segment had left it out](bug-new-recover-counted-a-lost-server.md)
 - [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
+- [`recover` looked for lost segments only at its first try](bug-new-recover-looked-only-once.md)
+- [`recover` took a saved map from a recovery that had been given up](bug-new-map-of-a-recent-recovery.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)
 - [`recover` chose a store with a bad block that nobody had met (partly open)](bug-new-recover-chose-a-bad-block.md)

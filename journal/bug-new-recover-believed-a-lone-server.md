@@ -21,3 +21,4 @@ Only read: a server that was put back while the cluster still ran may have copie
 
 ## Attacked
 Only read, by a helper who wrote none of it, and nothing more was found. The rule only takes a witness away, so it can add a doubt and no wrong certainty.
+Another ran [random scenes](bug-new-recover-counted-a-lost-server.md#attacked), some with a local log whose server was put back, and no entry moved unsaid.

@@ -25,3 +25,4 @@ Only read: a replica also starts over when its store's disk has failed and works
 
 ## Attacked
 Only read, by a helper who wrote none of it, and nothing more was found. The check comes before the digest is asked for, and its failure is retried for a minute.
+Another ran 120 seeds of a scene that is not kept. The damaged store's node was killed three times at random during the choice, while another was paused. On 90 the log was trimmed past every store. The damage never spread.

@@ -19,3 +19,4 @@ No message changed. A lost trim is not repeated if the only servers that show it
 
 ## Attacked
 Only read, by a helper who wrote none of it, and nothing more was found. The trim is never further than before this mend, nor past the end of an ended segment.
+Another ran [random scenes](bug-new-recover-counted-a-lost-server.md#attacked) with trims that no map knew of. None trimmed too far, or left a hole unnamed. They had only one history.

@@ -20,4 +20,5 @@ It could refuse to go on instead. That was not done: it would keep a whole clust
 In a cluster of mixed builds, a `recover` that rebuilds the MetaStore gives that warning even if nothing is left out.
 
 ## Attacked
-By no other helper.
+By a helper who wrote none of it. **Broken, and mended:** servers that were down or paused were still passed over, and [a repeat did not look again](bug-new-recover-looked-only-once.md).
+On ten real processes, with the five servers on e51ed8b, the command named them. Their stores were this build's, so it then failed on those, and the loss was not seen again.

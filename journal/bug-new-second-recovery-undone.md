@@ -26,7 +26,7 @@ After `recover` the MetaStore's term, which status and `meta_term` show, is abou
 By its author's [random scenes](attacking-the-meta-store.md), which had not found the bug, and by another helper.
 
 - **Broken, and mended.** `recover` leaves out saved maps from before an earlier rebuilding, and told them by their billions. A leap by the clock may end just short of a billion, so a map of the present history could be left out.
-  Now the distance counts. `copies_of_one_history_all_count` was seen to fail. That mend was not attacked in turn.
+  Now the distance counts. `copies_of_one_history_all_count` was seen to fail. Another helper [broke that mend](bug-new-map-of-a-recent-recovery.md), and the distance is now shorter.
 - **A clock that was ahead at the first recovery** puts a second that knows nothing of it below it every time, and not half the time. When members of the first return, their store replaces the second's.
   `an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one` is expected to fail. No fix was found: nothing but the clock orders two recoveries that know nothing of each other.
   With the first's disks gone, the second store never became healthy on 2 of 10 seeds of a scene that is not kept. Its nodes had been restarted one by one, and all still named the first's leader.

@@ -83,6 +83,8 @@ stories!(
     a_shard_whose_chain_fills_during_a_split_comes_back,
     recover_says_where_it_had_to_guess_a_position,
     recover_names_the_nodes_that_do_not_list_their_segments,
+    recover_finds_the_rows_on_servers_that_were_away_at_its_first_try,
+    recover_takes_no_map_from_a_recovery_that_was_soon_given_up,
     recover_names_a_stray_store_that_cannot_be_opened,
     recover_does_not_wait_for_a_store_in_quarantine,
     recover_passes_over_no_node_that_is_slow_to_list_its_stores,

@@ -27,7 +27,9 @@ use stratum_loglets::storage::Summary;
 use stratum_net::{CallError, Handler, Message, Request};
 use stratum_types::{Incarnation, LogId, NodeId, Position};
 
+use super::recovery::check_most_run;
 use super::store_times::stamp_of;
+use super::{AdminError, unavailable};
 use crate::map::{Key, to_json};
 use crate::placement::{COPIES, majority, union};
 use crate::{Node, Purpose};
@@ -47,6 +49,15 @@ const EARLIER_INCARNATIONS_MAX: usize = 4;
 type Held = BTreeMap<NodeId, Summary>;
 /// Of each segment of one log.
 pub(super) type Copies = BTreeMap<SegmentNumber, Held>;
+
+/// What came of asking every node for its segments.
+struct Survey {
+    found: BTreeMap<LogId, Copies>,
+    /// They run, and yet did not say.
+    unheard: Vec<NodeId>,
+    /// With those, and the empty ones.
+    running: BTreeSet<NodeId>,
+}
 
 /// Where a segment ended.
 struct End {
@@ -120,16 +131,19 @@ impl Node {
     /// Amends the registers that the MetaStore is about to be rebuilt from, and returns what the
     /// operator must know of that. The servers of what is found become replicas, since those that
     /// the records name may be gone.
+    ///
+    /// It fails unless most servers of each log have answered. That log could not be sealed anyway,
+    /// and a repeat that finds the MetaStore rebuilt would not look at what they hold.
     pub(super) async fn add_lost_segments(
         &self,
         registers: &mut BTreeMap<String, Versioned>,
         shards: Vec<LogId>,
-    ) -> Vec<String> {
+    ) -> Result<Vec<String>, AdminError> {
         let (map, mut caveats) = (self.map_of(registers), Vec::new());
         let live = |shard| Some((shard, map.chains.get(&shard)?.live().number));
-        let logs = shards.into_iter().filter_map(live);
+        let logs = shards.iter().copied().filter_map(live);
         let recent = Vec::from_iter(map.chains.values().map(|chain| chain.live().clone()));
-        let (found, unheard) = self.survey_copies(logs.collect()).await;
+        let Survey { found, unheard, running } = self.survey_copies(logs.collect()).await;
         if !unheard.is_empty() {
             caveats.push(format!(
                 "{} did not list their segments, being slow or of an earlier build. If no map had \
@@ -156,7 +170,12 @@ impl Node {
             registers.entry(Key::Shard(shard).to_string()).or_default().value = to_json(&record);
             registers.entry(Key::Chain(shard).to_string()).or_default().value = chain.encode();
         }
-        caveats
+        let amended = self.map_of(registers);
+        for (shard, chain) in amended.chains.iter().filter(|it| shards.contains(it.0)) {
+            check_most_run(chain, |node| !running.contains(&node))
+                .map_err(|why| unavailable(format!("{shard}: {why}")))?;
+        }
+        Ok(caveats)
     }
 
     /// What the nodes hold of each log, from that segment on.
@@ -164,17 +183,13 @@ impl Node {
         &self,
         logs: Vec<(LogId, SegmentNumber)>,
     ) -> BTreeMap<LogId, Copies> {
-        self.survey_copies(logs).await.0
+        self.survey_copies(logs).await.found
     }
 
-    /// The same, and the nodes that run and yet did not say.
-    async fn survey_copies(
-        &self,
-        logs: Vec<(LogId, SegmentNumber)>,
-    ) -> (BTreeMap<LogId, Copies>, Vec<NodeId>) {
+    async fn survey_copies(&self, logs: Vec<(LogId, SegmentNumber)>) -> Survey {
         let (request, mut found) = (ListSegments(logs), BTreeMap::<_, Copies>::new());
         let ask = async |&node| (node, self.peers().call(node, &request, ANSWER_WAIT).await);
-        let mut unheard = Vec::new();
+        let (mut unheard, mut running) = (Vec::new(), BTreeSet::new());
         for (node, held) in join_all(self.all_nodes().await.iter().map(ask)).await {
             // A blank node does not serve the request either, but it is not sound and holds nothing.
             if let Err(CallError::Unhandled(_) | CallError::TimedOut(_)) = held
@@ -184,11 +199,14 @@ impl Node {
             {
                 unheard.push(node);
             }
+            if matches!(held, Ok(_) | Err(CallError::Unhandled(_))) || unheard.contains(&node) {
+                running.insert(node);
+            }
             for (log, number, summary) in held.into_iter().flatten() {
                 found.entry(log).or_default().entry(number).or_default().insert(node, summary);
             }
         }
-        (found, unheard)
+        Survey { found, unheard, running }
     }
 
     /// `known` with all of `copies` that can be placed, and then an empty segment on the servers

@@ -214,7 +214,8 @@ impl Node {
         gaps.extend(
             self.add_planned_children(&mut registers).into_iter().map(|it| (it, self.gap())),
         );
-        let caveats = self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await;
+        let caveats =
+            self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await?;
         // A repeat would not find them again.
         caveats.iter().for_each(|caveat| tracing::error!("{caveat}"));
         for (&shard, &gap) in &*gaps {
@@ -382,15 +383,8 @@ impl Node {
         let mut register = self.meta().read(&key).await.map_err(unavailable)?;
         loop {
             let chain = doubted(&register, gap)?;
-            let servers = &chain.live().config.servers;
-            let absent = servers.iter().filter(|&&node| self.peers().health(node).is_down());
-            let absent: Vec<_> = absent.map(NodeId::to_string).collect();
-            if !absent.is_empty() && absent.len() * 2 >= servers.len() {
-                let absent = absent.join(", ");
-                let why =
-                    format!("most log servers must run; start more of {absent}, if only empty");
-                return Err(unavailable(why));
-            }
+            check_most_run(&chain, |node| self.peers().health(node).is_down())
+                .map_err(unavailable)?;
             let swapped = self.meta().swap(&key, register.version, chain.encode()).await;
             match swapped.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(()),
@@ -412,6 +406,19 @@ impl Node {
             }
         }
     }
+}
+
+pub(super) fn check_most_run(
+    chain: &Chain,
+    is_absent: impl Fn(NodeId) -> bool,
+) -> Result<(), String> {
+    let servers = &chain.live().config.servers;
+    let absent = Vec::from_iter(servers.iter().filter(|&&it| is_absent(it)).map(NodeId::to_string));
+    if !absent.is_empty() && absent.len() * 2 >= servers.len() {
+        let absent = absent.join(", ");
+        return Err(format!("most log servers must run; start more of {absent}, if only empty"));
+    }
+    Ok(())
 }
 
 fn doubted(register: &Versioned, gap: u64) -> Result<Chain, AdminError> {

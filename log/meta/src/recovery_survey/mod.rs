@@ -17,7 +17,6 @@ use stratum_net::{CallError, Handler, Lane, Peers};
 use stratum_types::{ClusterId, NodeId};
 
 use self::digests::{BriefProbe, ReadValues, Values};
-use self::rebuild::LEAP;
 use self::surviving_state::SurvivingState;
 use crate::MEMBERS_MAX;
 use crate::client::{Client, Watches};
@@ -25,6 +24,10 @@ use crate::member::{MemberSlot, Occupancy, Standing};
 use crate::protocol::request;
 use crate::raft::MemberId;
 use crate::reach::Reach;
+
+/// A copy whose versions are further behind is of an earlier rebuild, or too old to add anything. Two
+/// rebuilds that know nothing of each other are this far apart for each second between them.
+const WRITES_MISSED_MAX: u64 = 1_000_000;
 
 /// What the first release asks and answers, in place of a [`BriefProbe`].
 #[derive(Serialize, Deserialize)]
@@ -191,8 +194,11 @@ impl RecoverySurvey {
 /// out, since what that rebuild lost may have been made anew, at a lower version.
 fn newest_of(copies: &[&BTreeMap<String, Versioned>]) -> BTreeMap<String, Versioned> {
     let top = |copy: &BTreeMap<_, Versioned>| copy.values().map(|it| it.version.0).max();
-    let least =
-        copies.iter().filter_map(|copy| top(copy)).max().map(|it| it.saturating_sub(LEAP / 2));
+    let least = copies
+        .iter()
+        .filter_map(|copy| top(copy))
+        .max()
+        .map(|it| it.saturating_sub(WRITES_MISSED_MAX));
     let mut newest = BTreeMap::<_, Versioned>::new();
     for (key, register) in copies.iter().copied().filter(|copy| top(copy) >= least).flatten() {
         if newest.get(key).is_none_or(|held| held.version <= register.version) {
@@ -210,6 +216,7 @@ fn list(nodes: impl Iterator<Item = NodeId>) -> String {
 mod tests {
     use stratum_log::Version;
 
+    use super::rebuild::LEAP;
     use super::*;
 
     fn copy(versions: &[(&str, u64)]) -> BTreeMap<String, Versioned> {

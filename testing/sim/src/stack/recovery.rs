@@ -482,6 +482,60 @@ pub fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build(
     })
 }
 
+/// The first try is made before the shard's servers have started, or while they are paused.
+pub fn recover_finds_the_rows_on_servers_that_were_away_at_its_first_try(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.miss_a_seal_and_lose_members().await;
+        let is_paused = sim.seed().is_multiple_of(2);
+        for node in SECOND_FIVE {
+            if is_paused { scene.cluster.machine(node).pause() } else { scene.kill(node) }
+        }
+        sim.sleep(ms(5000)).await;
+        let why = scene.node(MEMBERS[0]).recover().await.expect_err("they do not run").to_string();
+        assert!(why.contains("start more of n6, n7, n8, n9, n10"), "{why}");
+        SECOND_FIVE.iter().filter(|_| is_paused).for_each(|&it| scene.cluster.machine(it).resume());
+        scene.cluster.release_all();
+        scene.recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Two recoveries come within a minute, and the second knows nothing of the first. A node that was
+/// down since the first returns for a third, with the map that it had saved.
+pub fn recover_takes_no_map_from_a_recovery_that_was_soon_given_up(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 6, async |scene| {
+        let (first, second, away) = (MEMBERS[0], MEMBERS[3], NodeId(6));
+        scene.move_shards_to(MEMBERS).await;
+        sim.sleep(ms(5000)).await;
+        scene.go_on_without(first, &MEMBERS[3..]).await;
+        let given_up = scene.node(first).create_bare_log("given-up").await.expect("three run");
+        for _ in 0..20 {
+            let change = Change::because("a test says so");
+            scene.node(first).reconfigure(given_up, change).await.expect("three run");
+        }
+        sim.sleep(ms(15_000)).await;
+        scene.kill(away);
+        MEMBERS[..2].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.go_on_without(second, &[away]).await;
+        sim.sleep(ms(10_000)).await;
+        let id = scene.node(second).create_bare_log("events").await.expect("five run");
+        sim.sleep(ms(3000)).await;
+        let log = || MEMBERS.iter().find_map(|&it| scene.node(it).log(id)).expect("it is there");
+        let (position, text) = append(log(), "kept".into()).await.expect("five run");
+        sim.sleep(ms(15_000)).await;
+        scene.lose_members_and_recover().await;
+        let mut shards = scene.node(second).overview().await.shards;
+        shards.retain(|it| matches!(it.purpose, Purpose::Bare(_)));
+        let logs = Vec::from_iter(shards.into_iter().map(|it| (it.id, it.purpose)));
+        assert_eq!(logs, [(id, Purpose::Bare("events".into()))]);
+        assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
 /// What `recover` asks every node.
 #[derive(Serialize, Deserialize)]
 struct ListSegments(Vec<(LogId, SegmentNumber)>);
@@ -2187,14 +2241,19 @@ impl Scene {
         self.write_ballast("early".into()).await;
     }
 
-    /// It must name those nodes.
-    async fn recover_beside_an_old_build(&self) {
+    /// The shard's rows are then only in a segment that no map has.
+    async fn miss_a_seal_and_lose_members(&self) {
         self.move_and_write_unknown_to_two_members().await;
         let sealed =
             self.node(MEMBERS[0]).reconfigure(SHARD, Change::because("a test says so")).await;
         sealed.expect("a majority runs");
         self.write_last_rows_and_lose_maps(ms(1)).await;
         self.reboot_without_members().await;
+    }
+
+    /// It must name those nodes.
+    async fn recover_beside_an_old_build(&self) {
+        self.miss_a_seal_and_lose_members().await;
         for node in SECOND_FIVE {
             // It takes the place of the node's own, and then none is left.
             drop(self.node(node).peers().serve(|_, ListSegments(_), _| {}));

@@ -19,4 +19,5 @@ So it now [refuses to go on beside an earlier build](bug-new-recover-beside-an-e
 A `recover` that rebuilds the MetaStore beside a slow node gives that warning even if nothing is left out.
 
 ## Attacked
-By no other helper.
+By a helper who wrote none of it. **Broken, and mended:** servers that were down or paused were still passed over, and [a repeat did not look again](bug-new-recover-looked-only-once.md).
+On ten real processes, with the five servers on e51ed8b, the command named them. Their stores were this build's, so it then failed on those, and the loss was not seen again.

@@ -60,6 +60,24 @@ impl Node {
         }
     }
 
+    /// The median of this node's and those of `nodes`, if most are near that. An empty node gives none.
+    pub(crate) async fn agreed_wall_time(&self, nodes: Vec<NodeId>) -> Result<WallTime, String> {
+        // Its own is read first, like the others, since a silent node is waited for.
+        let mut times = vec![self.host().wall_time()];
+        times.extend(self.wall_clocks(nodes).await);
+        times.sort();
+        let median = times[times.len() / 2];
+        let near = times.iter().filter(|&&it| it.max(median) - it.min(median) <= LAG_TOLERATED);
+        if near.count() * 2 > times.len() {
+            return Ok(median);
+        }
+        Err(format!(
+            "the wall clocks of the running nodes differ by {} s, and they order this recovery among \
+             others; set them right, and give this command again",
+            (times[times.len() - 1] - times[0]).as_secs()
+        ))
+    }
+
     /// The times of those `nodes` that answer. The latest is first.
     async fn wall_clocks(&self, mut nodes: Vec<NodeId>) -> Vec<WallTime> {
         nodes.retain(|&node| node != self.id());

@@ -168,6 +168,11 @@ impl Chain {
         self
     }
 
+    /// How many positions the next segment is to skip, if this chain is doubted.
+    pub fn gap(&self) -> Option<u64> {
+        self.gap
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.gap.is_some()
     }

@@ -19,3 +19,12 @@ stories!(
     a_former_leaders_note_of_a_split_refuses_no_more_moments,
     a_moment_between_two_copies_of_the_map_is_kept_as_long_as_any,
 );
+
+/// An open bug: see `journal/bug-new-store-of-an-earlier-recovery.md`.
+#[test]
+#[should_panic = "it offers no new moment"]
+fn a_backup_goes_on_after_two_recoveries_that_miss_each_other() {
+    use stratum_sim::stack::backups::a_backup_goes_on_after_two_recoveries_that_miss_each_other as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}

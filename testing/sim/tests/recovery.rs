@@ -31,6 +31,15 @@ stories!(
     recover_soon_says_that_the_last_store_has_a_bad_block,
     recover_brings_up_the_child_of_a_split_that_begins_meanwhile,
     a_store_of_an_earlier_recovery_does_not_play_on_after_a_later_one,
+    a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one,
+    two_recoveries_that_miss_each_other_give_out_other_table_ids,
+    one_clock_that_is_ahead_does_not_put_a_rebuilding_after_a_later_one,
+    a_third_recovery_does_not_go_on_from_a_store_of_the_first,
+    a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first,
+    a_third_recovery_does_not_guess_which_of_two_was_the_later,
+    recover_goes_past_a_store_that_skipped_a_gap_which_no_map_knows_of,
+    recover_does_not_believe_the_time_of_a_store_of_another_history,
+    recover_finishes_a_split_however_often_it_was_cut_short,
     recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
     recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed,
     recover_repeats_a_trim_that_no_map_knows_of,
@@ -140,26 +149,17 @@ fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build() {
 /// An open bug: see `journal/bug-new-store-of-an-earlier-recovery.md`.
 #[test]
 #[should_panic = "it gives rows that were given up"]
-fn a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one() {
-    use stratum_sim::stack::recovery::a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one as story;
+fn a_store_of_an_earlier_recovery_with_the_same_gap_does_not_play_on() {
+    use stratum_sim::stack::recovery::a_store_of_an_earlier_recovery_with_the_same_gap_does_not_play_on as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
 /// An open bug, in the same file.
 #[test]
-#[should_panic = "a running node's rows are lost"]
-fn a_third_recovery_does_not_go_on_from_a_store_of_the_first() {
-    use stratum_sim::stack::recovery::a_third_recovery_does_not_go_on_from_a_store_of_the_first as story;
-    let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// An open bug: see `journal/bug-new-split-during-recovery.md`. It fails only after the parent has served.
-#[test]
-#[should_panic = "the split does not fit"]
-fn recover_finishes_a_split_however_often_it_was_cut_short() {
-    use stratum_sim::stack::recovery::recover_finishes_a_split_however_often_it_was_cut_short as story;
+#[should_panic = "it is below what clients have seen"]
+fn a_later_recovery_leaps_past_an_earlier_one_that_it_knew_nothing_of() {
+    use stratum_sim::stack::recovery::a_later_recovery_leaps_past_an_earlier_one_that_it_knew_nothing_of as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

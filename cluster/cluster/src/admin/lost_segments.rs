@@ -368,9 +368,13 @@ impl Node {
             let committed = start..segment.position(most(held, |it| it.committed));
             for &(position, time) in stores.iter().filter(|it| committed.contains(&it.0)) {
                 let (id, next) = (LogletId { log, segment: number }, segment.offset(position));
-                let holders = held.keys().copied().collect();
-                let records = self.loglets().fetch(id, holders, next..next + 1).await;
-                if records.ok().and_then(|it| stamp_of(&it.first()?.payload)) > Some(time) {
+                let is_later = async |at: Offset| {
+                    let holders = held.keys().copied().collect();
+                    let records = self.loglets().fetch(id, holders, at..at + 1).await;
+                    records.ok().and_then(|it| stamp_of(&it.first()?.payload)) > Some(time)
+                };
+                // It has applied the record before in any case, unless it is of another history.
+                if is_later(next).await && (next.0 == 0 || !is_later(Offset(next.0 - 1)).await) {
                     self.host().mark("recover.placed_by_a_store");
                     return Some(number);
                 }

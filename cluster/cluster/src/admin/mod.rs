@@ -4,6 +4,7 @@ mod best_store;
 mod founding;
 mod gauges;
 mod health;
+mod histories;
 mod holes;
 mod inspection;
 mod layers;

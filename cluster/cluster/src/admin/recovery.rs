@@ -39,10 +39,17 @@ use crate::{Node, Purpose};
 
 /// More entries than lost disks can have held and the others not.
 pub(super) const GAP: u64 = 1_000_000_000_000;
+/// More entries than a log can take while it is sealed once more.
+const REPEAT_GAP: u64 = GAP / 1000;
 /// A gap is wider by this much for each millisecond of the wall clock, which is faster than a log grows.
 const WIDENING_PER_MS: u64 = 100;
 /// That starts over after 29 days, so that four gaps still fit before the log of a child.
 const WIDENING_CYCLE_MS: u64 = GAP / 4 / WIDENING_PER_MS;
+
+/// The leap of the IDs is wider by one for each such time, which is faster than shards or tables are made.
+const ID_WIDENING_EVERY_MS: u64 = 250;
+/// Past this their leap is not widened, so that they do not run out.
+const WIDENED_ID_MAX: u32 = 1 << 30;
 
 /// How long a shard is given to show that it works, so that a failover does not pass for a loss.
 pub(super) const PROBE_WAIT: Duration = Duration::from_secs(5);
@@ -224,10 +231,12 @@ impl Node {
         }
         let last_id = registers.entry(Key::LastDatasetId.to_string()).or_default();
         let known = if last_id.value.is_empty() { Ok(0) } else { from_json::<u32>(&last_id.value) };
-        last_id.value = to_json(&(known.map_err(unavailable)? + DATASET_IDS_SKIPPED));
-        let skipped = self.map_of(&registers).last_shard_id() + SHARD_IDS_SKIPPED;
+        last_id.value = to_json(&self.widened(known.map_err(unavailable)? + DATASET_IDS_SKIPPED));
+        let skipped = self.widened(self.map_of(&registers).last_shard_id() + SHARD_IDS_SKIPPED);
         registers.entry(Key::LastSkippedShardId.to_string()).or_default().value = to_json(&skipped);
-        recovery_survey.rebuild(registers).await.map_err(unavailable)?;
+        let nodes = self.map_of(&registers).nodes.into_keys().collect();
+        let now = self.agreed_wall_time(nodes).await.map_err(unavailable)?;
+        recovery_survey.rebuild(registers, now).await.map_err(unavailable)?;
         self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)?;
         Ok(caveats)
     }
@@ -238,15 +247,23 @@ impl Node {
         gap: u64,
         found: &mut Findings,
     ) -> Result<Option<(NodeId, Position)>, AdminError> {
-        self.seal_with_gap(shard, gap).await?;
+        // A store may have skipped a gap that the map has lost. One that is slow to open is awaited below.
+        let stores = self.running_stores(shard, PROBE_WAIT).await.unwrap_or_default();
+        let furthest = stores.last().map_or(Position::ZERO, |(_, it)| it.position);
+        self.seal_with_gap(shard, gap, furthest).await?;
         if !self.runs_stack(shard) {
             return Ok(None);
         }
         let replicas = self.replicas_of(shard).await?.into_iter();
-        let (absent, replicas): (Vec<_>, Vec<_>) =
+        let (absent, mut replicas): (Vec<_>, Vec<_>) =
             replicas.partition(|&node| self.peers().health(node).is_down());
         self.give_up_on(&absent).await?;
         let unfinished = self.map().split_making(shard);
+        // Such a child may have been forked twice, and so in two eras.
+        if unfinished.is_none() {
+            let passed_over = self.holders_of_given_up_stores(shard, found).await?;
+            replicas = without(&replicas, &passed_over);
+        }
         if let Some(plan) = unfinished {
             // A store that was adopted may have no parent beside it.
             let mut forking = self.replicas_of(plan.parent).await?;
@@ -319,7 +336,7 @@ impl Node {
             return Ok((given, None));
         }
         // A store from the lost fork may yet turn up, and must not serve beside those from this one.
-        self.seal_with_gap(child, self.gap()).await?;
+        self.seal_with_gap(child, self.gap(), Position::ZERO).await?;
         // A replica gets past the fork only with one of the child's beside it.
         self.add_replicas(child, &self.replicas_of(shard).await?).await?;
         Ok((given, Some(fork)))
@@ -367,21 +384,39 @@ impl Node {
         GAP + self.host().wall_time().0 % WIDENING_CYCLE_MS * WIDENING_PER_MS
     }
 
+    /// Nor may the two give out the same IDs. No gap would part the logs of their new shards.
+    fn widened(&self, id: u32) -> u32 {
+        let widening = self.host().wall_time().0 % WIDENING_CYCLE_MS / ID_WIDENING_EVERY_MS;
+        if id < WIDENED_ID_MAX { id + widening as u32 } else { id }
+    }
+
     fn gap_of(&self, purpose: &Purpose) -> u64 {
         if matches!(purpose, Purpose::Bare(_)) { 0 } else { self.gap() }
     }
 
-    async fn seal_with_gap(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {
-        self.doubt_chain(shard, gap).await?;
+    /// The log goes on at least a [`GAP`] past the `furthest` store too.
+    async fn seal_with_gap(
+        &self,
+        shard: LogId,
+        gap: u64,
+        furthest: Position,
+    ) -> Result<(), AdminError> {
+        self.doubt_chain(shard, gap, furthest).await?;
         let change = Change { accept_loss: true, ..Change::because("an operator accepted a loss") };
         self.retry_for(START_WAIT, || self.reconfigure(shard, change.clone())).await
     }
 
-    async fn doubt_chain(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {
+    async fn doubt_chain(
+        &self,
+        shard: LogId,
+        gap: u64,
+        furthest: Position,
+    ) -> Result<(), AdminError> {
         let key = Key::Chain(shard).to_string();
         let mut register = self.meta().read(&key).await.map_err(unavailable)?;
         loop {
-            let chain = doubted(&register, gap)?;
+            let mut chain = Chain::decode(&register.value).map_err(unavailable)?;
+            chain.doubt(gap_needed(&chain, gap, furthest));
             let servers = &chain.live().config.servers;
             let absent = servers.iter().filter(|&&node| self.peers().health(node).is_down());
             let absent: Vec<_> = absent.map(NodeId::to_string).collect();
@@ -411,6 +446,18 @@ impl Node {
                 result => return result,
             }
         }
+    }
+}
+
+/// If an attempt that was cut short has left a gap, nothing has served since, and another as wide would
+/// only use up the room before the log of a child. But that attempt's order to skip may yet be obeyed.
+fn gap_needed(chain: &Chain, gap: u64, furthest: Position) -> u64 {
+    let start = chain.live().start;
+    // One that was doubted with the MetaStore's rebuilding may be an old chain.
+    if chain.trimmed().max(furthest) + GAP <= start && chain.gap() < Some(GAP) {
+        REPEAT_GAP
+    } else {
+        gap + (furthest.max(start) - start)
     }
 }
 

@@ -15,7 +15,7 @@ use stratum_layers::quota::DiskPressure;
 use stratum_layers::time::{self, Time};
 use stratum_net::{Handler, Message, Request};
 use stratum_stack::{Layer, StoredState, Tag};
-use stratum_types::{LogId, Position, wire};
+use stratum_types::{LogId, NodeId, Position, wire};
 
 use crate::Node;
 
@@ -58,9 +58,16 @@ impl Node {
     }
 
     /// A node of an older build does not know the request, and is passed over like one with no store.
+    pub(super) async fn store_time(
+        &self,
+        shard: LogId,
+        on: NodeId,
+    ) -> Option<(Position, WallTime)> {
+        self.peers().call(on, &AskStoreTime(shard), ANSWER_WAIT).await.ok()?
+    }
+
     pub(super) async fn store_times(&self, shard: LogId) -> Vec<(Position, WallTime)> {
-        let request = AskStoreTime(shard);
-        let ask = async |&node| self.peers().call(node, &request, ANSWER_WAIT).await.ok()?;
+        let ask = |&node| self.store_time(shard, node);
         join_all(self.all_nodes().await.iter().map(ask)).await.into_iter().flatten().collect()
     }
 }

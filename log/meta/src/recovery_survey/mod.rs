@@ -69,6 +69,8 @@ pub struct RecoverySurvey {
     peers: Peers,
     /// The members, as far as this node can tell without its disk.
     presumed: Vec<NodeId>,
+    /// The highest that this node has heard of.
+    term: u64,
     /// `None` for a node that did not answer.
     replies: BTreeMap<NodeId, Option<ProbeReply>>,
 }
@@ -77,7 +79,9 @@ impl RecoverySurvey {
     pub(crate) async fn hold(client: &Client, others: &[NodeId], wait: Duration) -> Self {
         let peers = &client.peers;
         let presumed = client.seeds.iter().copied().take(MEMBERS_MAX).collect();
-        let mut recovery_survey = Self { peers: peers.clone(), presumed, replies: BTreeMap::new() };
+        let term = client.directory.view().winner.map_or(0, |ballot| ballot.term);
+        let mut recovery_survey =
+            Self { peers: peers.clone(), presumed, term, replies: BTreeMap::new() };
         let mut nodes = client.directory.view().nodes();
         nodes.extend(client.seeds.iter().chain(others).copied().chain([peers.me()]));
         let mut values = Values::new();

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use stratum_host::WallTime;
 use stratum_log::Versioned;
 use stratum_types::{NodeId, wire};
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,7 +31,13 @@ const REPLACE_STATE_TIME_MAX: Duration = Duration::from_secs(30);
 impl RecoverySurvey {
     /// Starts the store again with `values`, which are the [registers](Self::registers) that were
     /// found, amended as the caller sees fit. Whatever only the lost disks held is gone.
-    pub async fn rebuild(&self, values: BTreeMap<String, Versioned>) -> Result<(), AdminError> {
+    ///
+    /// Only `now` orders this among rebuildings that no running node has heard of.
+    pub async fn rebuild(
+        &self,
+        values: BTreeMap<String, Versioned>,
+        now: WallTime,
+    ) -> Result<(), AdminError> {
         let refuse = |why: String| Err(AdminError::NotRebuilt(why));
         if let Some((one, other)) = self.strangers() {
             return refuse(format!(
@@ -46,7 +53,7 @@ impl RecoverySurvey {
             let absent = list(self.absent());
             return refuse(format!("most members must run; start more of {absent}, if only empty"));
         }
-        let snapshot = self.snapshot(best, values);
+        let snapshot = self.snapshot(best, values, now);
         let last = snapshot.meta.last_log_id;
         let vote = last.map(|last| Vote::new(last.leader_id.term, last.leader_id.node_id));
         let states = present.into_iter().map(|me| {
@@ -82,11 +89,22 @@ impl RecoverySurvey {
         Ok((node, xxh3_64(&whole)))
     }
 
-    fn snapshot(&self, best: &SurvivingState, values: BTreeMap<String, Versioned>) -> Snapshot {
+    fn snapshot(
+        &self,
+        best: &SurvivingState,
+        mut values: BTreeMap<String, Versioned>,
+        now: WallTime,
+    ) -> Snapshot {
         let LogId { leader_id, index } = best.last_log;
-        // These disks may have missed an earlier rebuilding, and only the clock can lead past that.
-        // No store takes an entry each microsecond.
-        let leap = LEAP.max((self.peers.host().wall_time().0 * 1000).saturating_sub(index));
+        // These disks may have missed an earlier rebuilding. If a running node has heard of that, its
+        // term or its versions show how far it leapt. Those versions need not leap as far again.
+        let top =
+            |all: &BTreeMap<_, Versioned>| all.values().map(|it| it.version.0).fold(0, u64::max);
+        let missed = top(&values).saturating_sub(top(&best.values()));
+        values.values_mut().for_each(|it| it.version.0 = it.version.0.saturating_sub(missed));
+        let missed = missed.max(self.term.saturating_sub(leader_id.term));
+        // If none has, only the clock can lead past it. No store takes an entry each microsecond.
+        let leap = (missed + LEAP).max((now.0 * 1000).saturating_sub(index));
         let mut registers = best.registers.clone();
         registers.rebuild(values, leap);
         let voter_on = |node: NodeId| {

@@ -151,9 +151,10 @@ impl Cluster {
     }
 
     pub async fn rebuild(&self, node: u32) -> Result<(), AdminError> {
+        let host = self.peers(node).host().clone();
         self.on(node, async move |meta| {
             let recovery_survey = meta.recovery_survey(&[], millis(1_000)).await;
-            recovery_survey.rebuild(recovery_survey.registers()).await
+            recovery_survey.rebuild(recovery_survey.registers(), host.wall_time()).await
         })
         .await
     }

@@ -363,11 +363,46 @@ fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of
     rebuild_twice(0);
 }
 
-/// An open bug: see `journal/bug-new-second-recovery-undone.md`.
+/// An open bug: see `journal/bug-new-second-recovery-undone.md`. The one clock here stands for most of the
+/// members', since `recover` takes their median.
 #[test]
 #[should_panic = "given up"]
 fn an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one() {
     rebuild_twice(3_600_000);
+}
+
+/// The members of the first are gone, but a node that heard of it runs on. On odd seeds it has heard of a
+/// register, and on even ones the second is given to it.
+#[test]
+fn a_rebuilding_leads_past_an_earlier_one_that_a_running_node_has_heard_of() {
+    for_seeds(0..10, 6, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "old").await.unwrap();
+        let is_watching = !cluster.sim.seed().is_multiple_of(2);
+        let watch = is_watching.then(|| cluster.meta(6).watch("k"));
+        let go_on_with = async |through, started: [u32; 3], lost: &[u32]| {
+            lost.iter().for_each(|&node| cluster.machine(node).wipe());
+            for node in started {
+                cluster.boot(node).await;
+            }
+            cluster.sim.sleep(millis(10_000)).await;
+            cluster.rebuild(through).await.unwrap();
+            cluster.until_caught_up(started).await;
+        };
+        (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(1).step_wall_clock(3_600_000);
+        go_on_with(1, [1, 2, 3], &[3]).await;
+        cluster.put(6, "k", "given up").await.unwrap();
+        cluster.sim.sleep(millis(3000)).await;
+        let term = cluster.status(6).term;
+        go_on_with(if is_watching { 4 } else { 6 }, [3, 4, 5], &[1, 2, 3]).await;
+        cluster.put(4, "k", "acknowledged").await.unwrap();
+        cluster.until("it has heard of the second", || cluster.status(6).term > term).await;
+        if let Some(watch) = watch {
+            cluster.until("its watch goes on", || watch.borrow().value == "acknowledged").await;
+            assert!(watch.borrow().version.0 < term / 2 * 3, "it has leapt twice");
+        }
+    });
 }
 
 #[test]

@@ -143,6 +143,32 @@ pub fn a_moment_between_two_copies_of_the_map_is_kept_as_long_as_any(
     })
 }
 
+/// The second knows nothing of the first, and its gap is the narrower, since that starts over every 29 days.
+pub fn a_backup_goes_on_after_two_recoveries_that_miss_each_other(sim: &Sim) -> Result<(), String> {
+    Scene::quietly(sim, 1000 * FOR_EVER, async |scene| {
+        let (cluster, nodes) = (&scene.cluster, &scene.cluster.nodes);
+        let latest_after_going_on = async |through: NodeId, absent: &[NodeId]| {
+            scene.system.digests.lock().clear();
+            cluster.release_all();
+            for &node in absent {
+                cluster.hold_down(node, FOR_EVER);
+                cluster.machine(node).kill();
+            }
+            cluster.machine(nodes[2]).wipe();
+            sim.sleep(ms(5000)).await;
+            let node = scene.stage().node(through).expect("it runs");
+            node.recover().await.expect("three run");
+            let recovered = node.host().wall_time();
+            sim.sleep(ms(60_000)).await;
+            let contents = Contents::read(scene.archiver.0.objects.clone()).await;
+            contents.expect("it is up").latest().is_ok_and(|latest| latest > recovered)
+        };
+        assert!(latest_after_going_on(nodes[0], &nodes[3..]).await, "the first has stopped it");
+        nodes.iter().for_each(|&it| cluster.machine(it).step_wall_clock(28 * 86_400_000));
+        assert!(latest_after_going_on(nodes[3], &nodes[..2]).await, "it offers no new moment");
+    })
+}
+
 #[derive(Clone, Default)]
 struct Bucket {
     objects: Arc<MemoryArchive>,

@@ -7,13 +7,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_access::{Grant, Right};
 use stratum_cluster::{AdminError, Node, Purpose, Recovered};
+use stratum_host::WallTime;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_log::{
     Chain, Change, MetaStore, Offset, REGISTER_BYTES_MAX, SegmentNumber, VirtualLog, chain_key,
 };
 use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
-use stratum_net::{Message, Request};
+use stratum_net::{Message, Request, Responder};
 use stratum_serving::Directory;
 use stratum_stack::{FailureKind, Fault, Replica};
 use stratum_table::{Partition, Table};
@@ -658,6 +659,28 @@ pub fn recover_takes_a_segments_end_from_the_fingerprint_of_an_empty_one(
 pub fn recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot(
     sim: &Sim,
 ) -> Result<(), String> {
+    place_a_trimmed_segment(sim, false)
+}
+
+/// The same, and a node answers as if it had a store that an earlier recovery gave up at these positions.
+pub fn recover_does_not_believe_the_time_of_a_store_of_another_history(
+    sim: &Sim,
+) -> Result<(), String> {
+    place_a_trimmed_segment(sim, true)
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskStoreTime(LogId);
+
+impl Message for AskStoreTime {
+    const NAME: &'static str = "cluster.store_time";
+}
+
+impl Request for AskStoreTime {
+    type Reply = Option<(Position, WallTime)>;
+}
+
+fn place_a_trimmed_segment(sim: &Sim, has_foreign_store: bool) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.move_and_write_unknown_to_two_members().await;
         scene.cluster.machine(*sim.pick(&SECOND_FIVE)).step_wall_clock(sim.below(900) as i64);
@@ -686,7 +709,15 @@ pub fn recover_places_a_trimmed_segment_rightly_or_says_that_it_cannot(
         if sim.chance(0.7) {
             scene.forget_boots().await;
         }
-        let recovered = scene.lose_members_and_recover().await;
+        scene.lose_members();
+        let mut _answering = None;
+        if has_foreign_store {
+            sim.sleep(ms(5000)).await;
+            let store = Some((Position(end.0 - 2), WallTime(1)));
+            let answer = move |_, AskStoreTime(_), responder: Responder<_>| responder.reply(&store);
+            _answering = Some(scene.node(MEMBERS[4]).peers().serve(answer));
+        }
+        let recovered = scene.recover().await;
         let is_told = recovered.caveats.iter().any(|it| it.contains("s1 lacks its entries"));
         // Three disks may have had the only copies of the last writes.
         let may_be_short = is_told || goes_back && wipes == 2;
@@ -1658,8 +1689,94 @@ pub fn a_store_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
     })
 }
 
-/// As above, but the shard is split after each recovery. Both children have the same ID, and their logs
-/// begin at the same position.
+/// As above, but the two recoveries read the same from their clocks, and so leave the same gap.
+pub fn a_store_of_an_earlier_recovery_with_the_same_gap_does_not_play_on(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let (returning, stopped_at) = (MEMBERS[0], sim.host().wall_time());
+        let go_on_without = async |through, absent| {
+            let stopping = async {
+                loop {
+                    if let Some(node) = scene.system.stage.node(through) {
+                        let lead = node.host().wall_time().0 as i64 - stopped_at.0 as i64;
+                        scene.cluster.machine(through).step_wall_clock(-lead);
+                    }
+                    sim.sleep(ms(1) / 10).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = scene.go_on_without(through, absent) => {}
+                () = stopping => {}
+            }
+        };
+        go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        let given_up = scene.write_to(SHARD, MEMBERS[0], "given up", 10).await;
+        scene.replica(returning).flush().await.expect("its disk is sound");
+        go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        scene.write_to(SHARD, MEMBERS[3], "acknowledged", 45).await;
+        scene.bring_back_the_first_without_its_log();
+
+        for _ in 0..600 {
+            sim.sleep(ms(50)).await;
+            let rows = scene.rows_once_caught_up(returning, SHARD, &given_up).await;
+            assert!(rows.unwrap_or(0) == 0, "it gives rows that were given up");
+        }
+    })
+}
+
+/// Zxids, revisions and rows' versions leap to where the log goes on.
+pub fn a_later_recovery_leaps_past_an_earlier_one_that_it_knew_nothing_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let start =
+            async |node| scene.node(node).chain(SHARD).await.expect("it is known").trimmed();
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        let earlier = start(MEMBERS[0]).await;
+        scene.let_the_next_gap_be_narrower();
+        scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        assert!(start(MEMBERS[3]).await > earlier, "it is below what clients have seen");
+    })
+}
+
+/// The first is given to a node whose clock is an hour ahead. On odd seeds a sixth node helps to outvote
+/// that. On even ones the operator is told to set it right.
+pub fn one_clock_that_is_ahead_does_not_put_a_rebuilding_after_a_later_one(
+    sim: &Sim,
+) -> Result<(), String> {
+    let is_outvoted = !sim.seed().is_multiple_of(2);
+    Scene::play(sim, 5 + usize::from(is_outvoted), async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let ahead = scene.cluster.machine(MEMBERS[0]);
+        ahead.step_wall_clock(3_600_000);
+        MEMBERS[3..].iter().for_each(|&it| scene.kill(it));
+        scene.cluster.machine(MEMBERS[2]).wipe();
+        sim.sleep(ms(5000)).await;
+        if let Err(why) = scene.node(MEMBERS[0]).recover().await {
+            assert!(!is_outvoted && why.to_string().contains("wall clocks"), "{why}");
+            ahead.step_wall_clock(-3_600_000);
+            scene.node(MEMBERS[0]).recover().await.expect("three run");
+        }
+        if is_outvoted {
+            scene.cluster.machine(SECOND_FIVE[0]).wipe();
+        }
+        scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        let made = scene.node(MEMBERS[3]).create_bare_log("acknowledged").await.expect("three run");
+        scene.system.digests.lock().clear();
+        scene.cluster.release_all();
+        sim.sleep(ms(30_000)).await;
+        for node in MEMBERS {
+            let chain = scene.node(node).meta().read(&chain_key(made)).await.expect("all run");
+            assert!(!chain.value.is_empty(), "the MetaStore has lost what it acknowledged");
+        }
+    })
+}
+
+/// As in the first of these, but the shard is split after each recovery. No gap parts the children's logs.
 pub fn a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
     sim: &Sim,
 ) -> Result<(), String> {
@@ -1673,7 +1790,7 @@ pub fn a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
         flushed.expect("its disk is sound");
         scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
         let child = scene.node(MEMBERS[3]).split_shard(SHARD).await.expect("three run");
-        scene.write_to(child, MEMBERS[3], "acknowledged", 45).await;
+        let acknowledged = scene.write_to(child, MEMBERS[3], "acknowledged", 45).await;
         scene.bring_back_the_first_without_its_log();
 
         for _ in 0..600 {
@@ -1681,6 +1798,24 @@ pub fn a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one(
             let rows = scene.rows_once_caught_up(returning, child, &given_up).await;
             assert!(rows.unwrap_or(0) == 0, "it gives rows that were given up");
         }
+        let rows = scene.rows_once_caught_up(returning, child, &acknowledged).await;
+        assert_eq!(rows, Some(table::BALLAST_ROWS));
+    })
+}
+
+pub fn two_recoveries_that_miss_each_other_give_out_other_table_ids(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let mut ids = Vec::new();
+        for (through, absent) in [(MEMBERS[0], &MEMBERS[3..]), (MEMBERS[3], &MEMBERS[..2])] {
+            scene.go_on_without(through, absent).await;
+            let node = scene.node(through);
+            Directory::<Table>::create(&node, "new", 0).await.expect("three run");
+            ids.push(Directory::<Table>::find(&node, "new").expect("it was made").id);
+        }
+        assert_ne!(ids[0], ids[1]);
     })
 }
 
@@ -1705,10 +1840,84 @@ pub fn a_third_recovery_does_not_go_on_from_a_store_of_the_first(sim: &Sim) -> R
         let caveats = scene.node(MEMBERS[3]).recover().await.expect("four run").caveats;
         let rows = scene.rows_once_caught_up(MEMBERS[3], SHARD, &acknowledged).await;
         assert!(rows.expect("it serves") > 0, "a running node's rows are lost: {caveats:?}");
+        assert!(caveats.iter().any(|it| it.contains("from the store of n1,")), "{caveats:?}");
     })
 }
 
-/// Each attempt adds a gap, and these take the parent past where its child's log is to begin.
+/// The same, but a read has stopped the replica that returned. On odd seeds the first history has had
+/// three recoveries, and so is past the third's gap too.
+pub fn a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        for _ in 0..sim.seed() % 2 * 2 {
+            scene.cluster.machine(MEMBERS[1]).wipe();
+            scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        }
+        let acknowledged = scene.recover_again_and_bring_back_the_first().await;
+        assert!(scene.replica(MEMBERS[0]).catch_up().await.is_err());
+        scene.lose_the_second_historys_log().await;
+        let node = scene.node(MEMBERS[3]);
+        let recovered = sim.host().timeout(2 * RECOVERY_TIME_MAX, node.recover()).await;
+        let caveats = recovered.expect("it ends").expect("four run").caveats;
+        assert!(caveats.iter().any(|it| it.contains("from the store of n1,")), "{caveats:?}");
+        scene.cluster.machine(MEMBERS[0]).kill();
+        sim.sleep(ms(30_000)).await;
+        for node in [MEMBERS[0], MEMBERS[3]] {
+            let rows = scene.rows_once_caught_up(node, SHARD, &acknowledged).await;
+            assert_eq!(rows, Some(table::BALLAST_ROWS), "at {node}");
+        }
+    })
+}
+
+/// The first history's clocks were ahead, so its store has the later time as well.
+pub fn a_third_recovery_does_not_guess_which_of_two_was_the_later(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        let step = |days: i64| {
+            let machines = MEMBERS[..3].iter().map(|&it| scene.cluster.machine(it));
+            machines.for_each(|it| it.step_wall_clock(days * 86_400_000));
+        };
+        step(100);
+        scene.write_to(SHARD, MEMBERS[0], "given up", 1).await;
+        sim.sleep(ms(30_000)).await;
+        scene.write_to(SHARD, MEMBERS[0], "given up", 1).await;
+        step(-100);
+        let acknowledged = scene.recover_again_and_bring_back_the_first().await;
+        scene.lose_the_second_historys_log().await;
+        let why = scene.node(MEMBERS[3]).recover().await.expect_err("it cannot tell").to_string();
+        assert!(why.contains("that of n1 is at") && why.contains("that of n4 at"), "{why}");
+        for shard in scene.system.stage.shards.iter() {
+            scene.replace_file(MEMBERS[0], &format!("store-{shard}"), &DiskCopy::default());
+        }
+        sim.sleep(ms(5000)).await;
+        scene.node(MEMBERS[3]).recover().await.expect("four run");
+        let rows = scene.rows_once_caught_up(MEMBERS[3], SHARD, &acknowledged).await;
+        assert_eq!(rows, Some(table::BALLAST_ROWS));
+    })
+}
+
+/// The stores of a recovery are left, but no member or map that knows of it. The next gap is narrower.
+pub fn recover_goes_past_a_store_that_skipped_a_gap_which_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[2..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        let acknowledged = scene.write_to(SHARD, SECOND_FIVE[0], "acknowledged", 1).await;
+        sim.sleep(ms(15_000)).await;
+        scene.let_the_next_gap_be_narrower();
+        scene.lose_saved_maps();
+        scene.lose_members_and_recover().await;
+        scene.assert_rows_of(vec![acknowledged]).await;
+    })
+}
+
+/// A whole gap for each attempt would take the parent past where its child's log is to begin.
 pub fn recover_finishes_a_split_however_often_it_was_cut_short(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
@@ -2369,6 +2578,31 @@ impl Scene {
         self.cluster.machine(MEMBERS[2]).wipe();
         self.cluster.sim.sleep(ms(5000)).await;
         self.node(through).recover().await.expect("three run");
+    }
+
+    /// A gap's widening starts over every 29 days.
+    fn let_the_next_gap_be_narrower(&self) {
+        let machines = self.cluster.nodes.iter().map(|&it| self.cluster.machine(it));
+        machines.for_each(|it| it.step_wall_clock(28 * 86_400_000));
+    }
+
+    /// With the narrower gap. Returns the partition that is written after it.
+    async fn recover_again_and_bring_back_the_first(&self) -> String {
+        self.write_to(SHARD, MEMBERS[0], "given up", 10).await;
+        self.replica(MEMBERS[0]).flush().await.expect("its disk is sound");
+        self.let_the_next_gap_be_narrower();
+        self.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        let acknowledged = self.write_to(SHARD, MEMBERS[3], "acknowledged", 45).await;
+        self.bring_back_the_first_without_its_log();
+        self.cluster.sim.sleep(ms(30_000)).await;
+        acknowledged
+    }
+
+    async fn lose_the_second_historys_log(&self) {
+        self.replica(MEMBERS[3]).flush().await.expect("its disk is sound");
+        [2, 4].iter().for_each(|&at| self.cluster.machine(MEMBERS[at]).wipe());
+        self.lose_log(MEMBERS[3]);
+        self.cluster.sim.sleep(ms(5000)).await;
     }
 
     fn bring_back_the_first_without_its_log(&self) {

@@ -245,7 +245,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Former members of the MetaStore brought back the store that they had (partly open)](bug-new-former-members-elected-an-old-log.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
 - [A store of an earlier recovery played on after a later one (partly open)](bug-new-store-of-an-earlier-recovery.md)
-- [A split that began during `recover` left its child down (partly open)](bug-new-split-during-recovery.md)
+- [A split that began during `recover` left its child down](bug-new-split-during-recovery.md)
+- [A third recovery went on from a store of the first](bug-new-third-recovery-chose-the-first.md)
+- [Two recoveries gave out the same IDs](bug-new-two-recoveries-one-id.md)
 - [Random scenes against the MetaStore and the log](attacking-the-meta-store.md)
 - [A core that was given up hid a move to another machine](bug-new-lost-core-hid-a-move.md)
 - [A member heard of no change for an hour, after it started on a large map](bug-new-member-deaf-on-a-large-map.md)

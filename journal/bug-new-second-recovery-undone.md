@@ -17,10 +17,27 @@ On real processes the returning nodes now raise [their alarm](../docs/runbook.md
 ## Cost
 After `recover` the MetaStore's term, which status and `meta_term` show, is about 2 × 10<sup>15</sup>. A double still counts that exactly. Versions and revisions stay among the nodes, as 64 bits.
 
+## A clock that is wrong
+A clock that was ahead at the first recovery put a second below it every time. Two things narrow that.
+- `recover` takes the median of the running nodes' clocks, and refuses to rebuild unless most are within a minute of that. An empty node gives none, so two survivors must agree.
+  In `one_clock_that_is_ahead_does_not_put_a_rebuilding_after_a_later_one` one clock is an hour ahead.
+- A rebuilding leaps past any that a running node has heard of: by the term that the recovering node knows, and by the versions that any has heard or saved. Before, such a node kept naming the first's leader,
+  and the second store never became healthy. `a_rebuilding_leads_past_an_earlier_one_that_a_running_node_has_heard_of` failed so without this.
+
+Neither needs a new message. The cost is the refusal, and up to a second for the clocks of silent nodes.
+
 ## What is left
-- The second recovery must be given on this build, with a clock that is past that of the first. Else it leaps as before.
+- **Most clocks were ahead at the first recovery, or behind at the second, and no running node had heard of the first.** When members of the first return, their store replaces the second's.
+  `an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one` is expected to fail. The second recovery finds the same on its nodes however far the first leapt, so no leap is sure to lead past it.
+  The members would have to refuse a ballot of another rebuilding, and that is a new rule of elections.
+- Both recoveries must be given on this build. An older one trusts its own clock, or leaps by a fixed amount.
 - A shard's positions leapt by a fixed gap too. That has [its own entry](bug-new-store-of-an-earlier-recovery.md).
-- Segment numbers and shard IDs still leap by fixed amounts, so two such recoveries [give out the same ones](bug-new-recover-repeated-a-foreign-trim.md).
+- Segment numbers still leap by a fixed amount, so two such recoveries [give out the same ones](bug-new-recover-repeated-a-foreign-trim.md). [Shard IDs no longer do](bug-new-two-recoveries-one-id.md).
+
+Tried, and not kept: a rebuilding gave the absent members new identities, so that they vote again only once a leader has admitted them. Each case ran on 40 seeds.
+If the first's members had restarted, the second store then always kept its write and stayed healthy, and those members waited for good. As it is, the write was lost on 22.
+If they had only been cut off, the whole store was always down, and stayed so after the second's members restarted. As it is, the write was lost on 33.
+It changes who counts in a majority after every recovery, so it needs a model first.
 
 ## Attacked
 By its author's [random scenes](attacking-the-meta-store.md), which had not found the bug, and by another helper.
@@ -28,7 +45,6 @@ By its author's [random scenes](attacking-the-meta-store.md), which had not foun
 - **Broken, and mended.** `recover` leaves out saved maps from before an earlier rebuilding, and told them by their billions. A leap by the clock may end just short of a billion, so a map of the present history could be left out.
   Now the distance counts. `copies_of_one_history_all_count` was seen to fail. That mend was not attacked in turn.
 - **A clock that was ahead at the first recovery** puts a second that knows nothing of it below it every time, and not half the time. When members of the first return, their store replaces the second's.
-  `an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one` is expected to fail. No fix was found: nothing but the clock orders two recoveries that know nothing of each other.
-  With the first's disks gone, the second store never became healthy on 2 of 10 seeds of a scene that is not kept. Its nodes had been restarted one by one, and all still named the first's leader.
+  With the first's disks gone, the second store never became healthy on 2 of 10 seeds of a scene that is not kept. Its nodes had been restarted one by one, and all still named the first's leader. See [above](#a-clock-that-is-wrong).
 - On five real processes, a cluster was recovered by this build, by 0554a2cf and by this build again, and ran on either and on both in between. Seals, grants, rows and a drain all worked.
-- Only read: no version or term reaches a narrower type. A register that a saved map brings from an earlier rebuilding leaps twice, which does no harm.
+- Only read: no version or term reaches a narrower type.

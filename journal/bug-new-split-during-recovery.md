@@ -16,10 +16,15 @@ A child whose split began later has none, and is left alone.
 ## Cost
 One more read of the map for each shard.
 
+## Repeated attempts
+Each attempt at `recover` added a gap, even one that failed. Five to nine of those took the parent past where its child's log is to begin, and it could never fork. The parent served all rows, but the child stayed down,
+and each `recover` failed with "the split does not fit".
+
+Now an attempt that finds a whole gap untrimmed, with no store past it, adds only a thousandth of one. Nothing has served since that gap was left. It adds that much because the earlier attempt's order to skip may yet be obeyed.
+`recover_finishes_a_split_however_often_it_was_cut_short` failed without this on each of four seeds. In a scene that is not kept, 25 attempts were cut short at random times, on half of 40 seeds with the MetaStore lost too. Every split ended.
+
 ## What is left
-Each attempt at `recover` adds a gap, even one that fails. If those take the parent past where its child's log is to begin, it can never fork. The parent serves all rows, but the child stays down, the split does not end,
-and each `recover` fails with "the split does not fit". For a shard that was never recovered that took nine attempts, and eight were fine. By reading it took ten with the fixed gap, and it can now take as few as five.
-`recover_finishes_a_split_however_often_it_was_cut_short` is expected to fail. It was found after the round's code was frozen, and no fix was tried.
+By reading, thousands of attempts still use the room up, and so do five rebuildings of the MetaStore before the shard has forked, since each must doubt the chain. A split that an earlier build has stranded stays so.
 
 ## Attacked
 By a helper who wrote none of it, in the simulator only. On 200 seeds a split was asked for at any time from 5 s before `recover` to 25 s after it began, on half of them with the MetaStore lost too. One `recover` was enough each time, with every row.

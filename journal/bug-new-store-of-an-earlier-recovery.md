@@ -22,20 +22,21 @@ Versions, revisions and zxids leap by up to a quarter more, and no longer to a r
 
 ## What is left
 Still empty the nodes that a second recovery left out before you start them.
-- Only read: it is a matter of odds, and no proof. The old store must not stand among the entries that the new log keeps when it returns. With a million of those, and unrelated clocks, that is 4 in a million.
-- Only read: the later recovery must be given on this build.
-- Shards that were made after each recovery may share an ID, and begin at the same position. No gap parts those. Their log files and the checksum layer are all that stops such a store.
-  With no log files it gave rows that had been given up, on 16 of 16 seeds, and with them on none. `a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one` is expected to fail.
-- **If the later gap is the narrower, a third `recover` goes on from the store that stopped**, since that is the furthest. All that the second history wrote is lost, though a running node has it, and nothing says so.
-  That was on 16 of 16 seeds, and on none with a wider gap. If that node has kept its log files, `recover` fails instead. `a_third_recovery_does_not_go_on_from_a_store_of_the_first` is expected to fail.
-  By reading, the fix moved this risk: it took a first history that was the longer, and now it takes a cycle that starts over between the two, which for each day between them is 1 in 29.
+- **It is a matter of odds, and no proof.** The old store must not stand among the entries that the new log keeps when it returns. With a million of those, and unrelated clocks, that is 4 in a million. And the later recovery must be given on this build.
+  `a_store_of_an_earlier_recovery_with_the_same_gap_does_not_play_on` stops the clock for both recoveries, and is expected to fail. The store knows its era, but nothing in the log or its chain names one, and to put it there would change the protocol.
+- **The later gap may be the narrower.** That takes a cycle that starts over between the two, which for each day between them is 1 in 29, or a first history with two recoveries.
+  Zxids, revisions and rows' versions are then below those that clients of the first history saw. `a_later_recovery_leaps_past_an_earlier_one_that_it_knew_nothing_of` is expected to fail.
+  And a backup that ran through the first offers no new moments, since its archive is ahead of the shard. `a_backup_goes_on_after_two_recoveries_that_miss_each_other` is expected to fail.
 
-No fix was tried for the last two. They were reproduced after the round's code was frozen.
+A gap that never starts over was tried for the last. That test then passed, but one such gap takes a parent past the log of its child, and three tests of unfinished splits failed on every seed.
+Nor could any gap be sure. The second recovery's nodes hold the same whether the first history was recovered once or ten times, and each recovery must leap whatever the clocks say.
+
+Two more cases were found here, and are mended: [a third recovery](bug-new-third-recovery-chose-the-first.md) and [shards that shared an ID](bug-new-two-recoveries-one-id.md).
 
 ## Attacked
-By a helper who wrote none of it, in the simulator only. It found the last case above, and reproduced the one before. Also run, in scenes that are not kept:
-- The stores of the first recovery survive, and its members do not (8 seeds). No row was lost. With no saved map and a narrower gap, `recover` failed with "did not answer in time", and a repeat succeeded.
+By a helper who wrote none of it, in the simulator only. It found the third recovery's loss, and reproduced the shared ID. Also run, in scenes that are not kept:
+- The stores of the first recovery survive, and its members do not (8 seeds). No row was lost. With no saved map and a narrower gap, `recover` failed with "did not answer in time", and a repeat succeeded. That is [mended](bug-new-third-recovery-chose-the-first.md#fix).
 - A backup runs through both. With a wider gap it went on. With a narrower one it no longer offered new moments. By reading, it says that the shard has lost entries, and must be started in an empty place.
-- Thirteen attempts in a row (32 seeds). No row was lost, but [an unfinished split may no longer fit](bug-new-split-during-recovery.md#what-is-left).
+- Thirteen attempts in a row (32 seeds). No row was lost, but [an unfinished split no longer fitted](bug-new-split-during-recovery.md#repeated-attempts).
 
 Only read: the two other uses of `GAP` take it as a lower bound, and zxids and revisions are far from overflowing. After a narrower gap they are below those that clients of the first history saw, and stay so.

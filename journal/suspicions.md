@@ -94,9 +94,6 @@ The files of that session's fixes admit these. None has a test that is expected 
 | --- | --- |
 | [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. Or the store had shrunk to one member (*seen*), which no command does. |
 | [An old core goes on](bug-new-old-core-on-a-running-machine.md#what-is-left) with no reboot | Its last member ran an older build, came back on another machine, or went back before it had applied anything of the new store. Or [two leaders had one term](bug-new-old-core-on-a-running-machine.md#attacked), or it went back as it was applying its log again. |
-| [A store of an earlier recovery plays on](bug-new-store-of-an-earlier-recovery.md#what-is-left) | A second recovery that knew nothing of the first. And a chance of some in a million, or an older build. |
-| [Zxids and revisions stay below those that clients have seen](bug-new-store-of-an-earlier-recovery.md#attacked) | Such a second recovery, with the narrower gap. |
-| [`recover` believes the time of a store that was given up](bug-new-recover-loses-a-moved-log.md#attacked) | Such a second recovery, which gave out the same positions. |
 | [`recover` believes a lone server that went back](bug-new-recover-believed-a-lone-server.md#what-is-left) | It was put back while the cluster ran, and has copied a later record since. |
 | [`recover` takes a damaged store for sound](bug-new-recover-missed-a-restart.md#what-is-left) | Its disk fails and works again during the command. |
 | [`recover` takes the wrong one of two stores that differ](bug-new-recover-did-not-compare-stores.md#attacked) | One differs unnoticed, and the other's node falls silent or restarts while it digests. |
@@ -108,10 +105,8 @@ The files of that session's fixes admit these. None has a test that is expected 
 
 | what | it takes |
 | --- | --- |
-| [A recovered MetaStore never becomes healthy](bug-new-second-recovery-undone.md#attacked) (*seen*, on 2 of 10 seeds) | A second recovery, after a first whose clock was ahead and whose disks are gone. |
 | [The MetaStore has no leader until its members restart](bug-new-former-members-elected-an-old-log.md#attacked) (*seen*) | All its members were put back while other nodes ran on, and it was then moved to those. |
 | [`recover` does not end](attacking-the-meta-store.md#on-real-processes) (*seen*) | Replicas that still run e51ed8b. |
-| [A backup offers no new moments, or `recover` must be repeated](bug-new-store-of-an-earlier-recovery.md#attacked) (*seen*) | A second recovery that knew nothing of the first, with the narrower gap. |
 | [`recover` waits](bug-new-recover-chose-a-bad-block.md#what-is-left) | A block that goes bad after it was read, and before the others have their copies. |
 | [An idle shard's backup gets a hole](bug-new-note-of-a-lost-history.md#attacked) (the wait was *seen*) | Most of its replicas are down for over a minute as it gets a new leader. That is a cost of a fix. |
 | [A write waits for a whole drain](bug-new-small-rows-outran-the-drain.md#what-is-left) | A disk that stalls for many seconds, or writes of tens of megabytes. |

@@ -38,7 +38,6 @@ stories!(
     a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first,
     a_third_recovery_does_not_guess_which_of_two_was_the_later,
     recover_goes_past_a_store_that_skipped_a_gap_which_no_map_knows_of,
-    recover_does_not_believe_the_time_of_a_store_of_another_history,
     recover_finishes_a_split_however_often_it_was_cut_short,
     recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
     recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed,
@@ -143,6 +142,14 @@ fn recover_takes_a_segments_end_from_two_of_three_servers_with_no_fingerprint() 
 fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build() {
     use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_on_servers_of_an_old_build as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// Only one seed in ten has a seal that cuts a record off and leaves no other trace.
+#[test]
+fn recover_does_not_believe_the_time_of_a_store_of_another_history() {
+    use stratum_sim::stack::recovery::recover_does_not_believe_the_time_of_a_store_of_another_history as story;
+    let report = runner::run(story, 16..36, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 

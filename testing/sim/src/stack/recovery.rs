@@ -1764,7 +1764,10 @@ pub fn one_clock_that_is_ahead_does_not_put_a_rebuilding_after_a_later_one(
         if is_outvoted {
             scene.cluster.machine(SECOND_FIVE[0]).wipe();
         }
+        let term = |node| scene.node(node).meta().status().term;
+        let earlier = term(MEMBERS[0]);
         scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        assert!(term(MEMBERS[3]) > earlier, "the later rebuilding is behind the earlier");
         let made = scene.node(MEMBERS[3]).create_bare_log("acknowledged").await.expect("three run");
         scene.system.digests.lock().clear();
         scene.cluster.release_all();

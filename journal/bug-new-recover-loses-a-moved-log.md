@@ -163,7 +163,7 @@ With the shard's servers on 0554a2cf, the first of those gave the old loss and t
 
 Read, then run, and mended: a store's time does not say which recovery's history the store is of. One that an earlier recovery gave up was believed, if a later one knew nothing of that recovery and gave out the same positions.
 Now its time must also have reached that of the record before its position, which any store of this history has applied. In `recover_does_not_believe_the_time_of_a_store_of_another_history` a node answers as if it had such a store.
-Without the check 6 seeds of 60 applied an entry twice, and with it none of 40. By reading, it does not help if that one record is gone or has no time, or if the given-up store's clocks were ahead.
+Without the check 6 seeds of 60 applied an entry twice, and with it none of 40. By reading, it does not help if that one record is gone or has no time.
 
 Run on ten real processes, twice, and held, though also with a store's time and without the three fixes: folders of e51ed8b, in which `log/boots` was cut short, empty, a folder, or another node's beside a
 torn draft. e51ed8b and this build both started on them, and all 106 rows were found. Only read, and held: a copy of a disk that has the manifest's boot and a later record has that boot's part of the end.

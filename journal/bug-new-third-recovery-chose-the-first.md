@@ -28,7 +28,7 @@ and `a_third_recovery_does_not_guess_which_of_two_was_the_later`. So did `recove
 Two more questions to each replica. By reading, `recover` also asks the operator where the furthest store is right: the shard was recovered twice before, the map has lost the later of those, and a store from between the two runs.
 
 ## What is left
-- Only read: if no store of the second history runs, or only one that an earlier build describes to nobody, that of the first is chosen, and nothing says that it was once given up.
+- Only read: if no store of the second history runs, or only a damaged one, that of the first is chosen, and nothing says that it was once given up.
   So it is if the second's stores are all behind the trim point and the first's clocks were ahead.
 - A node of the first that returned with its log files keeps the shard in quarantine. `recover` then fails with "has no replica", as it did before, and that node must be stopped.
 

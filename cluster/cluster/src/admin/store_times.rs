@@ -68,9 +68,17 @@ impl Node {
             )
     }
 
+    /// A node of an older build does not know the request, and is passed over like one with no store.
+    pub(super) async fn store_time(
+        &self,
+        shard: LogId,
+        on: NodeId,
+    ) -> Option<(Position, WallTime)> {
+        self.peers().call(on, &AskStoreTime(shard), ANSWER_WAIT).await.ok()?
+    }
+
     pub(super) async fn store_times(&self, shard: LogId) -> Vec<(Position, WallTime)> {
-        let request = AskStoreTime(shard);
-        let ask = async |&node| self.peers().call(node, &request, ANSWER_WAIT).await.ok()?;
+        let ask = |&node| self.store_time(shard, node);
         join_all(self.all_nodes().await.iter().map(ask)).await.into_iter().flatten().collect()
     }
 }

@@ -558,18 +558,6 @@ impl Request for ListSegments {
     type Reply = Vec<(LogId, SegmentNumber, Summary)>;
 }
 
-/// No earlier build serves it.
-#[derive(Serialize, Deserialize)]
-struct AskStoreTime(LogId);
-
-impl Message for AskStoreTime {
-    const NAME: &'static str = "cluster.store_time";
-}
-
-impl Request for AskStoreTime {
-    type Reply = Option<(Position, WallTime)>;
-}
-
 async fn append_and_trim(log: VirtualLog) {
     let (position, _) = append(log.clone(), "trimmed".into()).await.expect("a majority runs");
     log.trim(position + 1).await.expect("a majority runs");

@@ -143,14 +143,17 @@ impl Node {
         ))
     }
 
-    /// Ends only if one of `nodes` keeps a replica that has halted, which will take no copy.
+    /// Ends only if one of `nodes` keeps a replica that has halted or has no room, and so takes no copy.
     pub(super) async fn until_halted(&self, shard: LogId, nodes: &[NodeId]) -> AdminError {
         let mut checks = 0;
         loop {
             self.host().sleep(SERVE_WAIT).await;
             let reports = self.reports_of(shard, nodes).await;
-            let Some((node, why)) = reports.iter().find_map(|(node, it)| Some((node, it.halt()?)))
-            else {
+            let trouble = reports.iter().find_map(|(node, it)| {
+                let of_disk = it.has_disk_failed.then_some("its disk is full, or has failed");
+                Some((node, it.halt().or(of_disk)?))
+            });
+            let Some((node, why)) = trouble else {
                 checks = 0;
                 continue;
             };

@@ -30,6 +30,7 @@ use stratum_types::{Incarnation, LogId, NodeId, Position};
 use super::recovery::check_most_run;
 use super::store_times::stamp_of;
 use super::{AdminError, unavailable};
+use crate::fleet::Census;
 use crate::map::{Key, to_json};
 use crate::placement::{COPIES, majority, union};
 use crate::{Node, Purpose};
@@ -55,7 +56,7 @@ struct Survey {
     found: BTreeMap<LogId, Copies>,
     /// They run, and yet did not say.
     unheard: Vec<NodeId>,
-    /// With those, and the empty ones.
+    /// Those that did, and the empty ones.
     running: BTreeSet<NodeId>,
 }
 
@@ -132,8 +133,8 @@ impl Node {
     /// operator must know of that. The servers of what is found become replicas, since those that
     /// the records name may be gone.
     ///
-    /// It fails unless most servers of each log have answered. That log could not be sealed anyway,
-    /// and a repeat that finds the MetaStore rebuilt would not look at what they hold.
+    /// It fails unless every running node has answered, and most servers of each log. A repeat that
+    /// finds the MetaStore rebuilt would not look at what they hold.
     pub(super) async fn add_lost_segments(
         &self,
         registers: &mut BTreeMap<String, Versioned>,
@@ -145,10 +146,19 @@ impl Node {
         let recent = Vec::from_iter(map.chains.values().map(|chain| chain.live().clone()));
         let Survey { found, unheard, running } = self.survey_copies(logs.collect()).await;
         if !unheard.is_empty() {
-            caveats.push(format!(
-                "{} did not list their segments, being slow or of an earlier build. If no map had \
-                 a log's last seal, the later entries that only they hold are left out",
+            return Err(unavailable(format!(
+                "{} did not list their segments, and may hold entries that no map knows of. Give \
+                 this command again, or first stop them to go on without",
                 Vec::from_iter(unheard.iter().map(NodeId::to_string)).join(", ")
+            )));
+        }
+        let is_missed = |node: &&NodeId| !running.contains(node) && !map.roll.is_leaving(**node);
+        let missed = Vec::from_iter(map.nodes.keys().filter(is_missed).map(NodeId::to_string));
+        if !missed.is_empty() && !shards.is_empty() {
+            caveats.push(format!(
+                "{} did not run when the logs were searched. If no map had a log's last seal, the \
+                 later entries that only they hold are left out, even if they have started since",
+                missed.join(", ")
             ));
         }
         for (shard, copies) in found {
@@ -199,7 +209,11 @@ impl Node {
             {
                 unheard.push(node);
             }
-            if matches!(held, Ok(_) | Err(CallError::Unhandled(_))) || unheard.contains(&node) {
+            // Nor does one that is still starting, but only a blank one gives its reports.
+            let is_blank = async || {
+                Census::take_directly(self.peers(), &[node], ANSWER_WAIT).await.has_answered(node)
+            };
+            if held.is_ok() || matches!(held, Err(CallError::Unhandled(_))) && is_blank().await {
                 running.insert(node);
             }
             for (log, number, summary) in held.into_iter().flatten() {

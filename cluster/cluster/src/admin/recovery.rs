@@ -31,8 +31,8 @@ use super::best_store::Best;
 use super::lost_splits::unfinished_split_of;
 use super::orders::{Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
+use crate::map::{CHAINS, Key, Roll, SplitPlan};
 use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
-use crate::map::{Key, Roll, SplitPlan};
 use crate::placement::{union, without};
 use crate::split::SplitStep;
 use crate::{Node, Purpose};
@@ -78,6 +78,8 @@ pub(super) struct Findings {
     /// Its children that the map had lost, or that are new, which are yet to be recovered.
     pub children: BTreeSet<LogId>,
     pub caveats: Vec<String>,
+    /// It then serves, even if some replica gets no copy.
+    pub has_skipped_gap: bool,
 }
 
 impl Node {
@@ -141,6 +143,11 @@ impl Node {
                 let outcomes = join_all(recoveries).await;
                 recovered.caveats.extend(outcomes.iter().flat_map(|it| it.2.caveats.clone()));
                 for (shard, source, found) in outcomes {
+                    // A repeat may find that nothing is down, and so look for no holes.
+                    if source.is_err() && found.has_skipped_gap {
+                        let holes = self.check_no_holes().await.err();
+                        recovered.caveats.extend(holes.map(|why| why.to_string()));
+                    }
                     let source = source.map_err(|why| unavailable(format!("{shard}: {why}")))?;
                     recovered.shards.insert(shard, source);
                     gaps.extend(found.children.into_iter().map(|child| (child, self.gap())));
@@ -178,6 +185,9 @@ impl Node {
     }
 
     async fn until_all_serve(&self) -> Result<(), AdminError> {
+        // A bare log that another node has sealed may still be doubted on this node's map.
+        self.retry_for(START_WAIT, || self.meta().catch_up(CHAINS)).await.map_err(unavailable)?;
+        self.absorb([]);
         let shards = self.overview().await.shards;
         let probes = shards.iter().map(async |shard| {
             let failure = |why| format!("{} does not serve: {why}; see `stratum status`", shard.id);
@@ -322,6 +332,7 @@ impl Node {
         self.record_orphans(shard, node, found).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
+        found.has_skipped_gap = true;
         found.children.extend(self.child_at_gap(shard).await?);
         tokio::select! {
             biased;

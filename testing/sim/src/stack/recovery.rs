@@ -4,6 +4,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_access::{Grant, Right};
 use stratum_cluster::{AdminError, Node, Purpose, Recovered};
@@ -14,7 +15,7 @@ use stratum_log::{
 };
 use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
-use stratum_net::{Message, Request, Responder};
+use stratum_net::{CallError, Message, Request, Responder};
 use stratum_serving::Directory;
 use stratum_stack::{FailureKind, Fault, Replica};
 use stratum_table::{Partition, Table};
@@ -24,6 +25,7 @@ use super::inspector::Inspector;
 use super::status::{SHARD, Scene};
 use super::table;
 use crate::cluster::RECOVERY_TIME_MAX;
+use crate::faults::USUAL_LATENCY;
 use crate::ms;
 
 const MEMBERS: [NodeId; 5] = five_from(1);
@@ -472,9 +474,10 @@ pub fn recover_does_not_take_a_segments_end_from_servers_that_are_still_copying_
 pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.miss_a_seal_that_no_server_lists().await;
-        let caveats = scene.recover().await.caveats;
-        let is_told = |it: &String| it.starts_with("n6, n7, n8, n9, n10 did not list");
-        assert!(caveats.iter().any(is_told), "{caveats:?}");
+        scene.assert_refused("n6, n7, n8, n9, n10 did not list").await;
+        SECOND_FIVE.iter().for_each(|&it| scene.cluster.machine(it).kill());
+        scene.recover().await;
+        scene.assert_rows().await;
     })
 }
 
@@ -509,6 +512,56 @@ pub fn recover_finds_the_rows_on_servers_that_were_away_at_its_first_try(
         scene.cluster.release_all();
         scene.recover().await;
         scene.assert_rows().await;
+    })
+}
+
+/// They listen, but their disks hang before they serve anything.
+pub fn recover_does_not_take_servers_that_are_still_starting_for_empty(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.miss_a_seal_and_lose_members().await;
+        let (driver, request) = (scene.node(MEMBERS[4]), ListSegments(Vec::new()));
+        let start_slowly = async |node| {
+            let machine = scene.cluster.machine(node);
+            machine.set_disk_latency(ms(200)..ms(300));
+            machine.kill();
+            let ask = || driver.peers().call(node, &request, ms(100));
+            while !matches!(ask().await, Err(CallError::Unhandled(_))) {
+                sim.sleep(ms(10)).await;
+            }
+            machine.set_disk_hung(true);
+        };
+        join_all(SECOND_FIVE.map(start_slowly)).await;
+        let finishing = async {
+            _ = sim.host().timeout(ms(120_000), sim.next_mark("meta.rebuilt")).await;
+            for machine in SECOND_FIVE.map(|it| scene.cluster.machine(it)) {
+                machine.set_disk_latency(USUAL_LATENCY);
+                machine.set_disk_hung(false);
+            }
+        };
+        _ = futures::join!(driver.recover(), finishing);
+        scene.recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// The shard has moved to them, unknown to any map. They start just after the search.
+pub fn recover_names_the_nodes_that_were_down_when_it_searched(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.move_and_write_unknown_to_two_members().await;
+        let moved = scene.node(MEMBERS[0]).move_shard(SHARD, THIRD_FIVE.into()).await;
+        moved.expect("a majority runs");
+        scene.lose_saved_maps();
+        scene.reboot_without_members().await;
+        THIRD_FIVE[..2].iter().for_each(|&it| scene.kill(it));
+        let returning = async {
+            sim.next_mark("meta.rebuilt").await;
+            scene.cluster.release_all();
+        };
+        let driver = scene.node(MEMBERS[4]);
+        let said = format!("{:?}", futures::join!(driver.recover(), returning).0);
+        assert!(said.contains("n11, n12 did not run when the logs were searched"), "{said}");
     })
 }
 
@@ -1766,6 +1819,55 @@ pub fn recover_soon_names_a_replica_that_has_halted(sim: &Sim) -> Result<(), Str
         scene.cluster.machine(SECOND_FIVE[0]).kill();
         scene.recover().await;
         scene.assert_rows().await;
+    })
+}
+
+/// It has no store, and there is no spare to take its place.
+pub fn recover_soon_names_a_replica_that_has_no_room(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let small = scene.cluster.machine(MEMBERS[4]);
+        let used = small.files().iter().map(|(_, bytes)| bytes).sum();
+        scene.replace_file(MEMBERS[4], "store-s1", &DiskCopy::default());
+        small.set_disk_size(used);
+        MEMBERS[..3].iter().for_each(|&it| scene.lose_log(it));
+        scene.assert_refused("n5 says: its disk is full").await;
+        small.set_disk_size(1 << 40);
+        scene.cluster.expect_health("once it has room").await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Every log then serves, so the command would find nothing to do if it were given again.
+pub fn recover_names_a_hole_though_it_fails_for_a_replica(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let id = scene.create_bare_log_on(SECOND_FIVE).await;
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        SECOND_FIVE[3..].iter().for_each(|&it| scene.kill(it));
+        append(log(), "lost".into()).await.expect("a majority runs");
+        log().reconfigure(Change::because("a test says so")).await.expect("a majority runs");
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.lose_log(it));
+        scene.cluster.release_all();
+        sim.sleep(ms(2000)).await;
+        scene.fail_store(SECOND_FIVE[0], Fault::Fatal);
+        sim.sleep(ms(5000)).await;
+        let why = scene.node(MEMBERS[0]).recover().await.expect_err("it has halted").to_string();
+        assert!(why.contains("n6 says") && why.contains("`stratum log trim events"), "{why}");
+    })
+}
+
+/// Another node seals the log, and the one that was given the command hears late of that.
+pub fn recover_does_not_take_its_own_seal_for_one_that_was_cut_short(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.create_bare_log_on(SECOND_FIVE).await;
+        scene.move_shards_to(MEMBERS).await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        sim.delay(&MEMBERS[0].to_string(), &MEMBERS[3].to_string(), ms(100));
+        scene.node(MEMBERS[3]).recover().await.expect("every node runs");
     })
 }
 

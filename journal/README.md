@@ -280,6 +280,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` counted a lost server as a witness, because a segment had left it out](bug-new-recover-counted-a-lost-server.md)
 - [`recover` left out writes in silence, beside servers of e51ed8b](bug-new-recover-silent-beside-an-old-build.md)
 - [`recover` looked for lost segments only at its first try](bug-new-recover-looked-only-once.md)
+- [`recover` took a node that was still starting for an empty one](bug-new-recover-took-a-starting-node-for-empty.md)
+- [`recover` failed though it had succeeded](bug-new-recover-doubted-its-own-seal.md)
+- [An attack on the refusals of `recover`](attacking-ordinary-recoveries.md)
 - [`recover` took a saved map from a recovery that had been given up](bug-new-map-of-a-recent-recovery.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [`recover` copied a damaged store over a sound one](bug-new-recover-spread-a-damaged-store.md)

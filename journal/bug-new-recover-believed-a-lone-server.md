@@ -22,3 +22,4 @@ No message changed. If the next segment is not local, and its fingerprint does n
 ## Attacked
 The first fix was read by a helper who wrote none of it, and nothing more was found. The rule only takes a witness away, so it can add a doubt and no wrong certainty.
 Against that fix another ran [random scenes](bug-new-recover-counted-a-lost-server.md#attacked), some with a local log whose server was put back, and no entry moved unsaid.
+The second fix was read by a helper who wrote none of it. It too only takes a witness away. A local segment's fingerprint must match before it is believed.

@@ -19,7 +19,7 @@ A node is taken for an earlier build if it says that it is there, and does not s
 `recover_compares_no_stores_of_an_earlier_build` demands the refusal, and that the log was not sealed. It failed without the fix on each of four seeds, and passes on 40.
 
 So did `recover_finds_the_unflushed_rows_on_servers_of_an_old_build`, which was expected to fail. It has the same faults and seeds, and still demands every row. It demanded those of servers that cannot list them, which no `recover` can do.
-Now it demands the refusal, restarts the servers on this build as that says, and demands that there is no warning. The old warning is still demanded by `recover_names_the_nodes_that_do_not_list_their_segments`.
+Now it demands the refusal, restarts the servers on this build as that says, and demands that there is no warning.
 
 On five real processes, once each, three disks were lost. With a survivor on e51ed8b, 6a16fc57's `recover` had not ended after 130 s, and this one refused after 20 s. With an emptied node on e51ed8b it refused after 83 s.
 After a restart of that node on this build, both went on with every row.
@@ -33,4 +33,8 @@ A `recover` that is given to a node of an earlier build is that build's own. And
 To refuse there would leave no way on.
 
 ## Attacked
-By no other helper.
+By a helper who wrote none of it. No node of this build was taken for an earlier one in [ordinary recoveries](attacking-ordinary-recoveries.md), blank, slow or full. No earlier build was run.
+
+**That helper checked the replaced test**, by reading it beside the old one. It is as strict about the data: the same faults and seeds, every row, and now no warning either. It asks less in one way, since an operator must restart the servers.
+The old one could not be met, since e51ed8b has no request that lists its segments. The new one also takes the request for a store's time from those servers, which is true to e51ed8b.
+But that left no test for servers of this build that do not list, whose rows were still lost with a warning. [That is now mended](bug-new-recover-took-a-starting-node-for-empty.md).

@@ -19,8 +19,8 @@ So did 200 seeds with a pause or a restart at a random moment.
 No message changed. The MetaStore and the other shards now stay down until most servers of every shard that is down run, if only empty. The runbook always asked for that first.
 
 ## What is left
-Only read: a node that is down during the search is passed over, as long as most of the servers that the map names answer. If it has the only copy of a later segment and then returns, that is left out with no caveat.
-So is one that is still opening its files, since it answers as an empty node does.
+A node that is down during the search is passed over, as long as most of the servers that the map names answer. [The command now names it](bug-new-recover-took-a-starting-node-for-empty.md), and no longer takes one that is still starting for empty.
 
 ## Attacked
-Only by its author, as above.
+By a helper who wrote none of it. **Broken, and mended:** servers that were still starting counted as running, and their rows were lost in silence.
+In [ordinary recoveries](attacking-ordinary-recoveries.md) the refusal always led on, on real processes also when the empty nodes had new addresses.

@@ -106,7 +106,8 @@ On ten real processes, from folders of e51ed8b and with the machine's memory los
 `recover_finds_the_unflushed_rows_after_two_reboots_and_a_trimmed_seal_that_no_map_knows_of` and `recover_takes_a_segments_end_from_three_servers_that_have_rebooted` were expected to fail
 until boots were kept and the manifest's boot was believed. Their faults and seeds are the same. They demanded the warning besides the rows, and now demand that there is none.
 `recover_says_where_it_had_to_guess_a_position` now also removes `log/boots`, as if e51ed8b had started, since nothing would be guessed otherwise.
-`recover_places_a_segment_however_often_its_servers_have_rebooted` has 21 starts. The storage's own tests are `a_boot_that_served_is_remembered_through_any_reboots_and_proves_nothing`,
+`recover_places_a_segment_however_often_its_servers_have_rebooted` has 21 starts. Its seed 14, alone of 200, loses the last row, and rightly: the controller had moved that shard onto the three members that are then emptied, and its other two servers had not stored that entry yet.
+With a pause of 100 ms after the write, it is kept. The storage's own tests are `a_boot_that_served_is_remembered_through_any_reboots_and_proves_nothing`,
 `storage_opens_though_its_boots_are_damaged_or_cannot_be_saved` and `whichever_files_are_put_back_a_boot_that_outlasted_a_segment_has_its_end`.
 `recover_takes_a_segments_end_from_three_servers_that_have_rebooted_twice` was expected to fail until `log/outlasted` was saved. Its faults and seeds are the same, and it now demands that there is no warning.
 It fails without that file on each of 32 seeds, and passes on those. The scenes that stand in for a start of e51ed8b now remove that file too. The storage's own tests of it are

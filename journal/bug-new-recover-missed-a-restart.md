@@ -32,3 +32,4 @@ Only read: the store would pass if it was tried again, and then started over onc
 ## Attacked
 The first fix was read by a helper who wrote none of it, and nothing more was found.
 Against that fix another ran 120 seeds of a scene that is not kept. The damaged store's node was killed three times at random during the choice, while another was paused. On 90 the log was trimmed past every store. The damage never spread.
+The second fix stopped none of the [ordinary recoveries](attacking-ordinary-recoveries.md) of a helper who wrote none of it. Those had no damaged store.

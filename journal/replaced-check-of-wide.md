@@ -12,4 +12,10 @@ A failed transfer is also excused if a donor that has the stray row has refused 
 
 ## Is it as strict?
 Both checks judged the same runs of two broken builds. In one a sound donor fails one transfer in 16. In the other it does so with the mark of a refusal.
-Each time both checks failed on the same 24 of 40 seeds. No donor had a stray row in those runs.
+Each time both checks failed on the same 24 of 40 seeds. On 100 more seeds of the second they agreed too, and 54 failed. Only one of all those runs had a donor with a stray row.
+The sound build passed the 120 seeds from 96000300.
+
+## Checked
+By a helper who did not write it. That helper ran the seed on 6a16fc57: a stray row was planted on n1, n1 lent snapshots, and its digest differed with no majority against it. So the old check was wrong to say "with no fault".
+By reading, the new one is the old one unless a donor has a stray row when the others return. Then it excuses one failed transfer for each refusal of that donor, while the old one excused any number once a replica was outvoted, as both still do.
+It is as strict, with one slack: the refusals are counted by node, so that node's refusal for another shard would excuse a transfer too.

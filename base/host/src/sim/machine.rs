@@ -40,12 +40,12 @@ impl SimMachine {
         process::host(&self.world, process)
     }
 
-    /// Whether it has a process, paused or not.
     /// How often its processes have marked `path`.
     pub fn marked(&self, path: &str) -> u64 {
         self.world.lock().machines[self.id].marks.get(path).copied().unwrap_or(0)
     }
 
+    /// Whether it has a process, paused or not.
     pub fn is_up(&self) -> bool {
         matches!(self.world.lock().machines[self.id].status, Status::Running | Status::Paused)
     }

@@ -104,6 +104,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The simulation planted a stray row in a store that could take none](replaced-stray-row-on-a-failing-disk.md)
 - [The simulation `wide` took a rightly refused snapshot for a failed one](replaced-check-of-wide.md)
+- [Five failures on an overloaded machine](five-failures-under-overload.md)
 - [The simulator's changes from 0554a2cf to 6a16fc57 left its checks as strict](simulator-changes-checked.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
 - [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)

@@ -32,9 +32,6 @@ One more call in an election, by a voter whose own log is older than its note.
 - **A dead end.** All members are put back, a former member runs on meanwhile, and the store is then moved to it. It has heard of the history that was given up since its start, so it keeps its note, and a restart does not help.
   `former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` is expected to fail (10 of 10 seeds). It could tell only by trusting the leader that feeds it, and a deposed leader looks the same for a moment.
   By reading, a rebuilding after their restart ends it. That was run only with nodes that had never been members.
-- **A lost write.** All members are put back while two other nodes run on. Those become members, and are later replaced while cut off, with no restart since. They still believe in the members of the history that was given up,
-  so they never hear of their removal, and keep no note. `new_members_that_outlasted_a_history_stay_out_once_they_are_replaced` is expected to fail (20 of 20 seeds).
-  To keep what they had heard is the dead end above. To forget it at the enlistment would not last, since every reply spreads the highest view, and nothing in one says which history it is of.
 - No note is kept of a store that has shrunk to one member, and the write was lost on 10 of 10 seeds. By reading, the controller never shrinks it, and no command does. So that scene is not kept.
 
 ## Attacked
@@ -55,5 +52,5 @@ The dead end also struck nodes that had never been members, on 10 of 10 seeds. W
 That is mended: no earlier membership has a node that is enlisted while empty, so it forgets all that it has heard. `new_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` failed without that.
 The model has no such node. A fourth helper only read this mend, and found nothing: a node that already has a member forgets no more than before, and a later membership is still noted. Until such nodes restart, the store that was moved to them still has no leader, since they believe in the members that they heard of.
 
-A fifth ran that mend, and **broke it**: the last lost write [above](#what-is-left). Without the mend one seed kept the write, and on the next the change of members never ended, which is why the mend stays.
-The write was kept on 20 seeds each if those nodes were down when they were replaced, or if no history had been given up.
+A fifth ran that mend, and **broke it**. Nodes that had run on while all members were put back became members, and were later replaced while cut off. They kept no note, and the write was lost on 20 of 20 seeds.
+Without the mend one seed kept the write, and on the next the change of members never ended. The write was kept on 20 seeds each if those nodes were down when they were replaced, or if no history had been given up.

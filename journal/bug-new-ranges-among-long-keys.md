@@ -43,7 +43,7 @@ By a helper who did not write it, on a machine that was heavily overloaded.
 They took 0.1 s before the fix, and with it a bystander waited for over 10 s. Nor did anything bound what one batch kept of them. Now a command is read ahead only if it names more ranges than its batch has read ahead,
 so a batch reads less than twice what its largest command names. Those Txns then took 2.6 s, and the bystander waited 0.6 s. `a_flood_of_transactions_is_not_all_read_ahead_for_a_branch_that_none_takes` fails without that.
 The cost is that of many such commands in a batch, most seek by themselves. With 39 Txns of 200 ranges the bystander waited 3.1 s either way, in one run of each. Another helper only read that mend, and found nothing: a range that is not read ahead is read when its command comes to it.
-A third ran it on 6a16fc57, once each. Two Txns of 7,800 ranges at once held a bystander for 0.8 s. A client can make use of that cost, though. After two Txns that name 4,500 keys and need none, one of 4,000 ranges
+A third ran it on 6a16fc57, once each. The 600 Txns held a bystander for 0.3 s. Two Txns of 7,800 ranges at once held a bystander for 0.8 s. A client can make use of that cost, though. After two Txns that name 4,500 keys and need none, one of 4,000 ranges
 was answered in 2.2 s, and the bystander waited 1.5 s. Alone it took 0.3 s. That is no worse than [the many small Txns](#what-is-left).
 
 No divergence was found. `replicas_agree_on_random_transactions_though_only_some_read_ahead` has Txns at once, some of them too much work, with deletions of ranges, compactions and a replica that is cut off and trimmed past.

@@ -12,4 +12,5 @@ A failed transfer is also excused if a donor that has the stray row has refused 
 
 ## Is it as strict?
 Both checks judged the same runs of two broken builds. In one a sound donor fails one transfer in 16. In the other it does so with the mark of a refusal.
-Each time both checks failed on the same 24 of 40 seeds. No donor had a stray row in those runs.
+Each time both checks failed on the same 24 of 40 seeds. On 100 more seeds of the second they agreed too, and 54 failed. Only one of all those runs had a donor with a stray row.
+The sound build passed the 120 seeds from 96000300.

@@ -11,3 +11,5 @@ By a helper who wrote none of them.
 | f9ede749 and e1f4dbfb [spare a replica whose disk has failed](replaced-stray-row-on-a-failing-disk.md) | Only a run that used to end in the harness is different. Any other error still ends it, and every later check still runs. |
 
 As when the chosen replica is down, a run that spares one has no stray row and yet excuses an alarm of divergence. Runs with any other hazard still catch a false one.
+
+Also run: 800 seeds of `stack` on 0554a2cf and on the later build. They planted a stray row on 77 and 73, and a replica was outvoted on 54 and 50. Seed 96001218 of `tables` fails before f9ede749, with an error of the disk, and passes now.

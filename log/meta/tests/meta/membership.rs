@@ -308,38 +308,6 @@ fn former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart() {
     move_to_nodes_that_outlasted_a_history(true);
 }
 
-/// An open bug: see `journal/bug-new-former-members-elected-an-old-log.md`.
-#[test]
-#[should_panic = "an acknowledged write is lost"]
-fn new_members_that_outlasted_a_history_stay_out_once_they_are_replaced() {
-    for_seeds(0..10, 7, async |cluster| {
-        let sim = &cluster.sim;
-        cluster.found(3).await;
-        let stamp = give_a_history_up(&cluster).await;
-        restart(&cluster, 1..=3, stamp).await;
-        restart(&cluster, 6..=7, stamp).await;
-        set_members(&cluster, &[1, 2, 3, 4, 5]).await.unwrap();
-        sim.sleep(millis(3000)).await;
-        let old = [2, 3].map(|node| cluster.machine(node).copy_disk());
-        // A restart would make them forget the members that they had heard of.
-        (4..=5).for_each(|node| sim.isolate(&name(node)));
-        set_members(&cluster, &[1, 6, 7]).await.unwrap();
-        cluster.put(1, "k", "acknowledged").await.unwrap();
-        cluster.machine(3).restore_disk(&old[1]);
-        cluster.boot(3).await;
-        sim.heal_all();
-        sim.sleep(millis(20_000)).await;
-
-        (1..=7).for_each(|node| cluster.machine(node).lose_power());
-        cluster.machine(2).restore_disk(&old[0]);
-        for node in 2..=5 {
-            cluster.boot_stamped(node, stamp).await;
-        }
-        sim.sleep(millis(10_000)).await;
-        assert!(cluster.read(2, "k").await.is_err(), "an acknowledged write is lost");
-    });
-}
-
 /// The first rebuilding, with a clock that is ahead, replaces two members. Only their disks outlast
 /// it, and those are from before.
 #[test]

@@ -105,7 +105,7 @@ impl Edit<'_> {
             Command::Connect(connect) => self.connect(connect),
             Command::Write { epoch, credentials, steps, ttl_quota } => {
                 Session::check(self.txn, epoch)?;
-                self.txn.read_ahead(|| steps.iter().flat_map(Step::rows_read).collect());
+                self.read_ahead(&steps);
                 for step in steps {
                     self.txn.begin_part(STEP_ALLOWANCE);
                     let has_ttl = step.has_ttl();

@@ -14,6 +14,17 @@ use crate::tree::{Lifetime, Node, children, ephemerals, ttl_counts};
 const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
 
 impl Edit<'_> {
+    pub(super) fn read_ahead(&self, steps: &[Step]) {
+        let named = || steps.iter().flat_map(Step::rows_read).collect();
+        if let Some(ahead) = self.txn.read_ahead(named) {
+            let losing_a_child = steps.iter().filter_map(|step| match step {
+                Step::Delete { path, .. } => Some(path::split(path).ok()?.0),
+                _ => None,
+            });
+            children::read_ahead_for_removals(&ahead, losing_a_child);
+        }
+    }
+
     pub(super) fn take_step(
         &mut self,
         step: Step,
@@ -176,7 +187,7 @@ fn check_version(current: i32, expected: i32) -> Result<(), Code> {
 
 impl Step {
     /// Those that its path alone decides.
-    pub(super) fn rows_read(&self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    fn rows_read(&self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
         let (path, opens_parent) = match self {
             Self::Create(Create { path, .. }) | Self::Delete { path, .. } => (path, true),
             Self::SetData { path, .. } | Self::SetAcl { path, .. } | Self::Check { path, .. } => {

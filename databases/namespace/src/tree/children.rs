@@ -3,16 +3,19 @@
 //! A parent of n children uses slots 0 to n − 1, and the last child moves into any slot that is
 //! freed. So a listing never steps over deleted keys, however many locks came and went before.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use stratum_stack::{Direction, Fault, Read, Txn};
+use stratum_stack::{Direction, Fault, Read, ReadAhead, Txn};
 
-use super::{Key, Node, damaged, key, text};
+use super::{Key, Node, damaged, key, range_of, text};
 use crate::model::path;
 
 /// Single rows come from the cache, and a range must open every file.
 const LOOKED_UP_MAX: u32 = 64;
+/// Reading ahead copies each name several times, and nothing meters that.
+const NAME_BYTES_READ_AHEAD_MAX: usize = 1024;
 
 /// Both nodes must be saved afterwards.
 pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, child: &mut Node) {
@@ -41,6 +44,24 @@ pub fn remove(
     }
     txn.delete(&last);
     Ok(())
+}
+
+/// Reads what [`remove`] will, for a child of each of `parents` in turn: the last slot, and the node
+/// that moves out of it.
+pub fn read_ahead_for_removals<'a>(ahead: &ReadAhead, parents: impl Iterator<Item = &'a str>) {
+    let mut children_left = BTreeMap::new();
+    let last_slots = Vec::from_iter(parents.filter_map(|parent| {
+        let count = || Node::peek(ahead, parent).map_or(0, |node| node.children);
+        let left = children_left.entry(parent).or_insert_with(count);
+        *left = left.checked_sub(1)?;
+        Some((parent, slot_key(parent, *left)))
+    }));
+    ahead.read_further(last_slots.iter().map(|(_, slot)| range_of(slot)).collect());
+    let moved = last_slots.iter().filter_map(|(parent, slot)| {
+        let name = ahead.peek(slot).filter(|name| name.len() <= NAME_BYTES_READ_AHEAD_MAX)?;
+        Some(Node::range_of_row(&path::join(parent, str::from_utf8(&name).ok()?)))
+    });
+    ahead.read_further(moved.collect());
 }
 
 /// In no useful order, as in ZooKeeper.

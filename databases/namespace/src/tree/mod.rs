@@ -37,6 +37,11 @@ fn key(parts: &[&[u8]]) -> Key {
     key
 }
 
+/// A range that has only this key.
+fn range_of(key: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    (key.to_vec(), [key, &[0]].concat())
+}
+
 fn text(bytes: Bytes) -> Result<String, Fault> {
     String::from_utf8(bytes.into()).map_err(|_| damaged("a name is not text"))
 }

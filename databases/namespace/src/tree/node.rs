@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Read, Txn, WallTime};
+use stratum_stack::{Fault, Read, ReadAhead, Txn, WallTime};
 use stratum_types::wire;
 
-use super::{Key, damaged, key, text};
+use super::{Key, damaged, key, range_of, text};
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Checked, Code, Data, SessionId, Stat, Zxid, path};
 
@@ -70,8 +70,12 @@ impl Node {
 
     /// A range that has only the row which [`load`](Self::load) reads.
     pub fn range_of_row(path: &str) -> (Vec<u8>, Vec<u8>) {
-        let key = node_key(path);
-        (key.to_vec(), [&key[..], &[0]].concat())
+        range_of(&node_key(path))
+    }
+
+    /// Without its data.
+    pub(super) fn peek(ahead: &ReadAhead, path: &str) -> Option<Self> {
+        Some(wire::decode_prefix(&ahead.peek(&node_key(path))?).ok()?.0)
     }
 
     /// Every node below `top` with its path, in the order of the paths.

@@ -83,6 +83,28 @@ fn a_multi_of_thousands_of_nodes_reads_them_in_order() {
     });
 }
 
+/// Each deletion moves its parent's last child into the slot that it frees.
+#[test]
+fn a_multi_of_thousands_of_deletions_reads_the_nodes_that_it_moves_in_order() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        let store: &dyn std::any::Any = cluster.shard.store(2);
+        let count_jumps_back = store.downcast_ref::<MemoryStore>().unwrap().make_slow_to_seek();
+        let parents = ["/a", "/b", "/c"];
+        client.ok(multi(MULTI, parents.map(|path| create(path, PERSISTENT)))).await;
+        let paths = || (0..6000).map(|n| format!("{}/{}", parents[n % 3], n * 1237 % 6000));
+        for first in (0..6000).step_by(100) {
+            let creations = paths().skip(first).take(100).map(|path| create(&path, PERSISTENT));
+            client.ok(multi(MULTI, creations)).await;
+        }
+        count_jumps_back();
+        client.ok(multi(MULTI, paths().take(4000).map(|path| delete(&path)))).await;
+        let jumps = count_jumps_back();
+        assert!(jumps < 100, "it jumped back {jumps} times");
+        cluster.shard.assert_same_contents(1, 2).await;
+    });
+}
+
 #[test]
 fn a_very_long_path_is_refused() {
     simulate(async |cluster| {

@@ -13,7 +13,7 @@ pub(crate) use meter::{Budget, Meter, Overrun};
 pub(crate) use range_cache::RangeCache;
 pub use read::{Read, after_prefix};
 pub(crate) use read_meter::{DiskUse, Length, ReadMeter};
-pub use txn::{LayerTxn, Mark, Tally, Txn};
+pub use txn::{LayerTxn, Mark, ReadAhead, Tally, Txn};
 pub use view::{Era, View};
 pub use work::Work;
 

@@ -54,19 +54,30 @@ impl RangeCache {
 
     /// Reads in the order of their keys the `ranges` that a command will read in the order given,
     /// with `work` to spend. So the store reads each file's index once, and not for each range.
+    /// It says whether it did.
     pub fn read_ahead(
         cache: &RefCell<Self>,
         store: &dyn Snapshot,
         mut ranges: Vec<(StoreKey, StoreKey)>,
         work: Work,
-    ) {
+    ) -> bool {
         ranges.truncate((work / work::of_lookup(0)) as usize);
         // A command may end before it needs any, and then nothing meters them. So however many such
         // commands a batch has, it reads ahead less than twice what the largest of them names.
         if ranges.len() <= cache.borrow().ranges_read_ahead.max(SEEKS_TOLERATED) {
-            return;
+            return false;
         }
         cache.borrow_mut().ranges_read_ahead += ranges.len();
+        Self::read_in_order(cache, store, ranges, work);
+        true
+    }
+
+    pub fn read_in_order(
+        cache: &RefCell<Self>,
+        store: &dyn Snapshot,
+        mut ranges: Vec<(StoreKey, StoreKey)>,
+        work: Work,
+    ) {
         // It keeps the index in memory until the next range has been opened.
         let mut _last_read = None;
         while ranges.len() > SEEKS_TOLERATED {

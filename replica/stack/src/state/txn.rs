@@ -22,6 +22,8 @@ use crate::{Fault, Format, Ownership, Read, Tag, View, Work};
 /// memory. The second bounds what later entries' ranges pass without being metered for it.
 const BATCH_WORK_MAX: Work = work::STEP;
 const BATCH_DELETIONS_MAX: usize = 256;
+/// Enough for tens of thousands of rows of a kilobyte.
+const READ_FURTHER_WORK: Work = work::COMMAND_MAX / 2;
 
 /// Reads see the writes made so far. All of them reach the store together, or none does. It is all
 /// that a database gets: what only layers may do is in [`LayerTxn`].
@@ -58,6 +60,31 @@ struct Write {
 pub struct Mark {
     writes: usize,
     asks: usize,
+}
+
+/// From a key, and until another.
+type KeyRange = (Vec<u8>, Vec<u8>);
+
+/// For reading ahead the rows that other rows name. Replicas differ in what they have read ahead,
+/// so nothing that this gives may decide what a command does.
+pub struct ReadAhead<'a>(&'a Txn);
+
+impl ReadAhead<'_> {
+    /// A row, if it is at hand. It is not metered.
+    pub fn peek(&self, key: &[u8]) -> Option<Bytes> {
+        let (Self(txn), key) = (self, store_key(self.0.owner, key));
+        match txn.latest.get(&key) {
+            Some(&index) => txn.writes[index].value.clone(),
+            None => txn.range_cache.borrow().get(&key)?,
+        }
+    }
+
+    /// Nothing meters this, so it is for no more ranges than were named at first, once or twice.
+    pub fn read_further(&self, ranges: Vec<KeyRange>) {
+        let Self(txn) = self;
+        let (store, ranges) = (&*txn.base.snapshot, txn.in_store(ranges));
+        RangeCache::read_in_order(&txn.range_cache, store, ranges, READ_FURTHER_WORK);
+    }
 }
 
 /// For databases and layers.
@@ -125,14 +152,17 @@ impl Txn {
 
     /// For a command that may name thousands of keys. It names the ranges that it is about to read, in
     /// that order, each from a key and until another. That changes only how long those reads take.
-    pub fn read_ahead(&self, ranges: impl FnOnce() -> Vec<(Vec<u8>, Vec<u8>)>) {
+    /// Most commands are not read ahead, and get `None`.
+    pub fn read_ahead(&self, ranges: impl FnOnce() -> Vec<KeyRange>) -> Option<ReadAhead<'_>> {
         let store = &*self.base.snapshot;
-        if let Some(work) = self.meter.work_left().filter(|_| store.is_slow_to_seek()) {
-            let in_store =
-                |(from, until): (Vec<u8>, Vec<u8>)| store_range(self.owner, &from, Some(&until));
-            let ranges = ranges().into_iter().map(in_store).collect();
-            RangeCache::read_ahead(&self.range_cache, store, ranges, work);
-        }
+        let work = self.meter.work_left().filter(|_| store.is_slow_to_seek())?;
+        RangeCache::read_ahead(&self.range_cache, store, self.in_store(ranges()), work)
+            .then_some(ReadAhead(self))
+    }
+
+    fn in_store(&self, ranges: Vec<KeyRange>) -> Vec<(StoreKey, StoreKey)> {
+        let in_store = |(from, until): KeyRange| store_range(self.owner, &from, Some(&until));
+        ranges.into_iter().map(in_store).collect()
     }
 
     /// Stops a command whose reply of so many bytes would put it over its budget, as the stack will

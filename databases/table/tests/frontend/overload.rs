@@ -84,8 +84,7 @@ async fn a_slow_clients_new_calls_do_not_wait_for_the_replies_to_those_that_time
 
 /// The surge's first message is served whole once it is begun, which takes over a minute at this
 /// pace, and never brings 4 MB in a row that nobody awaits.
-#[tokio::test]
-async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting() {
+async fn surge_and_call_anew(patient_one_in: u32) {
     let cluster = Cluster::start().await;
     let mut stub = cluster.stub(1).await;
     stub.write(write([put("p", "large", blob(30_000)), put("p", "small", blob(1))])).await.unwrap();
@@ -96,7 +95,7 @@ async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_wait
     // On a busy machine a whole message may be shed.
     loop {
         let first = read("large", hour);
-        (1..10_000).for_each(|n| drop(read("large", if n % 50 == 0 { hour } else { second })));
+        (1..10_000).for_each(|n| drop(read("large", if n % patient_one_in == 0 { hour } else { second })));
         if matches!(first.await, Ok(Response::Get(_))) {
             break;
         }
@@ -104,6 +103,18 @@ async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_wait
 
     let served = async { while !matches!(read("small", second).await, Ok(Response::Get(_))) {} };
     tokio::time::timeout(10 * second, served).await.expect("no new call was served");
+}
+
+#[tokio::test]
+async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting() {
+    surge_and_call_anew(50).await;
+}
+
+/// A known issue. A stream is kept while over a ninth of what it brings is awaited.
+#[tokio::test]
+#[should_panic(expected = "no new call was served")]
+async fn many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting() {
+    surge_and_call_anew(2).await;
 }
 
 #[tokio::test]

@@ -32,17 +32,7 @@ impl BriefReader {
 
     /// Like [`View::briefly`], but it also gives up at a get that would wait for the disk.
     pub fn read_at_once<T>(&mut self, read: impl FnOnce(&View) -> T) -> Result<T, Slow> {
-        self.attempt(DiskUse::Nothing, read)
-    }
-
-    /// The same, but a range goes to the disk if that has lately been quick. It may yet hang there,
-    /// so the caller must hold no lock.
-    pub fn read_if_quick<T>(&mut self, read: impl FnOnce(&View) -> T) -> Result<T, Slow> {
-        self.attempt(DiskUse::QuickRanges, read)
-    }
-
-    fn attempt<T>(&mut self, disk: DiskUse, read: impl FnOnce(&View) -> T) -> Result<T, Slow> {
-        self.meter.restart(disk);
+        self.meter.restart(DiskUse::Nothing);
         let found = read(&self.view);
         match (self.meter.is_cold(), self.meter.is_stopped()) {
             (true, _) => Err(Slow::Cold),

@@ -168,8 +168,6 @@ pub enum Lookup<T> {
 pub enum ColdRows {
     /// It gives up as [`StoreError::Cold`].
     GiveUp,
-    /// The same, unless such rows have lately come at once, and few others are waiting for theirs.
-    FetchIfQuick,
     /// It waits for them, and leaves them in memory.
     Fetch,
 }

@@ -10,6 +10,7 @@ mod fencing;
 mod fuzz;
 mod golden;
 mod hot_key;
+mod hung_reads;
 mod identity;
 mod import;
 mod java;

@@ -82,7 +82,7 @@ struct Local<Q: Query> {
 enum Resumed<Q: Query> {
     Barrier(Handle<Q::Database>, Vec<Read<Q>>, Result<View, Failure>),
     /// With whether the rows were read, or the disk is overloaded.
-    Warmed(Group<Q>, bool),
+    Warmed(Group<Q>, Result<bool, Failure>),
     LongRead(Read<Q>, Result<Q::Answer, Failure>),
     Read(Read<Q>, Result<Q::Answer, Failure>),
     Written(Owed, Result<Answer<Q::Database>, Failure>),
@@ -274,7 +274,12 @@ impl<Q: Query> Calls<Q> {
         let is_any = !cold.is_empty();
         for group in cold {
             let warming = self.served.warm(group.reads.len(), group.warmer());
-            self.waits.push(async move { Resumed::Warmed(group, warming.await.is_some()) });
+            let served = self.served.clone();
+            self.waits.push(async move {
+                // The disk may hang.
+                let is_warm = served.patiently(async { Ok(warming.await.is_some()) }).await;
+                Resumed::Warmed(group, is_warm)
+            });
         }
         is_any
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stratum_host::{Congestion, Host, Instant, Wait};
-use stratum_stack::{BriefReader, Handle, Position, Slow, View};
+use stratum_stack::{BriefReader, Failure, Handle, Position, Slow, View};
 use stratum_types::LogId;
 
 use super::debts::Payer;
@@ -83,16 +83,18 @@ impl<Q: Query> Ready<Q> {
     pub fn add_warmed(
         &mut self,
         group: Group<Q>,
-        is_warm: bool,
+        is_warm: Result<bool, Failure>,
         payer: &mut Payer<impl Replies<Query = Q>>,
         now: Instant,
     ) {
         self.cold_waiting -= group.reads.len();
-        if is_warm {
-            self.large_waiting += group.reads.len();
-            self.large.push_back((Group { is_warmed: true, ..group }, now));
-        } else {
-            group.reads.into_iter().for_each(|read| payer.shed(read.owed));
+        match is_warm {
+            Ok(true) => {
+                self.large_waiting += group.reads.len();
+                self.large.push_back((Group { is_warmed: true, ..group }, now));
+            }
+            Ok(false) => group.reads.into_iter().for_each(|read| payer.shed(read.owed)),
+            Err(late) => group.reads.into_iter().for_each(|read| payer.fail(read.owed, &late)),
         }
     }
 
@@ -145,7 +147,7 @@ impl<Q: Query> Ready<Q> {
                     let run = |view: &View| read.query.read(view);
                     let attempt = match group.is_warmed {
                         true => reader.read(run).ok_or(Slow::Long),
-                        false => reader.read_if_quick(run),
+                        false => reader.read_at_once(run),
                     };
                     match attempt {
                         Ok(answer) => {

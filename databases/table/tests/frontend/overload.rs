@@ -95,7 +95,8 @@ async fn surge_and_call_anew(patient_one_in: u32) {
     // On a busy machine a whole message may be shed.
     loop {
         let first = read("large", hour);
-        (1..10_000).for_each(|n| drop(read("large", if n % patient_one_in == 0 { hour } else { second })));
+        (1..10_000)
+            .for_each(|n| drop(read("large", if n % patient_one_in == 0 { hour } else { second })));
         if matches!(first.await, Ok(Response::Get(_))) {
             break;
         }

@@ -25,8 +25,6 @@ pub(crate) enum Length {
 #[repr(u8)]
 pub(crate) enum DiskUse {
     Nothing,
-    /// Only for ranges, and only while those have been quick.
-    QuickRanges,
     /// For a read that has been warmed. Only a range can tell cheaply that its rows are cached.
     Gets,
     Anything,
@@ -64,17 +62,11 @@ impl ReadMeter {
     }
 
     pub fn gets_avoid_disk(&self) -> bool {
-        self.uses(DiskUse::Nothing) || self.uses(DiskUse::QuickRanges)
+        self.uses(DiskUse::Nothing)
     }
 
     pub fn cold_rows(&self) -> ColdRows {
-        if self.uses(DiskUse::Anything) {
-            ColdRows::Fetch
-        } else if self.uses(DiskUse::QuickRanges) {
-            ColdRows::FetchIfQuick
-        } else {
-            ColdRows::GiveUp
-        }
+        if self.uses(DiskUse::Anything) { ColdRows::Fetch } else { ColdRows::GiveUp }
     }
 
     pub fn stop_as_cold(&self) -> Fault {

@@ -13,7 +13,6 @@ use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
 use super::engine::index_part_bytes;
-use super::fetch_times::{FetchTimes, RISKS};
 use super::read_watch::ReadWatch;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError, is_bad_sector};
@@ -33,7 +32,6 @@ pub(super) struct Generation {
     db: Option<DB>,
     retired: AtomicBool,
     has_long_keys: AtomicBool,
-    fetch_times: FetchTimes,
     pub reads: ReadWatch,
 }
 
@@ -60,8 +58,8 @@ impl Generation {
                 opened => break opened?,
             }
         };
-        let (retired, has_long_keys, fetch_times, reads) = Default::default();
-        let generation = Self { number, db: Some(db), retired, has_long_keys, fetch_times, reads };
+        let (retired, has_long_keys, reads) = Default::default();
+        let generation = Self { number, db: Some(db), retired, has_long_keys, reads };
         generation.measure_keys();
         Ok(Arc::new(generation))
     }
@@ -164,19 +162,13 @@ impl Snapshot for Frozen {
     ) -> Rows<'_> {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
-        let (times, reads) = (&self.borrow_owner().fetch_times, &self.borrow_owner().reads);
-        let fetch = match cold {
-            ColdRows::GiveUp => None,
-            ColdRows::FetchIfQuick => times.risk(&RISKS),
-            ColdRows::Fetch => Some(times.begin()),
-        };
-        let Some(mut fetch) = fetch else {
+        if cold == ColdRows::GiveUp {
             options.set_read_tier(ReadTier::BlockCache);
             return self.range_with(options, from, until, direction);
-        };
-        let mut rows =
-            reads.watch(|| fetch.time(|| self.range_with(options, from, until, direction)));
-        Box::new(std::iter::from_fn(move || reads.watch(|| fetch.time(|| rows.next()))))
+        }
+        let reads = &self.borrow_owner().reads;
+        let mut rows = reads.watch(|| self.range_with(options, from, until, direction));
+        Box::new(std::iter::from_fn(move || reads.watch(|| rows.next())))
     }
 
     fn is_slow_to_seek(&self) -> bool {

@@ -6,7 +6,6 @@
 
 mod draft;
 mod engine;
-mod fetch_times;
 #[cfg(test)]
 mod flipped_bit;
 mod generation;

@@ -73,9 +73,10 @@ impl Node {
         range_of(&node_key(path))
     }
 
-    /// Without its data.
+    /// Without its data. One with a long ACL is left out, since nothing meters decoding that.
     pub(super) fn peek(ahead: &ReadAhead, path: &str) -> Option<Self> {
-        Some(wire::decode_prefix(&ahead.peek(&node_key(path))?).ok()?.0)
+        let row = ahead.peek(&node_key(path)).filter(|row| row.len() <= INLINE_BYTES_MAX + 1024)?;
+        Some(wire::decode_prefix(&row).ok()?.0)
     }
 
     /// Every node below `top` with its path, in the order of the paths.

@@ -298,6 +298,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [One client's timers make another's late (open)](bug-new-timers-share-one-queue.md)
 - [One writer of small rows stopped its shard for seconds](bug-new-small-rows-outran-the-drain.md)
+- [A get or a scan waited for ever on a disk that hangs](bug-new-table-read-hung.md)
 - [A new index passes millions of deleted rows in one step (open)](bug-new-index-among-deleted-rows.md)
 - [Stores that were tried again during a split never served again](bug-new-unaudited-stores-stuck-at-a-fork.md)
 - [A stream that went unread after a small answer was never ended](bug-new-unread-after-a-small-answer.md)

@@ -18,6 +18,11 @@ That fix was given the tables' keys too, so that a buffer drains at 65,536 of th
 
 That does not mend it, probably since a table's rows can be deleted faster than compaction drops them. It would also give every table with a busy index more and smaller files. So it is not in the code.
 
+These were only reasoned.
+- To write no tombstone for a row that was not there would pass the script, and do nothing for a table whose rows were real.
+- To have the frontend wait until a trial scan is quick: the other replicas may have more tombstones, and only a new request could ask them, or have them compact.
+- To hold the first step back while each replica reads ahead: any replica's tick fires it, with the shard's other timers, and none knows whether the others are ready.
+
 ## What would mend it
 A step must end at the same key on every replica, and tombstones differ between them. So the step's end has to come from the log: as a bounded range of hashes, or as
 a key that a proposer has looked up. Either changes what an entry does, and this session was to begin no such change.

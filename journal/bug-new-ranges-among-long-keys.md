@@ -49,12 +49,24 @@ It fails if reading ahead skips a row. It compares stores, and neither replies n
 
 The script had been folded into `many_txns_among_long_keys`, with the same workload, but under a switch that CI never set. It is back as it was, so CI runs it. CI does not fail for such scripts: only the tests above guard the fix.
 **It failed in three of eight runs**, with waits of 2.1 to 3.7 s, where the others had 0.5 to 1.8 s. That was so both before and after the change above. Without any fix it waited for over 10 s.
-A test that counted the bytes which the node read was tried, and varied too much to be kept. In it the node sometimes failed that Txn for many seconds just after the long keys were written, which was not traced.
+A test that counted the bytes which the node read was tried, and varied too much to be kept. In it the node sometimes failed that Txn for many seconds just after the long keys were written.
+
+That is this same stall, on starved cores. With a fifth of a core, in two runs of two, the Txn was in apply for over 5 s, so the replica said that it hangs, and refused all calls until it was done.
+In the run that went on, the seventh retry was answered, 21 s after the first try began. With keys that differ early it was answered at the first try, after 4.5 s.
+
+## A multi's deletions
+A deletion moves its parent's last child into the slot that it frees, and so reads a node that its path does not name. Among 0.2 GB of long paths, with `store_memory_mib=64`, one multi
+deleted 25,000 nodes with short paths. A bystander waited 7.4 s, and the node hung up on the client. A multi that only checked them held it for 0.6 s.
+
+Once the nodes that a multi names have been read ahead, so are their parents' last slots, and then the nodes in those. The bystander then waited 1.2 s, against 1.0 s with paths that differ early.
+Each is one run, on a busy machine. `a_multi_of_thousands_of_deletions_reads_the_nodes_that_it_moves_in_order` was seen to fail without it.
+Those two steps are not metered, and change no answer and no write. By arithmetic they take some hundreds of megabytes more at worst.
 
 ## What is left
 `many_txns_among_long_keys` is expected to fail: its bystander waited 2.5 s. A seek among such keys costs three to seven times what it did on e51ed8b, and each small command seeks by itself.
 One Txn took 3.2 s in the larger store. With about eight times as many such keys as it took before, the lists will again outgrow the cache, and then many small Txns will halt the shard for as long as they did. That was not run.
-A multi's deletions also read nodes that their paths do not name, and those are not read ahead.
+Some rows of a multi are still not read ahead, and that was not run: moved nodes with names or rows of over a kilobyte or so, those of a parent with a long ACL,
+the owners of TTL nodes, and the paths of sequential ones.
 
 - Larger blocks of rows as well, of 64 to 256 KiB, were tried. The best left 2 s for 7,800 seeks, and would slow every cold read of that store.
 - To pin the lists, or to hold them all for one command, would take memory in step with the keys again. That is C11, which ended the nodes and kept them down, and so was worse.

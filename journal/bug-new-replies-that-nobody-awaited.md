@@ -55,3 +55,4 @@ None of the 342 had taken effect before, and none was said not to have arrived. 
 ## What is left
 Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
 If over a ninth of a surge's bytes are still awaited, the stream is kept, and new calls wait as they do behind any burst.
+`many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` is expected to fail. To end that stream too would put in doubt the many writes that it is serving, so it was not tried.

@@ -39,4 +39,7 @@ Only read: a drain that is idle or has failed holds no lock, and so delays no wr
 
 ## What is left
 A write still waits for the whole rest of a drain if the buffer does get full: if the disk stalls for many seconds, or with
-[writes of tens of megabytes](bug-new-long-writes-on-many-shards.md#traced), a few of which fill it.
+[writes of tens of megabytes](bug-new-long-writes-on-many-shards.md#traced), a few of which fill it. The second is a known issue, `long_writes_to_many_shards`.
+
+The first stops only that replica, which must wait or else outgrow its memory. On five nodes under 6 MB/s of writes, the sequencer's drains were made to hang for 25 s. It stepped down within
+a few seconds, as for any stall, and the others went on. A bystander that wrote through all nodes waited 0.1 s at most. Once the drains went on, all five were healthy and agreed. That is one run.

@@ -7,7 +7,7 @@ One row for each line of the customer's list "Suspected, or seen with no script"
 | The inputs in "What is left", and the known limits with no row | The inputs were measured again, on quiet cores too, and those that scaled up were mended. Most still take more than a client's budget. The known limits are [sorted below](#the-known-limits). | [costly inputs](costly-inputs.md#what-is-left), [evicted calls](bug-new-evicted-calls-piled-up.md) |
 | A large ZooKeeper multi gets `BadArguments` | Shown, and mended. | [long writes and multis](bug-e2-long-writes-and-multis.md) |
 | A flipped bit in a replica's memory is served | Shown, and mended, but for a bit that flips while no checksum covers its row, as in a compaction. | [the flipped bit](bug-new-flipped-bit-in-memory.md), [in a flush](bug-new-flipped-bit-in-a-flush.md) |
-| With all five disks filled from outside, reads are refused | Shown. **It is open**, and no fix was tried. | [full disks](bug-new-all-disks-full-no-reads.md) |
+| With all five disks filled from outside, reads are refused | Shown. **It is open**, and needs a change of protocol. | [full disks](bug-new-all-disks-full-no-reads.md) |
 | A MetaStore member that is killed before it has the others' tokens has no proof | Shown, and mended. | [voided proofs](bug-d7-proofs-voided.md) |
 | An untrimmed bare log gains an open file every 4 s; healing holds every file twice | The first was shown, and mended. The second is still so, with far fewer files. | [open files](bug-new-untrimmed-log-open-files.md) |
 | A cold ZooKeeper read on a disk that hangs waits for ever | Shown, and mended. | [hung reads](bug-d12-hung-reads.md), [the ZooKeeper read](bug-new-zookeeper-read-hung.md) |
@@ -82,7 +82,7 @@ No fix was tried: each is the price of avoiding a wrong answer or a worse stall,
 | `GetBounds` needs the MetaStore ([B7](bug-b7-stale-bounds.md#cost)) | F3 |
 | Full disks refuse a delete under a new lock ([C7](bug-c7-fences-fill-disks.md#cost)) | F10 |
 
-These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy, a scan whose read hangs,
+These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy,
 a MetaStore disk that goes back while another is rejoining, and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
 
 ## Admitted in the last session, with no test
@@ -114,10 +114,6 @@ The files of that session's fixes admit these. None has a test that is expected 
 | [A backup offers no new moments, or `recover` must be repeated](bug-new-store-of-an-earlier-recovery.md#attacked) (*seen*) | A second recovery that knew nothing of the first, with the narrower gap. |
 | [`recover` waits](bug-new-recover-chose-a-bad-block.md#what-is-left) | A block that goes bad after it was read, and before the others have their copies. |
 | [An idle shard's backup gets a hole](bug-new-note-of-a-lost-history.md#attacked) (the wait was *seen*) | Most of its replicas are down for over a minute as it gets a new leader. That is a cost of a fix. |
-| [A write waits for a whole drain](bug-new-small-rows-outran-the-drain.md#what-is-left) | A disk that stalls for many seconds, or writes of tens of megabytes. |
-| [A large Txn fails for many seconds](bug-new-ranges-among-long-keys.md#attacked) (*seen*, and not traced) | Many long keys that have just been written. |
-| [A multi's deletions are not read ahead](bug-new-ranges-among-long-keys.md#what-is-left) | Many long paths. |
 | [A new member is not enlisted](bug-new-seal-never-ended-on-slow-disks.md#siblings) | Its disk crawls. Syncs of over 10 s were not tried on the MetaStore either. |
-| [A slow client's new calls wait](bug-new-replies-that-nobody-awaited.md#what-is-left) | Over a ninth of its surge is still awaited. |
 
 In [the random scenes](attacking-the-meta-store.md#in-the-simulation), `recover` failed or warned in 18 runs of 58, which were not looked into.

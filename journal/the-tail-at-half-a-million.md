@@ -11,7 +11,7 @@ they set the reads' p99. Locks and ephemerals are 1.8% of writes and take two or
 | what, and how we knew | the cure | result |
 | --- | --- | --- |
 | A probe's sync stalled for 50 to 75 ms just when the disk was *reading* 380 MB/s. RocksDB's writer drops its file from the page cache, and we read it back at once. | It writes to [a file in memory](../replica/store/src/rocks/draft.rs), which goes to the disk a megabyte at a time. | no sync of the probe's took 12 ms |
-| A scan that missed the block cache ran three times, on two threads: 0.9 core in all. | It reads in place [while the disk is quick](../replica/store/src/rocks/fetch_times.rs). | 0.5 core; with the row above, most seconds' read p99 fell to 4 ms |
+| A scan that missed the block cache ran three times, on two threads: 0.9 core in all. | It read in place while the disk was quick. [That was undone](bug-new-table-read-hung.md), since it could hang. | 0.5 core; with the row above, most seconds' read p99 fell to 4 ms |
 | Ordinary replies set off the purging that is meant for floods. | Only a charge over 512 KB does, or a client that holds much. | page clearing on the leader's workers, 0.18 core to 0.05 |
 | A batch went from the socket to its stream and back, each time to the end of the queue. | A connection's tasks follow each other on one thread. | not measured apart |
 | A burst of readers after a barrier woke a second worker. | A backlog must last 1 ms, not 0.4. | 6.0 cores of workers to 5.1, with the same tail |

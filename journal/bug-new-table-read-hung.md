@@ -1,0 +1,24 @@
+# A get or a scan waited for ever on a disk that hangs
+
+## How it showed
+It was a known limit for scans. On one node, with reads of the store's files made to hang, two scans got no answer, and a gRPC client's connection no longer answered pings.
+Each took one of the threads that all clients share. A replica [steps down](bug-d12-hung-reads.md) for such reads, but only if a peer is doing better, and that frees no thread.
+
+## Cause
+There were two.
+- A stream's scan read cold rows [on its own thread](the-tail-at-half-a-million.md), if such reads had lately been quick. Nothing can end a read that hangs there.
+- Any other cold get or scan of a stream is [warmed on another thread](cold-reads.md). The wait for that thread had a limit, and the wait for the read had none.
+
+## Fix
+A cold range always leaves the thread, and the code that timed the disk is gone. A read that is not warm after 3 s fails as unavailable, so its client tries another node.
+
+## Test
+`a_get_or_a_scan_whose_read_hangs_is_failed_though_the_disk_has_been_quick` has a real read hang. It was seen to fail with neither part, and with only the second.
+Under four cores no scan was read in place, so there it shows only the second part.
+
+## Cost
+A scan that misses the cache of blocks runs three times again, on two threads. At 500,000 ops/s of the main job that [took 0.9 core in place of 0.5](the-tail-at-half-a-million.md), and scans set the reads' p99.
+It was not measured again. A cold read that takes over 3 s is failed, where it was answered late. No format or message changes.
+
+## What is left
+A row that has left the caches between its warming and its answer is read again on a client's thread. If the disk begins to hang in just that moment, that connection hangs with it. This was found by reading.

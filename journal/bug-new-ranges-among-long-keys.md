@@ -56,10 +56,12 @@ In the run that went on, the seventh retry was answered, 21 s after the first tr
 
 ## A multi's deletions
 A deletion moves its parent's last child into the slot that it frees, and so reads a node that its path does not name. Among 0.2 GB of long paths, with `store_memory_mib=64`, one multi
-deleted 25,000 nodes with short paths. A bystander waited 7.4 s, and the node hung up on the client. A multi that only checked them held it for 0.6 s.
+deleted 25,000 nodes with short paths. A bystander waited 6.1 to 9.0 s in five runs, and each time the node hung up on the client. A multi that only checked them held it for 0.6 s, in one.
 
-Once the nodes that a multi names have been read ahead, so are their parents' last slots, and then the nodes in those. The bystander then waited 1.2 s, against 1.0 s with paths that differ early.
-Each is one run, on a busy machine. `a_multi_of_thousands_of_deletions_reads_the_nodes_that_it_moves_in_order` was seen to fail without it.
+Once the nodes that a multi names have been read ahead, so are their parents' last slots, and then the nodes in those. **That mends it only in part.**
+The bystander then waited 1.2 to 5.9 s in seven runs, on a very busy machine, against 0.6 to 1.6 s with paths that differ early. A profile has nearly all of that in the ordered seeks themselves,
+which copy and check the long keys of the index. `deletions_among_long_paths` is expected to fail, though it may pass on an idle machine.
+`a_multi_of_thousands_of_deletions_reads_the_nodes_that_it_moves_in_order` was seen to fail without it.
 Those two steps are not metered, and change no answer and no write. By arithmetic they take some hundreds of megabytes more at worst.
 
 ## What is left

@@ -18,7 +18,7 @@ Under four cores no scan was read in place, so there it shows only the second pa
 
 ## Cost
 A scan that misses the cache of blocks runs three times again, on two threads. At 500,000 ops/s of the main job that [took 0.9 core in place of 0.5](the-tail-at-half-a-million.md), and scans set the reads' p99.
-It was not measured again. A cold read that takes over 3 s is failed, where it was answered late. No format or message changes.
+That was not measured again. At 10,000 ops/s on a busy machine, two runs of each build showed no difference. A cold read that takes over 3 s is failed, where it was answered late. No format or message changes.
 
 ## What is left
 A row that has left the caches between its warming and its answer is read again on a client's thread. If the disk begins to hang in just that moment, that connection hangs with it. This was found by reading.

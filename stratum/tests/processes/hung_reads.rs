@@ -4,11 +4,10 @@ use std::error::Error;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::ensure;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_client::Client;
-use stratum_lab::scratch_cluster::eventually;
+use stratum_lab::scratch_cluster::{comes_true, eventually};
 use stratum_table_api::{pb, stub};
 use stratum_types::NodeId;
 use tokio::time::error::Elapsed;
@@ -48,7 +47,7 @@ fn a_get_or_a_scan_whose_read_hangs_is_failed_though_the_disk_has_been_quick() {
     eventually(|| Ok(runtime.block_on(try_join_all(puts()))?)).unwrap();
     let shard = || anyhow::Ok(cluster.status()?.shards.remove(0).status);
     let committed = eventually(shard).unwrap().committed;
-    eventually(|| shard().and_then(|it| Ok(ensure!(it.trimmed >= committed)))).unwrap();
+    assert!(comes_true(|| shard().is_ok_and(|it| it.trimmed >= committed)), "nothing is flushed");
     let hanging = [("LD_PRELOAD", library.as_os_str()), ("HANG_FILE", flag.as_os_str())];
     cluster.restart_with(NodeId(1), &hanging).unwrap();
     cluster.await_healthy().unwrap();

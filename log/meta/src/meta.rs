@@ -169,7 +169,8 @@ impl Meta {
         let doubt = self.doubt().map(|doubt| format!("; {doubt}")).unwrap_or_default();
         let awaiting = awaiting.map(|awaited| awaited + &doubt);
         let unfinished = || view.is_changing.then(|| "the end of a change of members".into());
-        let awaiting = awaiting.or_else(unfinished);
+        let leaving = || slot.is_leaving().then(|| "a member, to confirm its removal".into());
+        let awaiting = awaiting.or_else(unfinished).or_else(leaving);
         let term = view.winner.map_or(0, |ballot| ballot.term);
         Status {
             members,

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::BytesMut;
 use openraft::Snapshot;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendError, VoteRequest, VoteResponse};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_types::{BootId, NodeId};
+use tokio::sync::watch;
 
 use super::Member;
 use crate::raft::{Append, AppendRefusal, Ballot, LogId, RequestVote, SnapshotPiece, Types, Vote};
@@ -44,6 +46,8 @@ pub struct Gate {
     /// Held while a vote is cast, so that a vote is wholly before a change of stamp, or refused.
     stamp: tokio::sync::Mutex<Stamping>,
     snapshot: Mutex<Arriving>,
+    /// A leader whose log lacks what this member has applied.
+    contradicted_by: watch::Sender<Option<NodeId>>,
 }
 
 #[derive(Default)]
@@ -61,7 +65,8 @@ struct Stamping {
 impl Gate {
     pub fn new(admission: Admission, random: u64) -> Self {
         let stamping = Stamping { stamp: Stamp(random), boots: Default::default() };
-        Self { admission: admission.into(), stamp: stamping.into(), snapshot: Mutex::default() }
+        let (snapshot, contradicted_by) = Default::default();
+        Self { admission: admission.into(), stamp: stamping.into(), snapshot, contradicted_by }
     }
 
     pub fn admission(&self) -> Admission {
@@ -74,6 +79,18 @@ impl Gate {
 
     pub async fn stamp(&self) -> Stamp {
         self.stamp.lock().await.stamp
+    }
+
+    /// Says why this member must stop, if ever it meets a leader of another history.
+    pub async fn until_contradicted(&self) -> String {
+        let mut changes = self.contradicted_by.subscribe();
+        let leader = changes.wait_for(Option::is_some).await.ok().and_then(|it| *it);
+        format!(
+            "following {}, which lacks changes that this member has applied: disks have gone back \
+             further than is tolerated, so the MetaStore has two histories; first empty the data \
+             folders of the nodes whose history is to be given up",
+            leader.expect("the sender is here")
+        )
     }
 
     /// Changes the stamp, unless it already changed for this boot. Returns whether it did.
@@ -92,11 +109,29 @@ impl Member {
         (self.gate.admission() != Admission::None && !self.has_gone_on_alone()).then_some(())
     }
 
+    /// Raft takes for granted that a leader has all that was committed before it. If one has not,
+    /// Raft acknowledges entries that it does not store, joins the two histories, or panics.
+    fn check_history(&self, leader: Ballot, ids: impl IntoIterator<Item = LogId>) -> Option<()> {
+        let applied = self.raft.data_metrics().borrow_watched().last_applied;
+        let is_deposed = Some(leader) < self.storage.read(|it| it.vote.map(|vote| vote.leader_id));
+        // In one log, IDs are in the order of their indexes.
+        let contradicts =
+            |id: LogId| applied.is_some_and(|own| id.cmp(&own) != id.index.cmp(&own.index));
+        if !is_deposed && ids.into_iter().any(contradicts) {
+            self.host().mark("meta.other_history");
+            self.gate.contradicted_by.send_replace(Some(leader.node_id.node));
+        }
+        self.gate.contradicted_by.borrow().is_none().then_some(())
+    }
+
     pub(super) async fn append(
         &self,
         Append(request): Append,
     ) -> Option<Result<Option<LogId>, AppendRefusal>> {
         self.check_may_follow()?;
+        let ids = request.entries.iter().map(|entry| entry.log_id);
+        let ids = ids.chain(request.prev_log_id).chain(request.leader_commit);
+        self.check_history(request.vote.leader_id, ids)?;
         Some(self.raft.append_entries(request).await.ok()?.map_err(|error| match error {
             AppendError::Conflict { log_id, .. } => AppendRefusal::Conflict(log_id),
             AppendError::HigherVote(vote) => AppendRefusal::HigherVote(vote),
@@ -134,6 +169,7 @@ impl Member {
 
     pub(super) async fn receive_snapshot(&self, piece: SnapshotPiece) -> Option<Vote> {
         self.check_may_follow()?;
+        self.check_history(piece.vote.leader_id, piece.meta.last_log_id)?;
         let whole = {
             let Arriving { source, bytes } = &mut *self.gate.snapshot.lock();
             let sent_by = Some((piece.vote, piece.meta.last_log_id));

@@ -256,6 +256,26 @@ fn a_disk_that_crawls_is_waited_for_if_it_completes_the_majority() {
     });
 }
 
+#[test]
+fn an_empty_disk_that_crawls_becomes_a_member() {
+    for do_all_crawl in [false, true] {
+        for_seeds(0..5, 5, async |cluster| {
+            let leader = cluster.found(5).await;
+            let [emptied, ..] = cluster.others::<4>(&[leader]);
+            cluster.machine(emptied).wipe();
+            for node in (1..=5).filter(|&node| do_all_crawl || node == emptied) {
+                cluster.machine(node).set_disk_latency(millis(5500)..millis(6000));
+            }
+            cluster.boot(emptied).await;
+            let began = cluster.sim.elapsed();
+            while !cluster.status(emptied).voting {
+                assert!(cluster.sim.elapsed() - began < millis(600_000), "it is not enlisted");
+                cluster.sim.sleep(millis(100)).await;
+            }
+        });
+    }
+}
+
 /// Each seems to hang for a part of each sync, so often just three others look sound.
 #[test]
 fn the_lead_is_not_passed_around_among_disks_that_all_crawl() {

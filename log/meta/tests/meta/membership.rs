@@ -185,7 +185,7 @@ enum Tail {
 }
 
 /// Two were down when they were replaced. The disks of two more go back, with full health in between.
-fn check_that_former_members_stay_out(tail: Tail) {
+fn check_that_former_members_stay_out(tail: Tail, members: &[u32]) {
     for_seeds(0..20, 7, async |cluster| {
         let sim = &cluster.sim;
         cluster.found(5).await;
@@ -204,7 +204,7 @@ fn check_that_former_members_stay_out(tail: Tail) {
         }
         cluster.machine(4).lose_power();
         sim.heal_all();
-        set_members(&cluster, &[1, 6, 7]).await.unwrap();
+        set_members(&cluster, members).await.unwrap();
         cluster.put(1, "k", "acknowledged").await.unwrap();
         cluster.machine(3).restore_disk(&old[1]);
         for node in [3, 4, 5] {
@@ -230,19 +230,57 @@ fn check_that_former_members_stay_out(tail: Tail) {
 
 #[test]
 fn former_members_do_not_bring_back_the_store_that_they_had() {
-    check_that_former_members_stay_out(Tail::Nothing);
+    check_that_former_members_stay_out(Tail::Nothing, &[1, 6, 7]);
 }
 
 #[test]
 fn a_former_member_does_not_stand_with_a_log_that_is_long_but_old() {
-    check_that_former_members_stay_out(Tail::Writes);
+    check_that_former_members_stay_out(Tail::Writes, &[1, 6, 7]);
 }
 
-/// An open bug: see `journal/bug-new-former-members-elected-an-old-log.md`.
 #[test]
-#[should_panic = "an acknowledged write is lost"]
 fn a_former_member_does_not_stand_with_a_membership_that_was_never_committed() {
-    check_that_former_members_stay_out(Tail::WritesAndLearner);
+    check_that_former_members_stay_out(Tail::WritesAndLearner, &[1, 6, 7]);
+}
+
+#[test]
+fn former_members_of_a_store_that_has_shrunk_to_one_elect_no_old_log() {
+    check_that_former_members_stay_out(Tail::Nothing, &[1]);
+}
+
+/// Else a second disk could be put back while the first still counts in an old membership.
+#[test]
+fn a_former_member_is_not_healthy_while_an_old_membership_could_count_on_it() {
+    for_seeds(0..10, 7, async |cluster| {
+        cluster.found(3).await;
+        cluster.machine(3).set_disk_hung(true);
+        set_members(&cluster, &[1, 2, 4]).await.unwrap();
+        cluster.until("it has heard", || cluster.status(3).members == ids([1, 2, 4])).await;
+        cluster.sim.sleep(millis(1_000)).await;
+        assert!(!cluster.status(3).caught_up);
+        cluster.machine(3).set_disk_hung(false);
+        cluster.until_caught_up(1..=7).await;
+        assert_eq!(cluster.sim.marked("meta.member_left"), 1);
+    });
+}
+
+#[test]
+fn the_store_can_be_rebuilt_from_the_logs_of_former_members() {
+    for_seeds(0..10, 7, async |cluster| {
+        let stamp = cluster.peers(cluster.found(3).await).owner().cluster();
+        cluster.put(1, "k", "kept").await.unwrap();
+        set_members(&cluster, &[4, 5, 6]).await.unwrap();
+        cluster.until_caught_up(1..=7).await;
+        assert_eq!(cluster.sim.marked("meta.member_left"), 3);
+        (4..=7).for_each(|node| cluster.machine(node).wipe());
+        for node in 1..=7 {
+            cluster.boot_stamped(node, stamp).await;
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        cluster.rebuild(1).await.unwrap();
+        cluster.until_caught_up(1..=7).await;
+        assert_eq!(cluster.read(7, "k").await.unwrap().value, "kept");
+    });
 }
 
 /// Only the members are put back, so the others have heard of a place that the log no longer has.
@@ -301,11 +339,56 @@ fn new_members_that_ran_while_a_history_was_given_up_vote_after_a_restart() {
     move_to_nodes_that_outlasted_a_history(false);
 }
 
-/// An open bug: see `journal/bug-new-former-members-elected-an-old-log.md`.
 #[test]
-#[should_panic = "a majority of the members, to elect a leader"]
 fn former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart() {
     move_to_nodes_that_outlasted_a_history(true);
+}
+
+/// An open bug: see `journal/bug-new-former-members-elected-an-old-log.md`.
+#[test]
+#[should_panic = "the store has no leader"]
+fn nodes_that_ran_while_a_history_was_given_up_lead_without_a_restart() {
+    for_seeds(0..1, 7, async |cluster| {
+        cluster.found(3).await;
+        let stamp = give_a_history_up(&cluster).await;
+        restart(&cluster, 1..=3, stamp).await;
+
+        let _ = set_members(&cluster, &[4, 5, 6]).await;
+        (1..=3).for_each(|node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(60_000)).await;
+        cluster.read(4, "k").await.expect("the store has no leader");
+    });
+}
+
+/// n4 and n5 believe in the members of that history, so they note no later ones. They are replaced
+/// while they are cut off, and then two disks go back in turn.
+#[test]
+fn former_members_that_had_outlasted_a_history_elect_no_old_log() {
+    for_seeds(0..10, 7, async |cluster| {
+        let sim = &cluster.sim;
+        cluster.found(3).await;
+        let stamp = give_a_history_up(&cluster).await;
+        restart(&cluster, 1..=3, stamp).await;
+        restart(&cluster, 6..=7, stamp).await;
+        set_members(&cluster, &[1, 2, 3, 4, 5]).await.unwrap();
+        sim.sleep(millis(3_000)).await;
+        let old = [2, 3].map(|node| cluster.machine(node).copy_disk());
+        ["n4", "n5"].iter().for_each(|node| sim.isolate(node));
+        set_members(&cluster, &[1, 6, 7]).await.unwrap();
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        cluster.machine(3).restore_disk(&old[1]);
+        cluster.boot(3).await;
+        sim.heal_all();
+        sim.sleep(millis(20_000)).await;
+
+        (1..=7).for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(2).restore_disk(&old[0]);
+        for node in 2..=5 {
+            cluster.boot_stamped(node, stamp).await;
+        }
+        sim.sleep(millis(10_000)).await;
+        assert!(cluster.read(2, "k").await.is_err(), "an acknowledged write is lost");
+    });
 }
 
 /// The first rebuilding, with a clock that is ahead, replaces two members. Only their disks outlast

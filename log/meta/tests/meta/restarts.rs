@@ -144,6 +144,48 @@ fn a_store_whose_disks_were_all_put_back_goes_on_unasked() {
     }
 }
 
+/// Four disks go back as their machines reboot, which is more than is tolerated. Then the fifth
+/// returns. Raft panicked, or kept that one's registers and applied the others' log to them.
+#[test]
+fn a_member_of_a_lost_history_stops_and_says_so() {
+    for (elections, later_writes) in [(0, 0), (0, 50), (4, 3)] {
+        for_seeds(0..10, 5, async |cluster| {
+            cluster.found(5).await;
+            let old = [1, 2, 3, 4].map(|node| (node, cluster.machine(node).copy_disk()));
+            for to in ids([2, 3]).into_iter().cycle().take(elections) {
+                cluster.on(1, async move |meta| meta.hand_over_leadership(to).await).await.unwrap();
+            }
+            for _ in 0..100 {
+                cluster.put(1, "lost", "v").await.unwrap();
+            }
+            cluster.sim.sleep(millis(100)).await;
+            (1..=5).for_each(|node| cluster.machine(node).lose_power());
+            for (node, copy) in &old {
+                cluster.machine(*node).restore_disk(copy);
+                cluster.boot(*node).await;
+            }
+            cluster.until_caught_up(1..=4).await;
+            for _ in 0..later_writes {
+                cluster.put(1, "k", "v").await.unwrap();
+            }
+            cluster.boot(5).await;
+            cluster.sim.sleep(millis(5_000)).await;
+            for _ in 0..150 {
+                cluster.put(5, "j", "v").await.unwrap();
+            }
+
+            let shown = ["lost", "j"].map(|key| cluster.meta(5).watch(key));
+            cluster.sim.sleep(millis(5_000)).await;
+            assert_eq!(shown.map(|it| it.borrow().version), [Version::ZERO, Version(150)]);
+            let awaiting = cluster.status(5).awaiting.unwrap_or_default();
+            assert!(awaiting.contains("two histories"), "{awaiting}");
+            cluster.machine(5).wipe();
+            cluster.boot(5).await;
+            cluster.until_caught_up(1..=5).await;
+        });
+    }
+}
+
 #[test]
 fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
     for_seeds(0..5, 5, async |cluster| {

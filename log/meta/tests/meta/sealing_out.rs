@@ -458,6 +458,50 @@ fn a_core_that_an_operator_went_on_without_does_not_go_on_if_a_machine_saw_that(
     });
 }
 
+/// An open bug: see `journal/bug-new-old-core-on-a-running-machine.md`.
+#[test]
+#[should_panic = "an acknowledged write is lost"]
+fn an_old_core_does_not_go_on_when_its_last_member_comes_back_on_another_machine() {
+    for_seeds(0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], kept).await;
+        let old = cluster.machine(kept).copy_disk();
+        [b, c].iter().for_each(|&node| cluster.machine(node).lose_power());
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(d).await.unwrap();
+        check_that_it_serves(&cluster, &[kept, d, e]).await;
+        [d, e].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.machine(kept).leave_machine();
+        cluster.machine(kept).restore_disk(&old);
+        check_return_of_the_core(&cluster, &[kept, b, c]).await;
+    });
+}
+
+/// The same. Another of the core takes part on an empty folder, and then returns to its own.
+#[test]
+#[should_panic = "an acknowledged write is lost"]
+fn an_old_core_does_not_go_on_when_its_last_member_had_applied_nothing_of_the_new_store() {
+    for_seeds(0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], kept).await;
+        let [old, own] = [kept, b].map(|node| cluster.machine(node).copy_disk());
+        cluster.machine(c).kill();
+        cluster.machine(b).wipe();
+        cluster.boot(b).await;
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(d).await.unwrap();
+        cluster.machine(kept).restore_disk(&old);
+        check_that_it_serves(&cluster, &[b, d, e]).await;
+        [d, e].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.machine(b).restore_disk(&own);
+        check_return_of_the_core(&cluster, &[kept, b, c]).await;
+    });
+}
+
 /// It may have had entries that the others lack, but it has applied none of those.
 #[test]
 fn one_of_the_core_may_go_back_in_mid_write_on_a_machine_that_stays_up() {

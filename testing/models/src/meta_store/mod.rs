@@ -60,6 +60,9 @@ pub struct Bounds {
     /// Let machines know of their rollbacks, and let more than M happen before any is polled for.
     #[arg(long, requires = "whole_surveys")]
     pub no_reboots: bool,
+    /// Let those happen while another is polled for, too.
+    #[arg(long, requires = "no_reboots")]
+    pub at_any_time: bool,
     /// Let nothing happen between the answers to one survey, which leaves room for more faults.
     #[arg(long)]
     pub whole_surveys: bool,

@@ -34,6 +34,15 @@ impl MetaStore {
         let are_together = self.bounds.no_reboots
             && state.count(|other| other.has_forgotten && !is_surveying(other.role)) == 0;
         state.members[member].has_forgotten = true;
+        if self.bounds.at_any_time {
+            // The code's `fence_anew` asks again, and counts no answer that has been forgotten.
+            for poller in state.members {
+                if let Role::Polling(Poll { round: Round::Fence(_), id, .. }) = poller.role {
+                    state.members[member].answered.remove(id);
+                }
+            }
+            return Some(());
+        }
         let forgetful = state.count(|other| other.has_forgotten);
         require(are_together || forgetful <= usize::from(self.bounds.tolerated))
     }

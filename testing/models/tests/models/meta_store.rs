@@ -10,6 +10,7 @@ const BASE: Bounds = Bounds {
     voters: None,
     tolerated: 1,
     no_reboots: false,
+    at_any_time: false,
     whole_surveys: true,
     whole_fences: false,
 };

@@ -13,7 +13,18 @@ They mixed kills, reboots, moves between machines, cuts, empty, late, old and fo
 | whole nodes, with splits and moves | 280 | no extra witness for a restart, on the fifteenth seed |
 
 No seed lost a write or gave a wrong answer. The last 500 ran with the fixes below, and with most of the session's others. About a fifth ended in a wait after lost disks, and so had no last reading.
-A run of whole nodes also ended if `recover` failed or warned, as 18 of 58 did. Those were not looked into. A first version with no aim caught one planted bug of seven, and is not counted.
+A run of whole nodes also ended if `recover` failed or warned, as 18 of 58 did. Those are [below](#why-recover-failed). A first version with no aim caught one planted bug of seven, and is not counted.
+
+## Why `recover` failed
+The words of those 18 were not kept, so the scenes were run again on a later build, with up to three attempts. No `recover` warned or hung.
+
+| scenes | seeds | with a `recover` | it failed on |
+| --- | ---: | ---: | --- |
+| as before: a disaster takes only the MetaStore's files | 140 | 78 | none |
+| the same, and `recover` is also given in the midst of faults | 80 | 47 | one where [a split began meanwhile](bug-new-split-during-recovery.md#attacked), which is mended; one where all five members had lost their files, which needs a backup |
+| a disaster takes whole disks | 100 | 54 | two where [an empty node knew nobody](bug-new-recover-on-a-node-that-knew-nobody.md), which is mended |
+
+In the last row 19 seeds missed acknowledged writes, each after a `recover`, which accepts a loss. The checkers know nothing of that. Whether a running node still held any of those writes was not looked into.
 
 ## On real processes
 Five or six nodes, of which up to three ran e51ed8b, took much the same faults under writes, new tables, splits and moves. With `rollbacks_tolerated = 0` the checks found lost tables in the first run.

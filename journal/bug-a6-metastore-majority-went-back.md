@@ -29,3 +29,11 @@ back: tables were refused, status named the three, and `recover --accept-loss` m
 ## Attacked
 Only read, for one to five members, and for a cluster that is put back whole and starts in any order. Nothing was found.
 A temporary variant of `no_write_is_forgotten_while_the_quorums_shift` then put two of five disks back at any time, with one tolerated and no reboots. 400 seeds lost nothing.
+
+## One goes back while another is rejoining
+The model allows known rollbacks only together. Without that bound it loses a write: a member answers a fence, goes back, and rejoins before the fence has reached the others.
+The code does not, since it asks again after a fence, and counts only those that still have the token which they drew for it. With that in the model, two known rollbacks at any time lose nothing
+(`--rollbacks 2 --no-reboots --whole-surveys --at-any-time`, 6,248,538 states, by hand).
+
+The model has no [floor that goes down](meta-store-restart-rule.md#the-rule), and that second fence is not asked again. By reading, the same race is open there, if the other member goes back and rejoins within that one round.
+It was not brought about. To ask again there would change the restart rule.

@@ -23,7 +23,16 @@ Its polls are whole, and it applies an entry as it is committed.
 Two more files in `/dev/shm`, which older builds ignore, and two stores to memory for each entry.
 
 ## What is left
-The two known issues: that machine reboots too, or the node comes back on another. The model shows that as `MachineForgets`. The same holds if it ran an older build, or goes back before it has applied anything of the new store.
+The two known issues: that machine reboots too, or the node comes back on another. The model shows that as `MachineForgets`. The same holds if it ran an older build. These take no reboot, and are expected to fail:
+
+| test | the machine's memory |
+| --- | --- |
+| `an_old_core_does_not_go_on_when_its_last_member_comes_back_on_another_machine` | is another machine's |
+| `an_old_core_does_not_go_on_when_its_last_member_had_applied_nothing_of_the_new_store` | has nothing newer. Another of the core must then return to its own folder from an empty one. |
+| `an_old_core_does_not_go_on_when_a_member_went_back_as_it_applied_its_log_again`, in the model | has just been lowered |
+| `an_old_core_does_not_go_on_when_two_leaders_had_one_term`, in the model | does not say which leader it was |
+
+The first cannot be told from a loss of power. For the others the machine could remember more, but only so that more polls are refused. That tightens the restart rule again, and was not built.
 
 ## Attacked
 By its author's [random scenes](attacking-the-meta-store.md), and by another helper, who **broke it**. At first only the index was kept. But a leader that was cut off in mid-write has entries that were never committed,
@@ -32,5 +41,5 @@ and with those the old core looked new enough. Now the term comes first. `entrie
 That helper's [random scene](bug-new-former-members-elected-an-old-log.md#attacked) found no new wait. Nor did real processes whose members were all put back on a machine that stayed up, which ran with the index alone.
 Only read: a watermark that outlives its history holds a member back only while a voter is silent, and the next entry that it applies replaces it.
 
-The third helper only read the code, and found no dead end. Two things fall short, and neither was run or modelled. Two leaders can have the same term, and the watermark does not say which it was, so the first one's long log would pass.
+The third helper only read the code, and found no dead end. Two things fall short, and the model now shows both. Two leaders can have the same term, and the watermark does not say which it was, so the first one's long log would pass.
 And a restarted member applies its log again, which lowers the watermark for that moment. Either leaves the rule as it was before this fix.

@@ -47,7 +47,7 @@ clients' writes still time out though they commit, and [nothing expires](bug-d4-
 
 ## Siblings
 The log's and the MetaStore's other limits were read. A repair has the seal's 4 s, but what it has written shows in the next try. Surveys, tail checks and forwards wait for no sync.
-The MetaStore's limits [stretch](bug-d8-slow-disks-no-leader.md) to 16 times, so it was tested only up to syncs of 10 s. A new member is not enlisted while its disk looks hung, which was not tested.
+The MetaStore's limits [stretch](bug-d8-slow-disks-no-leader.md) to 16 times. A new member whose disk crawled [was not enlisted](bug-new-crawling-newcomer.md).
 
 ## Attacked
 By another. **Broken once, and mended.** Storage also calls a segment sealed once a later one is. A copy that was still open, as after a chain has gone back, then answered

@@ -24,3 +24,6 @@ and each `recover` fails with "the split does not fit". For a shard that was nev
 ## Attacked
 By a helper who wrote none of it, in the simulator only. On 200 seeds a split was asked for at any time from 5 s before `recover` to 25 s after it began, on half of them with the MetaStore lost too. One `recover` was enough each time, with every row.
 Repeated attempts showed the case above.
+
+[Random scenes](attacking-the-meta-store.md#why-recover-failed) **broke it**, on one seed of 220. To read the map again brings its records up to date, and not its chains. So a node whose watches lagged missed the child's gap, and `recover` failed as before.
+It now catches up on the chains too. `recover_brings_up_the_child_of_a_split_though_its_watches_lag` failed without that.

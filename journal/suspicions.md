@@ -83,7 +83,7 @@ No fix was tried: each is the price of avoiding a wrong answer or a worse stall,
 | Full disks refuse a delete under a new lock ([C7](bug-c7-fences-fill-disks.md#cost)) | F10 |
 
 These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy, a scan whose read hangs,
-a MetaStore disk that goes back while another is rejoining, and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
+[a MetaStore disk that goes back while another lowers its floor](bug-a6-metastore-majority-went-back.md#one-goes-back-while-another-is-rejoining), and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
 
 ## Admitted in the last session, with no test
 The files of that session's fixes admit these. None has a test that is expected to fail. Only those marked *seen* were ever run into.
@@ -92,8 +92,7 @@ The files of that session's fixes admit these. None has a test that is expected 
 
 | what | it takes |
 | --- | --- |
-| [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. Or the store had shrunk to one member (*seen*), which no command does. |
-| [An old core goes on](bug-new-old-core-on-a-running-machine.md#what-is-left) with no reboot | Its last member ran an older build, came back on another machine, or went back before it had applied anything of the new store. Or [two leaders had one term](bug-new-old-core-on-a-running-machine.md#attacked), or it went back as it was applying its log again. |
+| [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. |
 | [A store of an earlier recovery plays on](bug-new-store-of-an-earlier-recovery.md#what-is-left) | A second recovery that knew nothing of the first. And a chance of some in a million, or an older build. |
 | [Zxids and revisions stay below those that clients have seen](bug-new-store-of-an-earlier-recovery.md#attacked) | Such a second recovery, with the narrower gap. |
 | [`recover` believes the time of a store that was given up](bug-new-recover-loses-a-moved-log.md#attacked) | Such a second recovery, which gave out the same positions. |
@@ -109,7 +108,6 @@ The files of that session's fixes admit these. None has a test that is expected 
 | what | it takes |
 | --- | --- |
 | [A recovered MetaStore never becomes healthy](bug-new-second-recovery-undone.md#attacked) (*seen*, on 2 of 10 seeds) | A second recovery, after a first whose clock was ahead and whose disks are gone. |
-| [The MetaStore has no leader until its members restart](bug-new-former-members-elected-an-old-log.md#attacked) (*seen*) | All its members were put back while other nodes ran on, and it was then moved to those. |
 | [`recover` does not end](attacking-the-meta-store.md#on-real-processes) (*seen*) | Replicas that still run e51ed8b. |
 | [A backup offers no new moments, or `recover` must be repeated](bug-new-store-of-an-earlier-recovery.md#attacked) (*seen*) | A second recovery that knew nothing of the first, with the narrower gap. |
 | [`recover` waits](bug-new-recover-chose-a-bad-block.md#what-is-left) | A block that goes bad after it was read, and before the others have their copies. |
@@ -117,7 +115,4 @@ The files of that session's fixes admit these. None has a test that is expected 
 | [A write waits for a whole drain](bug-new-small-rows-outran-the-drain.md#what-is-left) | A disk that stalls for many seconds, or writes of tens of megabytes. |
 | [A large Txn fails for many seconds](bug-new-ranges-among-long-keys.md#attacked) (*seen*, and not traced) | Many long keys that have just been written. |
 | [A multi's deletions are not read ahead](bug-new-ranges-among-long-keys.md#what-is-left) | Many long paths. |
-| [A new member is not enlisted](bug-new-seal-never-ended-on-slow-disks.md#siblings) | Its disk crawls. Syncs of over 10 s were not tried on the MetaStore either. |
 | [A slow client's new calls wait](bug-new-replies-that-nobody-awaited.md#what-is-left) | Over a ninth of its surge is still awaited. |
-
-In [the random scenes](attacking-the-meta-store.md#in-the-simulation), `recover` failed or warned in 18 runs of 58, which were not looked into.

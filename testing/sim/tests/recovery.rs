@@ -30,6 +30,7 @@ stories!(
     recover_passes_over_a_store_with_a_bad_block,
     recover_soon_says_that_the_last_store_has_a_bad_block,
     recover_brings_up_the_child_of_a_split_that_begins_meanwhile,
+    recover_brings_up_the_child_of_a_split_though_its_watches_lag,
     a_store_of_an_earlier_recovery_does_not_play_on_after_a_later_one,
     recover_fails_on_a_bare_log_with_a_hole_and_says_how_to_pass_it,
     recover_leaves_no_reader_waiting_for_an_entry_that_it_guessed,

@@ -31,8 +31,8 @@ use super::best_store::Best;
 use super::lost_splits::unfinished_split_of;
 use super::orders::{Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
+use crate::map::{CHAINS, Key, Roll, SplitPlan};
 use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
-use crate::map::{Key, Roll, SplitPlan};
 use crate::placement::{union, without};
 use crate::split::SplitStep;
 use crate::{Node, Purpose};
@@ -285,6 +285,8 @@ impl Node {
     /// The child that [`given_away_by`](Self::given_away_by) has sealed, perhaps on another node. Its
     /// split may have begun since the shards to recover were listed.
     async fn child_at_gap(&self, parent: LogId) -> Result<Option<LogId>, AdminError> {
+        // To refresh the map leaves its chains as they were last heard of.
+        self.retry_for(START_WAIT, || self.meta().catch_up(CHAINS)).await.map_err(unavailable)?;
         self.retry_for(START_WAIT, || self.refresh_own_map()).await?;
         let map = self.map();
         let has_gap = |chain: &Chain| chain.trimmed() + GAP <= chain.live().start;

@@ -104,6 +104,11 @@ impl RecoverySurvey {
                 .members()
                 .filter(|it| !recovery_survey.replies.contains_key(it))
                 .collect();
+            // An empty node's seeds may be empty too. The members keep calling on one that they miss.
+            if recovery_survey.best().is_none() {
+                let is_new = |node: &NodeId| !recovery_survey.replies.contains_key(node);
+                nodes.extend(peers.recent_callers().into_iter().filter(is_new));
+            }
         }
         recovery_survey
     }

@@ -197,6 +197,27 @@ fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
     });
 }
 
+/// As in a cluster that grew from one node.
+#[test]
+fn an_empty_node_whose_only_seed_is_empty_too_finds_what_is_left() {
+    for_seeds(0..5, 5, async |mut cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "kept").await.unwrap();
+        cluster.until_caught_up(1..=5).await;
+        cluster.sim.sleep(millis(100)).await;
+        cluster.settings.seeds = ids([1]);
+        (1..=3).for_each(|node| cluster.machine(node).wipe());
+        (4..=5).for_each(|node| cluster.machine(node).lose_power());
+        for node in 1..=5 {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(2).await.unwrap();
+        cluster.until_caught_up(1..=5).await;
+        assert_eq!(cluster.read(2, "k").await.unwrap().value, "kept");
+    });
+}
+
 #[test]
 fn a_forgotten_acknowledgement_is_never_added_to_a_later_one() {
     for_seeds(0..30, 5, async |cluster| {

@@ -1598,6 +1598,32 @@ pub fn recover_brings_up_the_child_of_a_split_that_begins_meanwhile(
     })
 }
 
+/// The same, on a node that hears late of the child's seal, unless the leader feeds its watches.
+pub fn recover_brings_up_the_child_of_a_split_though_its_watches_lag(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 11, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let (node, recovering) = (scene.node(MEMBERS[0]), scene.node(THIRD_FIVE[0]));
+        for follower in MEMBERS.into_iter().filter(|&it| node.meta().leader() != Some(it)) {
+            sim.delay(&follower.to_string(), &recovering.id().to_string(), ms(100));
+        }
+        let splitting = async {
+            while node.chain(SHARD).await.expect("it is known").live().start.0 < 1_000_000 {
+                sim.sleep(ms(10)).await;
+            }
+            sim.sleep(sim.between(ms(200)..ms(2000))).await;
+            node.split_shard(SHARD).await
+        };
+        let recovery = async { recovering.recover().await.expect("every node runs") };
+        sim.sleep(ms(5000)).await;
+        let (recovered, child) = futures::join!(recovery, splitting);
+        assert!(recovered.shards.contains_key(&child.expect("every node runs")), "{recovered:?}");
+        scene.assert_rows().await;
+    })
+}
+
 /// An operator goes on with two nodes, and later with two others, which know nothing of that. One of
 /// the first returns with its store, but without its log. On odd seeds so many days lie between that
 /// the second gap is the narrower.

@@ -16,44 +16,43 @@ It neither stands with a log whose newest membership is older than that, nor sup
 `former_members_do_not_bring_back_the_store_that_they_had` lost the write without the fix.
 
 The model `old_members` came after the code. It has a cut-off leader's entries. An old log leads with `FormerMemberVotes`, `NoNote`, `OnlyCandidateJudges` and `LengthCounts`, which is the rule's first form.
-A log with every committed entry is refused with `NoProbe` and `NoteOutlivesHistory`, which is the note's first form. Neither happens as designed (65,123 states), but for [five cases](#leaving).
+A log with every committed entry is refused with `NoProbe` and `NoteOutlivesHistory`, which is the note's first form. Neither happens as designed (65,123 states), but for what is left below.
 
 ## Cost
 One more call in an election, by a voter whose own log is older than its note.
 
-## Leaving
-The note left four ways to lose a write, and a dead end:
-- A node that is enlisted as it starts has no note until it hears or is fed. Several could be cut off just then.
-- A leader that is cut off may append a membership after its writes. That index can be past the note, so the old log looks new. Only its term would tell, and no message has that.
-- No note is kept of a store that has shrunk to one member.
-- A node that believes in the members of a history that was given up notes no later ones.
-- A former member that ran on while all members were put back kept its note for good. A store that was then moved to it had no leader, even after a restart.
-
-All five need a former member that still answers to the ID that the old membership has. So a removed member now [leaves](../log/meta/src/member/leaving.rs): its node draws a new ID, as it would on an empty disk.
-No old membership has that one, so no poll or election of an old log gets an answer from it. No message has changed, nor the file's format, nor anything in how polls, quorums and elections are counted.
-
-- It asks a voter first, with the usual probe. That one's newest membership must be committed and have no member on this node, and its commit must be no earlier than this log's end. A view is not enough, since it may be of a lost history.
-- It looks at its log again once Raft has stopped, in case a leader has just taken it back.
-- The node is not healthy until it has left, or the leader has shown that it should stay. So a rollback of a former member is made up for by the time that all are healthy, as the restart rule assumes.
-- It leaves again after each restart, since its file may be a copy from before the new ID was a member's.
-- It keeps its log. To set that aside was weighed, and is not safe: a first node that went back would take former members for nodes that never knew of the growth. And `recover` may find no other log.
-- It waits a second first. Without that, a member that was removed and added again at once had a new ID, and the two tests of nodes that ran while a history was given up failed, as [below](#what-is-left).
-
-These failed without it: `a_former_member_does_not_stand_with_a_membership_that_was_never_committed`, `former_members_of_a_store_that_has_shrunk_to_one_elect_no_old_log`, `former_members_that_had_outlasted_a_history_elect_no_old_log`,
-`former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` and `a_former_member_is_not_healthy_while_an_old_membership_could_count_on_it`. `the_store_can_be_rebuilt_from_the_logs_of_former_members` guards the log.
-In the model (19,241 states), `former_members_that_are_enlisted_and_then_cut_off_elect_no_old_log` and `former_members_elect_no_old_log_that_ends_with_a_membership` hold with it, and break without.
-The note stays, for the time before a node has left. Only the model still shows that it works.
-
-**Its cost.** A removed node is unhealthy for a second, and for a few after each restart, which also leaves three small files in `/dev/shm` until its machine reboots.
-If it becomes a member again, a copy of its disk from its earlier time is another member's, and counts no more than an empty disk. In the random scene [below](#attacked), 12 of 60 seeds then ended in a wait, where 4 did without leaving.
-The one that was read had three members, which all rebooted as one went back. With five members none of 60 did, and no seed lost a write.
-
 ## What is left
-- A former member that runs an older build votes as before, unless it has left on this one.
-- **No leader until a restart.** All members are put back, other nodes run on meanwhile, and the store is then moved to them. They believe in the members that they heard of, since a view only moves forward, and so they do not stand.
-  They also tell others of those members. So if that history had replaced a member, or given it a new ID, the one that was put back takes itself for outside too.
+- A former member that runs an older build votes as before.
+- **A lost write.** A node that is enlisted as it starts, before it has heard who the members are, has no note until it hears or is fed. If several former members are cut off in just that moment, the old case returns.
+  `former_members_that_are_enlisted_and_then_cut_off_elect_no_old_log` is expected to fail, in the model. It was not tried on the code. To keep the note instead is the dead end below.
+- **A lost write.** A leader that is cut off may append a membership after its writes, as when a newcomer answers just then. That index can be past the note, so the old log looks new.
+  `a_former_member_does_not_stand_with_a_membership_that_was_never_committed` is expected to fail (9 of 10 seeds lost the write), and so is `former_members_elect_no_old_log_that_ends_with_a_membership` in the model.
+  One mend was tried, in the model only: a node looks in its own log for the very entry that it noted. The old log was still elected, at a candidate whose note went back with its disk.
+  Its voters would need the term of the noted membership, and no message has that. The term of the last leader that they heard of might do, but it would refuse some sound logs. That is one more rule of elections, and was not tried.
+- **A dead end.** All members are put back, a former member runs on meanwhile, and the store is then moved to it. It has heard of the history that was given up since its start, so it keeps its note, and a restart does not help.
+  `former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` is expected to fail (10 of 10 seeds). It could tell only by trusting the leader that feeds it, and a deposed leader looks the same for a moment.
+  By reading, a rebuilding after their restart ends it. That was run only with nodes that had never been members.
+- No note is kept of a store that has shrunk to one member, and the write was lost on 10 of 10 seeds. By reading, the controller never shrinks it, and no command does. `former_members_of_a_store_that_has_shrunk_to_one_elect_no_old_log` is expected to fail.
+- **A lost write.** Nodes that ran on while all members were put back, and then joined, believe in the members that they had heard of. So they keep no note when they are replaced.
+  `former_members_that_had_outlasted_a_history_elect_no_old_log` is expected to fail.
+- **No leader until a restart.** If the store is moved to such nodes, they do not stand, since a view only moves forward. They also tell others of the members that they believe in.
   `nodes_that_ran_while_a_history_was_given_up_lead_without_a_restart` is expected to fail. A view has the index of its membership and not its term, so nothing in it says which history it is of.
   To stand in spite of the view would change the rule of elections, and was not built.
+
+## A mend that was built and left out
+Each lost write above needs a former member that still answers to the ID that the old membership has. In bb88ae45 a removed member *leaves*: its node draws a new ID, as it would on an empty disk, and keeps its log.
+No poll or election of an old log then gets an answer from it. It first asks a voter, with the usual probe, whether its removal is committed. It is not healthy until it has left, and it leaves again after each restart.
+
+**It is not in the product.** It has no new message or format. But it changes who answers polls and elections, and what a node does after each removal and restart. That is a change of protocol, and none could be begun so late in the round.
+To revert the commit "Take the leaving of removed members out" brings it back, with its tests and documents.
+
+- **What it closed.** All four ways to lose a write, and the dead end: their six tests passed, and so did the model (19,241 states). It did nothing for an older build, or for the wait until a restart.
+- **What it cost.** A removed node was unhealthy for a second. If it became a member again, a copy of its disk from its earlier time counted no more than an empty one. In the random scene [below](#attacked), 12 of 60 seeds of its first form ended in a wait, where 4 did without it.
+  With five members none of 160 did, and no seed lost a write. It also gave a member that was removed and added again a new ID, which a view of a lost history does not have. Two tests failed for that, until it waited a second before it left.
+- **Nobody else attacked it**, and it never ran on real processes.
+
+No smaller mend was found. A former member can be kept out only if it stops answering, or judges logs otherwise, and either is such a change.
+To set its log aside is the same change and a worse one, by reading: a first node that went back would take former members for nodes that never knew of the growth, and `recover` may find no other log.
 
 ## Attacked
 Another helper **broke it twice**. First, the note outlived its history, as when only the members were put back, or a second recovery leapt less far than the first. A store that was then moved to such nodes had no leader for good.
@@ -68,7 +67,7 @@ Also run: 300 seeds of a scene that is not kept, with 14 rounds each of moves to
 No write was lost. On 10 a restarted member waited for another, and on the same 10 without this rule. That was before the second mend, and 120 seeds were run after it.
 Only read: e51ed8b writes no note. One of 0554a2cf may name a membership that was never committed, and is dropped like any other.
 
-A third helper read those two mends, put them into the model, and **broke both**, as [above](#leaving). It ran the model and the MetaStore's own simulated tests, and no whole nodes or real processes.
+A third helper read those two mends, put them into the model, and **broke both**, as [above](#what-is-left). It ran the model and the MetaStore's own simulated tests, and no whole nodes or real processes.
 The dead end also struck nodes that had never been members, on 10 of 10 seeds. Without the rule a restart of all had ended it, and with the rule it took a rebuilding.
 That is mended: no earlier membership has a node that is enlisted while empty, so it forgets all that it has heard. `new_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` failed without that.
 The model has no such node. A fourth helper only read this mend, and found nothing: a node that already has a member forgets no more than before, and a later membership is still noted. Until such nodes restart, the store that was moved to them still has no leader, since they believe in the members that they heard of.

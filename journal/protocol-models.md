@@ -59,7 +59,6 @@ five servers and one rollback, unless it says otherwise. None of these has a vio
 | | two rollbacks at once, M = 2; whole surveys | 4,142,907 |
 | old members | [an old core](bug-new-old-core-on-a-running-machine.md), 3 restarts, a cut-off leader's entries | 32,287 |
 | | [former members](bug-new-former-members-elected-an-old-log.md), 4 restarts, the same, and a rebuilding | 65,123 |
-| | the same, and they leave | 19,241 |
 | log | 2 entries, 1 recoverer | 588,169 |
 | | 1 entry, 2 recoverers | 432,278 |
 | | a barrier | 515,684 |

@@ -169,8 +169,7 @@ impl Meta {
         let doubt = self.doubt().map(|doubt| format!("; {doubt}")).unwrap_or_default();
         let awaiting = awaiting.map(|awaited| awaited + &doubt);
         let unfinished = || view.is_changing.then(|| "the end of a change of members".into());
-        let leaving = || slot.is_leaving().then(|| "a member, to confirm its removal".into());
-        let awaiting = awaiting.or_else(unfinished).or_else(leaving);
+        let awaiting = awaiting.or_else(unfinished);
         let term = view.winner.map_or(0, |ballot| ballot.term);
         Status {
             members,

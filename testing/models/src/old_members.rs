@@ -5,8 +5,6 @@
 //! knows was committed. It knows that from its machine, or from a note in its data folder. A log's
 //! length does not tell, since a leader that was cut off has entries that were never committed.
 //!
-//! A former member also leaves: it goes on under a new ID, which the old membership does not have.
-//!
 //! Polls and elections are whole, and Raft is cut down to the one entry that ends the old membership.
 
 use stateright::{Model, Property, Representative};
@@ -28,16 +26,13 @@ pub struct Bounds {
     /// Restarts on any disk. Only one disk goes back between two times of full health.
     #[arg(long, default_value_t = 4)]
     pub restarts: u8,
-    /// Former members do not leave, as on an earlier build, so that only their notes hold them back.
+    /// A fault that the rules are known not to outlast.
     #[arg(long)]
-    pub nobody_leaves: bool,
-    /// A fault that the notes, or the machines' memories, do not outlast.
-    #[arg(long)]
-    pub hard_case: Option<HardCase>,
+    pub known_issue: Option<KnownIssue>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum HardCase {
+pub enum KnownIssue {
     /// A former member is wanted back, and is cut off before it is fed.
     EnlistedIsNotFed,
     /// The entries of a leader that was cut off end with a membership.
@@ -131,8 +126,6 @@ struct Member {
     heard: Log,
     /// Since all were last healthy.
     has_gone_back: bool,
-    /// It has a new ID, so the old membership gets no answer or vote from it.
-    has_left: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -171,21 +164,21 @@ impl OldMembers {
         self.weakening == Some(weakening)
     }
 
-    fn is_case(&self, case: HardCase) -> bool {
-        self.bounds.hard_case == Some(case)
+    fn meets(&self, issue: KnownIssue) -> bool {
+        self.bounds.known_issue == Some(issue)
     }
 
     /// The logs that a leader which is cut off may leave.
     fn logs_in_vain(&self) -> &[Log] {
-        match self.bounds.hard_case {
-            Some(HardCase::MembershipInVain) => &[Log::Long, Log::LongWithChange],
+        match self.bounds.known_issue {
+            Some(KnownIssue::MembershipInVain) => &[Log::Long, Log::LongWithChange],
             _ => &[Log::Long],
         }
     }
 
     /// The code's `LastApplied::is_missing_from`.
     fn lacks_applied(&self, member: &Member, log: Log) -> bool {
-        match self.has(Weakening::IndexWithoutTerm) || self.is_case(HardCase::OneTerm) {
+        match self.has(Weakening::IndexWithoutTerm) || self.meets(KnownIssue::OneTerm) {
             true => log.last_index() < member.applied.last_index(),
             false => log.last_entry() < member.applied.last_entry(),
         }
@@ -229,12 +222,12 @@ impl OldMembers {
 
     /// All hear from the store. It feeds its members, and only tells the others who those are.
     fn heal(&self, state: &mut State) {
-        let (log, has_left) = (state.committed, !self.bounds.nobody_leaves);
+        let log = state.committed;
         for member in &mut state.members {
             (member.is_polling, member.has_gone_back) = (false, false);
             *member = match self.bounds.narrow || log == Log::Old {
                 true => Member { is_core: member.is_core, log, applied: log, ..Member::default() },
-                false => Member { outside_at: log, heard: log, has_left, ..*member },
+                false => Member { outside_at: log, heard: log, ..*member },
             };
         }
     }
@@ -251,7 +244,7 @@ impl OldMembers {
         let member = state.member(id);
         require(member.outside_at == Log::New)?;
         self.drop_note(member);
-        if !self.is_case(HardCase::EnlistedIsNotFed) {
+        if !self.meets(KnownIssue::EnlistedIsNotFed) {
             member.log = Log::New;
         }
         Some(())
@@ -278,7 +271,6 @@ impl OldMembers {
             // Its machine must have kept what it saw before the rollback.
             require(!(is_spared && member.log == Log::New && member.applied < Log::New))?;
             (member.log, member.outside_at, member.has_gone_back) = (log, Log::Old, true);
-            member.has_left = false;
         }
         require(!(reboots && is_spared && member.has_gone_back))?;
         (member.is_polling, member.floor, member.heard) = (true, Log::Old, Log::Old);
@@ -286,7 +278,7 @@ impl OldMembers {
             member.outside_at = Log::Old;
         }
         // Only a core heeds its machines.
-        let is_lowered = to.is_some() && self.is_case(HardCase::AppliesAgain);
+        let is_lowered = to.is_some() && self.meets(KnownIssue::AppliesAgain);
         if reboots || is_lowered || !self.bounds.narrow {
             member.applied = Log::Old;
         }
@@ -295,7 +287,6 @@ impl OldMembers {
 
     fn poll(&self, state: &mut State, id: u8, answers: Set) -> Option<()> {
         require(state.member(id).is_polling && answers.contains(id))?;
-        require(state.among(answers).all(|it| !it.has_left))?;
         let best = state.among(answers).map(|it| it.log).max()?;
         let is_narrow = self.bounds.narrow && best < Log::New;
         let of_core = state.among(answers).filter(|it| it.is_core).count();
@@ -315,7 +306,7 @@ impl OldMembers {
         let log = state.member(candidate).log;
         require(!self.is_outlived(state.member(candidate), log))?;
         let supports = |it: &Member| log >= it.log.max(it.floor) && !self.refuses(it, log);
-        require(state.among(voters).all(|it| !it.is_polling && !it.has_left && supports(it)))?;
+        require(state.among(voters).all(|it| !it.is_polling && supports(it)))?;
         state.has_old_leader |= log < state.committed;
         Some(())
     }

@@ -8,7 +8,6 @@
 //! - [`supervisor`]: decides between [`leading`] and [`following`], which may call an [`election`].
 //! - [`voters`]: the leader brings the membership in line with the nodes and disks that exist,
 //!   and sees to the [`sealing_out`] of the dead.
-//! - [`leaving`]: a member that was removed makes way for a new one.
 //! - [`serve`] and [`feed`]: clients' calls and watches.
 
 mod election;
@@ -17,7 +16,6 @@ mod following;
 mod gate;
 mod large_quorum;
 mod leading;
-mod leaving;
 mod lone_voter;
 mod proof;
 mod report;
@@ -129,10 +127,6 @@ pub struct Member {
     shortage: Mutex<Shortage>,
     /// It is new, and has yet to store the others' tokens. A kill would leave it with no proof.
     awaits_tokens: AtomicBool,
-    /// It began as what the disk held, and was not made by this process.
-    is_from_file: bool,
-    /// The place in the log of a membership that lacks this member, and is yet no reason to leave.
-    stays_for: Mutex<Option<u64>>,
     /// Writes hold this to read, and a hand-over to write.
     writes: RwLock<()>,
     check_leader: Notify,
@@ -155,8 +149,6 @@ impl Member {
             raft,
             storage,
             awaits_tokens: AtomicBool::new(gate.admission() == Admission::Full),
-            is_from_file: gate.admission() != Admission::Full,
-            stays_for: Mutex::default(),
             gate,
             candidacy,
             patience,

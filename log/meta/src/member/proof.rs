@@ -203,8 +203,7 @@ impl Member {
         while self.gate.admission() == Admission::Full {
             let (before, membership) = (self.circumstances(), self.server().membership_config);
             let probe = async |&id| (id, self.call(id, Probe, PROBE_TIME_MAX).await);
-            let is_new = self.is_new();
-            let probes = membership.nodes().filter(|_| !is_new).map(|(id, _)| probe(id));
+            let probes = membership.nodes().map(|(id, _)| probe(id));
             let answers = join_all(Vec::from_iter(probes)).await;
             let known = self.storage.read(|contents| contents.collected.clone());
             // Zero is what every new member has for everyone.

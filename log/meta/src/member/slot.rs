@@ -34,14 +34,9 @@ type Replacement = (Contents, Box<dyn FnOnce() + Send>);
 
 struct Taken {
     founding: Founding,
+    id: MemberId,
     storage: Storage,
     replace_state: mpsc::Sender<Replacement>,
-}
-
-impl Taken {
-    fn id(&self) -> MemberId {
-        self.storage.read(|contents| contents.me)
-    }
 }
 
 pub struct MemberSlot {
@@ -123,11 +118,6 @@ impl MemberSlot {
         })
     }
 
-    /// Whether an old membership could still count on this node, though it is no member.
-    pub fn is_leaving(&self) -> bool {
-        self.member().is_some_and(|member| member.is_leaving())
-    }
-
     pub fn listen(self: &Arc<Self>) -> Vec<Handler> {
         let peers = &self.node.peers;
         let [a, b, c, d, e, f, g, h] = std::array::from_fn(|_| self.clone());
@@ -154,7 +144,7 @@ impl MemberSlot {
 
     pub fn occupancy(&self) -> Occupancy {
         let taken = self.taken.get();
-        taken.map_or(Occupancy::Empty(self.fresh), |it| Occupancy::Taken(it.founding, it.id()))
+        taken.map_or(Occupancy::Empty(self.fresh), |it| Occupancy::Taken(it.founding, it.id))
     }
 
     fn found(self: &Arc<Self>, found: Found, responder: Responder<Found>) {
@@ -169,13 +159,13 @@ impl MemberSlot {
         let was_empty = self.taken.get().is_none();
         if let Some(taken) = self.take(Contents::blank(founding, self.fresh), Admission::Full)
             && !matches!(*self.node.standing.borrow(), Standing::Failed(_))
-            && (!self.node.peers.host().has_bad_disk() || self.is_crawling_newcomer(taken.id()))
+            && (!self.node.peers.host().has_bad_disk() || self.is_crawling_newcomer(taken.id))
         {
-            if was_empty || self.member().is_some_and(|it| it.id != taken.id() || it.is_new()) {
+            if was_empty {
                 self.node.directory.growth().note_new_member(&self.node.directory.view());
             }
             self.node.directory.growth().note_enlisting();
-            responder.reply(&taken.id());
+            responder.reply(&taken.id);
         }
     }
 
@@ -202,7 +192,7 @@ impl MemberSlot {
 
     fn replace_state(self: &Arc<Self>, (contents, confirm): Replacement) {
         let taken = self.take(Contents::blank(contents.founding, self.fresh), Admission::Full);
-        if let Some(taken) = taken.filter(|taken| taken.id() == contents.me) {
+        if let Some(taken) = taken.filter(|taken| taken.id == contents.me) {
             self.node.directory.growth().note_enlisting();
             let _ = taken.replace_state.try_send((contents, confirm));
         }
@@ -229,11 +219,11 @@ impl MemberSlot {
             return None;
         }
         Some(self.taken.get_or_init(|| {
-            let (founding, storage) = (contents.founding, Storage::new(contents));
+            let (founding, id, storage) = (contents.founding, contents.me, Storage::new(contents));
             let (replace_state, replacements) = mpsc::channel(1);
             let sitting = self.clone().sit(storage.clone(), admission, replacements);
             *self.running.lock() = Some(self.node.peers.host().spawn(sitting));
-            Taken { founding, storage, replace_state }
+            Taken { founding, id, storage, replace_state }
         }))
     }
 
@@ -267,7 +257,7 @@ impl MemberSlot {
         }
     }
 
-    /// Runs a member, and another after each rebuilding, loss of the core or removal, until one fails.
+    /// Runs a member, and another after each rebuilding or loss of the core, until one fails.
     async fn serve(
         &self,
         storage: &Storage,
@@ -290,12 +280,6 @@ impl MemberSlot {
                     member.give_up(&core).await;
                     flush().await?;
                     admission = member.gate.admission();
-                    continue;
-                }
-                commit = member.until_removed() => {
-                    drop(handlers);
-                    admission = member.leave(commit).await;
-                    flush().await?;
                     continue;
                 }
             };

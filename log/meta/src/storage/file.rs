@@ -26,7 +26,7 @@ use stratum_types::wire::{self, Malformed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Change, Contents};
-use crate::raft::{LogId, MemberId};
+use crate::raft::LogId;
 use crate::registers::Registers;
 
 const FOLDER: &str = "meta";
@@ -163,8 +163,6 @@ pub struct LogFile {
     /// Each file has its own.
     salt: u64,
     watermark: Watermark,
-    /// Whose the next two are.
-    member: Option<MemberId>,
     reach: Watermark,
     pub last_applied: LastApplied,
     /// The file and its length, once it has been written.
@@ -177,7 +175,6 @@ impl LogFile {
             disk,
             salt,
             watermark: Watermark::default(),
-            member: None,
             reach: Watermark::default(),
             last_applied: LastApplied::default(),
             open: None,
@@ -187,8 +184,6 @@ impl LogFile {
     pub fn replace(mut self, contents: &Contents) -> io::Result<Self> {
         if self.open.is_none() {
             self.watermark = self.disk.watermark(FOLDER);
-        }
-        if self.member.replace(contents.me) != Some(contents.me) {
             self.reach = reach_watermark(&*self.disk, contents);
             self.last_applied = LastApplied::of(&*self.disk, contents);
         }

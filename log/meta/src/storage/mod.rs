@@ -13,7 +13,7 @@ use stratum_host::Host;
 use tokio::sync::{Notify, oneshot};
 
 use self::file::{LastApplied, LogFile};
-use crate::raft::{MemberId, Membership};
+use crate::raft::Membership;
 
 /// Of those that compaction has taken out of the log.
 const PAST_MEMBERSHIPS_MAX: usize = 1024;
@@ -57,13 +57,6 @@ impl Storage {
     pub fn memberships(&self) -> Vec<Membership> {
         let state = self.state.lock();
         [&state.past_memberships[..], &state.contents.memberships()].concat()
-    }
-
-    /// Whether any of those has `member`.
-    pub fn has_listed(&self, member: MemberId) -> bool {
-        let state = self.state.lock();
-        let has_it = |it: &Membership| it.get_node(&member).is_some();
-        state.past_memberships.iter().chain(&state.contents.memberships()).any(has_it)
     }
 
     /// It is known from the first flush on.

@@ -16,7 +16,7 @@ No seed lost a write or gave a wrong answer. The last 500 ran with the fixes bel
 A run of whole nodes also ended if `recover` failed or warned, as 18 of 58 did. Those are [below](#why-recover-failed). A first version with no aim caught one planted bug of seven, and is not counted.
 
 ## Why `recover` failed
-The words of those 18 were not kept, so the scenes were run again on a later build, with up to three attempts. No `recover` warned or hung.
+The words of those 18 were not kept, so the scenes were run again, with up to three attempts. That build also had [a mend that was left out](bug-new-former-members-elected-an-old-log.md#a-mend-that-was-built-and-left-out). No `recover` warned or hung.
 
 | scenes | seeds | with a `recover` | it failed on |
 | --- | ---: | ---: | --- |

@@ -82,8 +82,8 @@ No fix was tried: each is the price of avoiding a wrong answer or a worse stall,
 | `GetBounds` needs the MetaStore ([B7](bug-b7-stale-bounds.md#cost)) | F3 |
 | Full disks refuse a delete under a new lock ([C7](bug-c7-fences-fill-disks.md#cost)) | F10 |
 
+[a MetaStore disk that goes back while another lowers its floor](bug-a6-metastore-majority-went-back.md#one-goes-back-while-another-is-rejoining), and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
 These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy,
-a MetaStore disk that goes back while another is rejoining, and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
 
 ## Admitted in the last session, with no test
 The files of that session's fixes admit these. None has a test that is expected to fail. Only those marked *seen* were ever run into.
@@ -92,16 +92,11 @@ The files of that session's fixes admit these. None has a test that is expected 
 
 | what | it takes |
 | --- | --- |
-| [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. Or the store had shrunk to one member (*seen*), which no command does. |
-| [An old core goes on](bug-new-old-core-on-a-running-machine.md#what-is-left) with no reboot | Its last member ran an older build, came back on another machine, or went back before it had applied anything of the new store. Or [two leaders had one term](bug-new-old-core-on-a-running-machine.md#attacked), or it went back as it was applying its log again. |
+| [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. |
 | [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | The known issue's coincidence, with the checksum layer off, or with 0554a2cf on the node that has the note, or with [no digest in either history](bug-new-backup-hole-after-a-restore.md#cost). Its row names the first two, and its test has neither. |
 
 **They cost time**
 
 | what | it takes |
 | --- | --- |
-| [The MetaStore has no leader until its members restart](bug-new-former-members-elected-an-old-log.md#attacked) (*seen*) | All its members were put back while other nodes ran on, and it was then moved to those. |
 | [An idle shard's backup gets a hole](bug-new-note-of-a-lost-history.md#attacked) (the wait was *seen*) | Most of its replicas are down for over a minute as it gets a new leader. That is a cost of a fix. |
-| [A new member is not enlisted](bug-new-seal-never-ended-on-slow-disks.md#siblings) | Its disk crawls. Syncs of over 10 s were not tried on the MetaStore either. |
-
-In [the random scenes](attacking-the-meta-store.md#in-the-simulation), `recover` failed or warned in 18 runs of 58, which were not looked into.

@@ -37,6 +37,10 @@ pub enum KnownIssue {
     EnlistedIsNotFed,
     /// The entries of a leader that was cut off end with a membership.
     MembershipInVain,
+    /// The leader that was cut off and the next have the same term.
+    OneTerm,
+    /// A member that restarts has applied only the old part of its log again when it goes back.
+    AppliesAgain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -160,6 +164,10 @@ impl OldMembers {
         self.weakening == Some(weakening)
     }
 
+    fn meets(&self, issue: KnownIssue) -> bool {
+        self.bounds.known_issue == Some(issue)
+    }
+
     /// The logs that a leader which is cut off may leave.
     fn logs_in_vain(&self) -> &[Log] {
         match self.bounds.known_issue {
@@ -170,7 +178,7 @@ impl OldMembers {
 
     /// The code's `LastApplied::is_missing_from`.
     fn lacks_applied(&self, member: &Member, log: Log) -> bool {
-        match self.has(Weakening::IndexWithoutTerm) {
+        match self.has(Weakening::IndexWithoutTerm) || self.meets(KnownIssue::OneTerm) {
             true => log.last_index() < member.applied.last_index(),
             false => log.last_entry() < member.applied.last_entry(),
         }
@@ -236,7 +244,7 @@ impl OldMembers {
         let member = state.member(id);
         require(member.outside_at == Log::New)?;
         self.drop_note(member);
-        if self.bounds.known_issue != Some(KnownIssue::EnlistedIsNotFed) {
+        if !self.meets(KnownIssue::EnlistedIsNotFed) {
             member.log = Log::New;
         }
         Some(())
@@ -270,7 +278,8 @@ impl OldMembers {
             member.outside_at = Log::Old;
         }
         // Only a core heeds its machines.
-        if reboots || !self.bounds.narrow {
+        let is_lowered = to.is_some() && self.meets(KnownIssue::AppliesAgain);
+        if reboots || is_lowered || !self.bounds.narrow {
             member.applied = Log::Old;
         }
         Some(())

@@ -35,6 +35,7 @@ stories!(
     recover_passes_over_a_store_with_a_bad_block,
     recover_soon_says_that_the_last_store_has_a_bad_block,
     recover_brings_up_the_child_of_a_split_that_begins_meanwhile,
+    recover_brings_up_the_child_of_a_split_though_its_watches_lag,
     a_store_of_an_earlier_recovery_does_not_play_on_after_a_later_one,
     a_child_of_an_earlier_recovery_does_not_play_on_after_a_later_one,
     two_recoveries_that_miss_each_other_give_out_other_table_ids,

@@ -19,10 +19,18 @@ predecessor: it writes two copies, and goes on with the second.
 ## Cost
 Two more copies of the map whenever the home shard's leader or the plan changes. No format changed.
 
-## What is left
-A shard's `head` has one name, so a write that lands late sets it back. The next round mends that. If there is none, since the cluster is lost or the backup is stopped or gets a hole just then, the idle moments
-for which that write was on its way are refused. None is restored wrong. The map's way does not serve, as every build reads that one name, and a folder has no write that depends on what is there.
-`a_head_that_lands_late_takes_no_moment_back` is expected to fail.
+## The head
+A shard's `head` has one name too, so a write that landed late set it back. The next round mended that. If there was none, since the cluster was lost or the backup was stopped or got a hole just then, the idle moments
+for which that write was on its way were refused. Every build reads that one name, and a folder has no write that depends on what is there.
+
+**Fix.** A round that ships no entry first leaves a copy of the head, `heads/NUMBER-UNTIL-TIME`, and deletes the one before. Its name is all that it says, so no late write changes it. A reader takes the copy with the
+highest number, if that is later than the head and the shard has shipped nothing since. The number counts, and not the time: a copy from a clock that was ahead would otherwise go on offering moments that never were shipped.
+
+**Tests.** `a_head_that_lands_late_takes_no_moment_back` was expected to fail, and passes as it was. `late_writes_before_a_hole_take_no_moment_back` fails without the fix too, and `copies_of_the_head_do_not_pile_up` guards the cost.
+`the_loss_of_any_object_that_the_latest_moment_needs_is_noticed` takes each object away in turn. Of the new one, which no moment needs, it asks that its loss change nothing. It asks of every other what it did.
+
+**Cost.** One more write and a delete for each round of an idle shard, and one more listing for each read of a catalog. In an archive that refuses deletes, an idle shard now adds an object a round, as a busy one does.
+Older builds ignore the copies and make none, so the bug stays while one of them ships or restores.
 
 ## Attacked
 By a helper who wrote none of it; nothing found. **Run** on real processes: this build and 0554a2cf led in turn, both listed the same moments from the doubled copies, and both restored 13 of them rightly.

@@ -268,9 +268,7 @@ fn a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history
     });
 }
 
-/// An open bug: see `journal/bug-new-late-writes-to-the-archive.md`.
 #[test]
-#[should_panic = "it was offered before"]
 fn a_head_that_lands_late_takes_no_moment_back() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -285,6 +283,47 @@ fn a_head_that_lands_late_takes_no_moment_back() {
         (1..=3).for_each(|node| rig.shard.machine(node).kill());
         rig.archive.objects.lock().insert("s1/head".into(), late);
         assert!(rig.catalog().await.recipe(moment).is_ok(), "it was offered before");
+    });
+}
+
+/// All that the former leader wrote lands again, and a hole follows.
+#[test]
+fn late_writes_before_a_hole_take_no_moment_back() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(3 * SECOND).await;
+        let late = rig.archive.objects.lock().clone();
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(10 * SECOND).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.archive.objects.lock().extend(late);
+        rig.write_for(1, 60).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
+        rig.check_restore(rig.rung[49] + 8 * SECOND).await;
+    });
+}
+
+#[test]
+fn copies_of_the_head_do_not_pile_up() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let rig = Rig::start(&sim, 20 * SECOND, 5 * SECOND).await;
+        let count = async || rig.archive.list("s1/heads").await.unwrap().len();
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(5 * SECOND).await;
+        assert_eq!(count().await, 1);
+        rig.archive.refuses_deletes.store(true, Relaxed);
+        sim.sleep(5 * SECOND).await;
+        assert!(
+            count().await > 1 && rig.shard.replica(2).service::<Backup>().unwrap().delay() < SECOND
+        );
+        rig.archive.refuses_deletes.store(false, Relaxed);
+        sim.sleep(20 * SECOND).await;
+        assert_eq!(count().await, 1);
     });
 }
 
@@ -356,9 +395,16 @@ fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
             catalog.recipe(last)?.verify(&rig.vault).await
         };
         check().await.unwrap();
+        let windows = rig.catalog().await.windows();
         for name in whole.keys().filter(|name| name.starts_with("s1/")) {
             rig.archive.objects.lock().clone_from(&whole);
             rig.archive.objects.lock().remove(name);
+            // No moment needs the head's copy while the head is there.
+            if name.starts_with("s1/heads/") {
+                check().await.unwrap();
+                assert_eq!(rig.catalog().await.windows(), windows);
+                continue;
+            }
             assert!(matches!(check().await, Err(BackupError::Incomplete(_))), "{name}");
         }
     });

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use stratum_stack::{Fault, Position, View, WallTime};
 
 use super::catalog::Base;
+use super::heads::HeadCopy;
 use super::shipper::Progress;
 use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job, RETRY_PAUSE};
@@ -159,7 +160,7 @@ impl Backup {
         for segment in catalog.segments.iter().filter(|it| it.reach.until < kept.position) {
             vault.delete(&segment.name(shard)).await?;
         }
-        Ok(())
+        HeadCopy::delete_earlier(vault, shard).await
     }
 }
 

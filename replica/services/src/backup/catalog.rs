@@ -7,6 +7,7 @@
 //! s1/forks/CHILD-TIME            it gave rows to that shard, and had not yet at that time
 //! s1/forks/CHILD-TIME-UNTIL      the same, but the shard has lost that split, and had it no later than this
 //! s1/head                        the latest Reach, which moves on while the shard is idle too
+//! s1/heads/NUMBER-UNTIL-TIME     the same, as of the last round in which it was idle
 //! ```
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Position, WallTime};
 use stratum_types::LogId;
 
+use super::heads::HeadCopy;
 use super::{BackupError, Recipe, Vault};
 
 /// Says that all that was committed before `time` lies before `until`.
@@ -109,16 +111,21 @@ pub struct Catalog {
     pub(super) forks: Vec<Fork>,
     /// Or why there is none, which matters only to a restore of the latest moment.
     pub(super) head: Result<Reach, BackupError>,
+    pub(super) head_copy: Option<HeadCopy>,
 }
 
 impl Catalog {
     /// It reads in the reverse of the order of writing, so that nothing seems to be missing.
     pub async fn read(vault: &Vault, shard: LogId) -> Result<Self, BackupError> {
-        let head = vault.get(&Reach::name(shard)).await;
+        let head = vault.get::<Reach>(&Reach::name(shard)).await;
         if let Err(error @ BackupError::Unavailable(_)) = head {
             return Err(error);
         }
+        let head_copy = HeadCopy::last(vault, shard).await?;
         let listed = Self::list(vault, shard).await?;
+        // A copy has no more to say once the shard has gone on.
+        let copied = head_copy.map(|copy| copy.reach).filter(|it| Some(it.until) == listed.end());
+        let head = head.map(|head| copied.filter(|it| it.time > head.time).unwrap_or(head));
         let folder = format!("{shard}/forks");
         let standing = vault.list(&folder).await?.into_iter().map(|fork: [u64; 2]| (fork, None));
         let undone = vault.list(&folder).await?.into_iter();
@@ -132,7 +139,7 @@ impl Catalog {
         let mut forks = BTreeMap::from_iter(standing);
         forks.extend(undone);
         let forks = forks.into_iter().map(fork).collect();
-        Ok(Self { head, forks, ..listed })
+        Ok(Self { head, head_copy, forks, ..listed })
     }
 
     /// Only the bases and the log.
@@ -146,7 +153,7 @@ impl Catalog {
         let segments =
             vault.list(&format!("{shard}/log")).await?.into_iter().map(segment).collect();
         let head = Err(BackupError::Incomplete(Reach::name(shard)));
-        Ok(Self { shard, bases, segments, forks: Vec::new(), head })
+        Ok(Self { shard, bases, segments, forks: Vec::new(), head, head_copy: None })
     }
 
     /// The moments to which the shard can be restored: a span for each base, in order.

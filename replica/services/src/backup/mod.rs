@@ -10,6 +10,7 @@ mod archive;
 mod bases;
 mod catalog;
 mod forks;
+mod heads;
 mod idle;
 mod restore;
 mod shipper;

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use super::catalog::Segment;
 use super::forks::NotedForks;
+use super::heads::HeadCopy;
 use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job, Reach, Shipped};
 
@@ -44,7 +45,7 @@ impl Backup {
         tokio::select! {
             biased;
             failed = self.keep_shipping_bases(job, latest, &progress) => failed,
-            failed = self.keep_shipping_log(job, from, forks, &progress) => failed,
+            failed = self.keep_shipping_log(job, from, forks, catalog.head_copy, &progress) => failed,
         }
     }
 
@@ -111,6 +112,7 @@ impl Backup {
         job: &Job,
         from: Position,
         mut forks: NotedForks,
+        mut head_copy: Option<HeadCopy>,
         progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         let (host, log) = (self.context.host(), self.context.log());
@@ -130,8 +132,12 @@ impl Backup {
                 self.tell_replicas(job, shipped);
             }
             if progress.has_base.load(Relaxed) {
-                job.vault.put(&Reach::name(job.shard), &Reach { time, ..shipped }).await?;
-                shipped.time = time;
+                let head = Reach { time, ..shipped };
+                if head != shipped {
+                    head_copy = Some(HeadCopy::replace(head_copy, job, head).await?);
+                }
+                job.vault.put(&Reach::name(job.shard), &head).await?;
+                shipped = head;
                 up_to_date.set((time.0 / 1000) as i64);
                 *self.due.lock() = Some(began + job.schedule.ship_every);
             }

@@ -561,11 +561,23 @@ async fn gone_back_without(
     away: u32,
     before_the_look: impl AsyncFnOnce(&mut Rig),
 ) -> WallTime {
+    gone_back_after(rig, away, async |_| {}, before_the_look).await
+}
+
+/// The same, where both histories have a `beginning`.
+async fn gone_back_after(
+    rig: &mut Rig,
+    away: u32,
+    beginning: impl AsyncFn(&Rig),
+    before_the_look: impl AsyncFnOnce(&mut Rig),
+) -> WallTime {
+    beginning(rig).await;
     rig.write_for(1, 10).await;
     rig.sim.sleep(5 * SECOND).await;
     let (end, old) = (rig.shard.log.tail(), rig.shard.machine(away).copy_disk());
     (1..=3).for_each(|node| rig.shard.machine(node).wipe());
     rig.shard = TestShard::start(&rig.sim, 3, rig.stack).await;
+    beginning(rig).await;
     rig.shard.machine(away).restore_disk(&old);
     rig.rung.clear();
     while rig.shard.log.tail() < end {
@@ -699,6 +711,115 @@ fn a_lost_store_that_rolled_no_digest_does_not_join_a_backup_to_its_history() {
         };
         let (moment, ()) = futures::join!(gone_back_without(&mut rig, 3, returning), switching);
         assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+    });
+}
+
+/// Neither history has rolled a digest since they parted, and the replica that returns leads.
+fn return_to_a_shard_with_no_digests(is_switched_on_again: bool) {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        let switching_off = async |rig: &Rig| {
+            rig.shard.replica(1).switch("checksum", false).await.unwrap();
+        };
+        let returning = async |rig: &mut Rig| {
+            rig.shard.restart(3).await;
+            rig.shard.log.set_leader(NodeId(3));
+            if is_switched_on_again {
+                rig.shard.replica(3).switch("checksum", true).await.unwrap();
+            }
+            rig.assign(3);
+            sim.sleep(SECOND).await;
+        };
+        let moment = gone_back_after(&mut rig, 3, switching_off, returning).await;
+        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+    });
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off() {
+    return_to_a_shard_with_no_digests(false);
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn a_lost_store_does_not_join_a_backup_when_the_checksum_layer_was_off_in_both_histories() {
+    return_to_a_shard_with_no_digests(true);
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "there is a hole"]
+fn an_idle_shard_loses_no_moment_while_most_of_its_replicas_are_down() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        [1, 3].into_iter().for_each(|node| rig.shard.machine(node).kill());
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(90 * SECOND).await;
+        for node in [1, 3] {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        sim.sleep(60 * SECOND).await;
+        let catalog = rig.catalog().await;
+        assert!(catalog.recipe(rig.rung[49] + 150 * SECOND).is_ok());
+        assert!(catalog.recipe(rig.rung[49] + 40 * SECOND).is_ok(), "there is a hole");
+    });
+}
+
+/// No entry gets the wrong time, so the shard's own is true again at once.
+async fn shipped_once_by_clocks_that_were_ahead(sim: &Sim) -> Rig {
+    let mut rig = Rig::start(sim, 3600 * SECOND, Duration::MAX).await;
+    rig.write_for(1, 2).await;
+    rig.archive.is_down.store(true, Relaxed);
+    rig.write_for(1, 1).await;
+    for step_ms in [3_600_000, -3_600_000] {
+        for node in 1..=3 {
+            rig.shard.machine(node).kill();
+            rig.shard.machine(node).step_wall_clock(step_ms);
+        }
+        rig.archive.is_down.store(false, Relaxed);
+        for node in 1..=3 {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        sim.sleep(5 * SECOND).await;
+    }
+    rig
+}
+
+#[test]
+fn a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
+        rig.write_for(1, 10).await;
+        sim.sleep(2 * SECOND).await;
+        assert!(rig.rung[129] < rig.rung[0] + 60 * SECOND);
+        // The last is later than every true shipment.
+        for time in [rig.rung[100], rig.rung[25], rig.rung[129] + 60 * SECOND] {
+            rig.check_restore(time).await;
+        }
+    });
+}
+
+#[test]
+fn a_shipment_by_clocks_that_were_ahead_does_not_hide_a_later_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 60).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
+        rig.check_restore(rig.rung[710]).await;
     });
 }
 

@@ -183,8 +183,12 @@ impl Catalog {
         let lacks = |what| BackupError::Refused(format!("{} has no {what}", self.shard));
         let base = self.bases.iter().rfind(|base| base.time <= time);
         let base = *base.ok_or_else(|| lacks("snapshot from before then"))?;
-        let until = self.reaches().filter(|reach| reach.time >= time).map(|it| it.until).min();
-        let until = until.ok_or_else(|| lacks("log from as late as that"))?.max(base.position);
+        // A reach from clocks that were ahead must not speak for what was shipped after it.
+        let next = self.reaches().filter(|it| it.time >= time).min_by_key(|it| (it.time, it.until));
+        let next = next.ok_or_else(|| lacks("log from as late as that"))?;
+        let is_earlier = |reach: &Reach| WallTime::default() < reach.time && reach.time < time;
+        let earlier = self.run(base).map(|segment| segment.reach).filter(is_earlier);
+        let until = earlier.map(|it| it.until).fold(next.until.max(base.position), Ord::max);
         let mut recipe = Recipe { shard: self.shard, time, base, segments: Vec::new() };
         for segment in self.run(base) {
             // One more than is needed, for the entries that were on their way at that time.

@@ -11,7 +11,7 @@ What showed that the archive has this log, the log's time at that position, was 
 ## Fix
 - A replica writes that time to `data/idle-s1` before it lets the last shipped entry be trimmed. A leader that has no such note asks the other replicas for theirs.
 - If the archive's last segment is in the first format, the leader goes on from it, as e51ed8b did. So a rollback that ends at that very position is not told
-  apart until the upgraded shard has shipped once.
+  apart until the upgraded shard has shipped once. [That was taken back](bug-new-note-of-a-lost-history.md#where-nothing-told-the-histories-apart).
 
 To keep one entry for good would need no note. But the log of an idle shard would never be empty, and the trimmer gives up on a pin that does not move.
 

@@ -16,7 +16,7 @@ It asks about the last 32 of them. Its last digest is compared as before.
 
 ## Cost
 Two histories are not told apart if the lost one has rolled no digest since they parted, and the shard's has rolled none in its last 32 positions. That takes the checksum layer off, or as many audits in a row, in both,
-on top of the coincidence that the notes guard against.
+on top of the coincidence that the notes guard against. [A quorum of notes](bug-new-note-of-a-lost-history.md#where-nothing-told-the-histories-apart) now tells them apart.
 
 ## Attacked
 Only read, by a helper who wrote none of it, and nothing more was found. The questions are bounded, and one with no answer still counts against the store.

@@ -21,15 +21,35 @@ No message and no file changed.
 ## Cost
 A barrier and a few small requests for each note that is offered, and when an idle shard gets a new leader. That leader waits up to a minute for most replicas to play, and otherwise leaves a hole.
 
+## Where nothing told the histories apart
+Three cases of the same coincidence still joined.
+- **e51ed8b shipped last.** It trims to the archive's very end and keeps no note, so an upgraded leader that had been written to believed the archive.
+- **No digest differed**, since the checksum layer was off, or had been in both histories. A replica that was down throughout returned with its store and its note.
+- **0554a2cf** ran on the node that had the note. It neither deletes nor confirms one.
+
+**Fix.** No message and no file changed.
+- An archive is no longer believed for its format.
+- A leader believes a note, and a newcomer copies one, only if as many replicas have it as a quorum has disks, or most of them do. Another history needs most of the log's servers, so too few can have missed it.
+  If some have the note, it asks for up to a minute, since others may be starting.
+- A replica of e51ed8b cannot answer. It counts as agreeing, unless any replica disagrees. And a replica that starts at the trim point notes that at once. Otherwise an upgrade would leave a hole in an idle shard's backup.
+
+**Tests.** `a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history` was expected to fail, and passes as it was. `a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off` and
+`a_lost_store_does_not_join_a_backup_when_the_checksum_layer_was_off_in_both_histories` fail without the fix. `an_upgrade_of_all_at_once_leaves_no_hole_in_the_backup_of_an_idle_shard` guards the cost. No test has 0554a2cf.
+
+**Cost.** Holes, each until the shard's next snapshot, which begins at once. Their moments are refused, and earlier ones stay.
+- **An upgrade from e51ed8b of all nodes at once**, or of a cluster of one, if a shard was trimmed to the archive's end and has writes that were not shipped. That is just how the first case looks:
+  the entry that could be compared is gone, and the store has only its latest time. `an_upgrade_of_all_at_once_leaves_no_hole` is as it was, and is now expected to fail.
+- **Too few replicas have the note**, as when two of five are down and a third has just lost its disk, after an idle shard was written to and before that is shipped. One was enough before.
+
 ## What is left
-Three cases of the same coincidence still join, since nothing there tells the histories apart.
-- **e51ed8b shipped last.** It trims to the archive's very end and keeps no note, so an upgraded leader that has been written to can only believe the archive or leave a hole in every such upgrade.
-  It now believes it only if its store is past that position; at that position the store's time decides. `a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history` is expected to fail.
-- **The checksum layer is off**, and a replica that was down throughout returns with its store. Nothing compares stores then, so that replica serves the lost rows too.
-- **0554a2cf** runs on the node that has the note, or did when its store went back. It neither deletes nor confirms a note.
+- **With the checksum layer off, the replica that returns serves the lost rows**, and if it leads when a snapshot is due, that has them too. The backup is then true to a wrong store, and only a comparison of stores could tell, which is what was switched off.
+  `a_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off` is expected to fail.
+- **With no digest that differs, its note is still believed** if it is not outnumbered: most other replicas run e51ed8b or have not opened their stores, and none disagrees. Or a shard has so many replicas that three were down throughout. Neither has a test.
+- **An idle shard's backup gets a hole** if most of its replicas are down for over a minute as it gets a new leader. That takes fewer replicas than log servers, or the log would be down too. To wait for them would leave its new writes unshipped
+  while few disks have them, and to go on alone is the bug above. `an_idle_shard_loses_no_moment_while_most_of_its_replicas_are_down` is expected to fail.
 
 ## Attacked
-By a helper who wrote none of it. It found [one new hole](bug-new-backup-hole-after-a-restore.md), which is mended.
+The first fix, by a helper who wrote none of it. It found [one new hole](bug-new-backup-hole-after-a-restore.md), which is mended.
 - **Run on real processes, with an idle shard, and no hole:** a restart of all, also into load; two of five down; a split's child; after `recover`; the checksum layer off, or just switched on; a move to five other nodes while the
   archive was away; a flood of writes as the leader looked; rolling upgrades from e51ed8b and from 0554a2cf, and back to 0554a2cf, with either build as leader. Each moment that `backup wait` printed in those upgrades was restored rightly by this build and by 0554a2cf.
 - **A cost, measured.** With two of a shard's three replicas down, its backup stood still for a minute, until they had been replaced; 0554a2cf went on in seconds. There was no hole in three runs, but a slower repair leaves one.

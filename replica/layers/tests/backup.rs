@@ -113,6 +113,12 @@ impl Rig {
 
     /// Replaces the shard with one that is restored, and checks it to the millisecond.
     async fn check_restore(&mut self, time: WallTime) {
+        self.restore(time).await;
+        let expected = Vec::from_iter(self.rung.iter().copied().filter(|&rung| rung <= time));
+        assert_eq!(rings(&self.shard, 3, 0), expected);
+    }
+
+    async fn restore(&mut self, time: WallTime) {
         let recipe = self.catalog().await.recipe(time).unwrap();
         recipe.verify(&self.vault).await.unwrap();
         (1..=3).for_each(|node| self.shard.machine(node).wipe());
@@ -126,8 +132,6 @@ impl Rig {
         // The log grows until all have a store, if their snapshots are audited.
         futures::join!(self.shard.contents(1), self.shard.contents(3));
         assert_replicas_agree(&self.shard, 3).await;
-        let expected = Vec::from_iter(self.rung.iter().copied().filter(|&rung| rung <= time));
-        assert_eq!(rings(&self.shard, 3, 0), expected);
     }
 }
 
@@ -250,9 +254,7 @@ fn a_split_just_after_a_restart_is_in_no_moment_from_before_it() {
     });
 }
 
-/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
 #[test]
-#[should_panic = "it is given from the lost history"]
 fn a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -714,40 +716,59 @@ fn a_lost_store_that_rolled_no_digest_does_not_join_a_backup_to_its_history() {
     });
 }
 
-/// Neither history has rolled a digest since they parted, and the replica that returns leads.
-fn return_to_a_shard_with_no_digests(is_switched_on_again: bool) {
+/// Neither history has rolled a digest since they parted. It is left until the backup has gone on.
+async fn returned_with_no_digests(sim: &Sim, leader: u32, is_switched_on_again: bool) -> Rig {
+    let mut rig = Rig::start_with(sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+    let switching_off =
+        async |rig: &Rig| rig.shard.replica(1).switch("checksum", false).await.unwrap();
+    let returning = async |rig: &mut Rig| {
+        rig.shard.restart(3).await;
+        rig.shard.log.set_leader(NodeId(leader));
+        if is_switched_on_again {
+            rig.shard.replica(3).switch("checksum", true).await.unwrap();
+        }
+        rig.assign(3);
+        sim.sleep(SECOND).await;
+    };
+    let moment = gone_back_after(&mut rig, 3, switching_off, returning).await;
+    rig.write_for(1, 80).await;
+    assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+    rig
+}
+
+#[test]
+fn a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
-        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
-        let switching_off = async |rig: &Rig| {
-            rig.shard.replica(1).switch("checksum", false).await.unwrap();
-        };
-        let returning = async |rig: &mut Rig| {
-            rig.shard.restart(3).await;
-            rig.shard.log.set_leader(NodeId(3));
-            if is_switched_on_again {
-                rig.shard.replica(3).switch("checksum", true).await.unwrap();
-            }
-            rig.assign(3);
-            sim.sleep(SECOND).await;
-        };
-        let moment = gone_back_after(&mut rig, 3, switching_off, returning).await;
-        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+        let mut rig = returned_with_no_digests(&sim, 1, false).await;
+        rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+    });
+    let sim = Sim::new(1);
+    sim.clone().run(async move { _ = returned_with_no_digests(&sim, 3, false).await });
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "the snapshot has rows of the lost history"]
+fn a_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = returned_with_no_digests(&sim, 3, false).await;
+        let first = rig.rung[0];
+        rig.restore(rig.rung[rig.rung.len() - 20]).await;
+        assert_eq!(rings(&rig.shard, 3, 0)[0], first, "the snapshot has rows of the lost history");
     });
 }
 
-/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
 #[test]
-#[should_panic = "it is given from the lost history"]
-fn a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off() {
-    return_to_a_shard_with_no_digests(false);
-}
-
-/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
-#[test]
-#[should_panic = "it is given from the lost history"]
 fn a_lost_store_does_not_join_a_backup_when_the_checksum_layer_was_off_in_both_histories() {
-    return_to_a_shard_with_no_digests(true);
+    for leader in [1, 3] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = returned_with_no_digests(&sim, leader, true).await;
+            rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+        });
+    }
 }
 
 /// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
@@ -911,8 +932,10 @@ fn an_idle_shard_loses_no_moment_to_a_change_of_all_its_replicas() {
     });
 }
 
-/// The first release trims to the archive's very end, and takes no notes.
+/// The first release trims to the archive's very end, and takes no notes. An open bug: see
+/// `journal/bug-new-note-of-a-lost-history.md`.
 #[test]
+#[should_panic = "the log of s1 from position"]
 fn an_upgrade_of_all_at_once_leaves_no_hole() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -933,6 +956,33 @@ fn an_upgrade_of_all_at_once_leaves_no_hole() {
             rig.shard.restart(node).await;
             rig.assign(node);
         }
+        rig.write_for(1, 5).await;
+        rig.check_restore(rig.rung[65]).await;
+    });
+}
+
+/// It is written to only once its replicas have started, and the archive is down until then.
+#[test]
+fn an_upgrade_of_all_at_once_leaves_no_hole_in_the_backup_of_an_idle_shard() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        for machine in (1..=3).map(|node| rig.shard.machine(node)) {
+            let is_note = |path: &Path| path == Path::new("idle-s1");
+            machine.lose_power();
+            machine.restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_note));
+        }
+        rig.archive.is_down.store(true, Relaxed);
+        for node in 1..=3 {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        sim.sleep(SECOND).await;
+        rig.write_for(1, 3).await;
+        rig.archive.is_down.store(false, Relaxed);
         rig.write_for(1, 5).await;
         rig.check_restore(rig.rung[65]).await;
     });

@@ -3,7 +3,8 @@
 //! before it lets that entry go. The note is a file, since all may restart before the next shipment.
 //!
 //! A note does not name its history. It is kept only with the store that it speaks of, and believed
-//! only once that store is confirmed to be of the shard's history.
+//! only once that store is confirmed to be of the shard's history. Digests may be lacking for that,
+//! so it also takes as many notes as a quorum has disks: fewer can have missed a loss.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,12 +15,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_net::{Handler, Message, Request};
-use stratum_stack::{Position, WallTime};
+use stratum_net::{CallError, Handler, Message, Request};
+use stratum_stack::{Members, Position, WallTime};
 use stratum_types::wire;
 use tokio::sync::watch;
 
-use super::{Backup, Job};
+use super::{Backup, Job, RETRY_PAUSE};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// After a restart of all, the others may be long in opening their stores.
@@ -87,19 +88,35 @@ impl Backup {
 
     /// A newcomer's store may be past the trim point, and those who noted that may all be about to
     /// leave. They are still there when it first plays.
-    pub(super) async fn keep_inheriting_idle_notes(&self) {
+    pub(super) async fn keep_inheriting_idle_notes(&self, job: &Job) {
         let mut rewound = self.idle.rewinds.subscribe();
         loop {
             let _ = self.context.condition().wait_for(|now| now.view().is_ok()).await;
-            let (rewinds, trimmed) = (*rewound.borrow_and_update(), self.context.log().trimmed());
-            if trimmed > Position::ZERO
-                && !self.has_noted_idle_at(trimmed)
-                && self.context.view().is_ok_and(|view| view.position() >= trimmed)
-                && let Some(note) = self.others_idle_note(|it| it.position == trimmed).await
-            {
-                self.keep_idle_note(note, rewinds).await;
+            let rewinds = *rewound.borrow_and_update();
+            let inheriting = async {
+                self.inherit_idle_note(job, rewinds).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                _ = rewound.changed() => {}
+                () = inheriting => {}
             }
-            let _ = rewound.changed().await;
+        }
+    }
+
+    async fn inherit_idle_note(&self, job: &Job, rewinds: u64) {
+        let trimmed = self.context.log().trimmed();
+        if trimmed == Position::ZERO || self.has_noted_idle_at(trimmed) {
+            return;
+        }
+        // The first release took no notes.
+        self.note_idle_at(job, trimmed).await;
+        if !self.has_noted_idle_at(trimmed)
+            && self.context.view().is_ok_and(|view| view.position() >= trimmed)
+            && let Some(note) = self.agreed_idle_note(None, |it| it.position == trimmed).await
+        {
+            self.keep_idle_note(note, rewinds).await;
         }
     }
 
@@ -131,7 +148,7 @@ impl Backup {
         })
     }
 
-    /// Whether this replica or another knows that no entry before `position` is later than `time`.
+    /// Whether enough replicas know that no entry before `position` is later than `time`.
     /// This one may have been away while the shard was idle.
     pub(super) async fn is_older_than(
         &self,
@@ -145,24 +162,58 @@ impl Backup {
         // The store may be replaced meanwhile, or play on.
         let (knew_it, rewinds) = (knows_it(), *self.idle.rewinds.borrow());
         let is_confirmed = self.is_history_confirmed(CONFIRMATION_WAIT).await;
-        is_confirmed && (knows_it() || knew_it && *self.idle.rewinds.borrow() == rewinds)
-            || self.others_idle_note(shows_it).await.is_some()
+        let is_known = knows_it() || knew_it && *self.idle.rewinds.borrow() == rewinds;
+        let own = (is_confirmed && is_known).then_some(IdleNote { position, time });
+        self.agreed_idle_note(own, shows_it).await.is_some()
     }
 
     async fn is_history_confirmed(&self, wait: Duration) -> bool {
         self.context.host().timeout(wait, self.context.until_history_is_confirmed()).await.is_ok()
     }
 
-    async fn others_idle_note(&self, is_wanted: impl Fn(IdleNote) -> bool) -> Option<IdleNote> {
-        let others = self.context.log().members().replicas;
-        let ask = |&node| self.context.peers().call(node, &AskIdleNote, ANSWER_WAIT);
-        let mut answers = FuturesUnordered::from_iter(others.iter().map(ask));
-        while let Some(answer) = answers.next().await {
-            if let Some(note) = answer.ok().flatten().filter(|&note| is_wanted(note)) {
-                return Some(note);
+    /// The latest of enough such notes. If there are some, it waits for more, since replicas may be
+    /// starting.
+    async fn agreed_idle_note(
+        &self,
+        own: Option<IdleNote>,
+        is_wanted: impl Fn(IdleNote) -> bool,
+    ) -> Option<IdleNote> {
+        let host = self.context.host();
+        let give_up = host.now() + CONFIRMATION_WAIT;
+        loop {
+            let (notes, are_enough) = self.gather_idle_notes(own, &is_wanted).await;
+            let latest = notes.into_iter().max_by_key(|note| note.time)?;
+            if are_enough || host.now() >= give_up {
+                return are_enough.then_some(latest);
+            }
+            host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// A replica of the first release cannot say. It counts as agreeing, unless any other disagrees.
+    async fn gather_idle_notes(
+        &self,
+        own: Option<IdleNote>,
+        is_wanted: impl Fn(IdleNote) -> bool,
+    ) -> (Vec<IdleNote>, bool) {
+        let Members { replicas, quorum, .. } = self.context.log().members();
+        let needed = quorum.min(replicas.len() / 2 + 1);
+        let ask = |node| self.context.peers().call(node, &AskIdleNote, ANSWER_WAIT);
+        let others = replicas.into_iter().filter(|&node| node != self.context.me());
+        let mut answers = FuturesUnordered::from_iter(others.map(ask));
+        let (mut notes, mut unable, mut is_disputed) = (Vec::from_iter(own), 0, false);
+        while notes.len() < needed
+            && let Some(answer) = answers.next().await
+        {
+            match answer {
+                Ok(Some(note)) if is_wanted(note) => notes.push(note),
+                Ok(_) => is_disputed = true,
+                Err(CallError::Unhandled(_)) => unable += 1,
+                Err(_) => {}
             }
         }
-        None
+        let are_enough = notes.len() + if is_disputed { 0 } else { unable } >= needed;
+        (notes, are_enough)
     }
 
     fn idle_note_path(&self) -> PathBuf {

@@ -201,7 +201,7 @@ impl Service for Backup {
             self.heard_shipped.send_replace(Position::ZERO);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
-                let inheriting = self.keep_inheriting_idle_notes();
+                let inheriting = self.keep_inheriting_idle_notes(job);
                 futures::join!(self.keep_pinning(job), inheriting, self.ship_while_leading(job));
             };
             tokio::select! {

@@ -65,8 +65,8 @@ impl Backup {
             let is_own = match end == trimmed {
                 // A shard that went back wrote those entries after the archive last heard of it.
                 true => {
-                    self.is_older_than(job, end, catalog.last_reach()).await
-                        || position > end && ends_in_first_format(job, catalog, end).await?
+                    end == Position::ZERO
+                        || self.is_older_than(job, end, catalog.last_reach()).await
                 }
                 false => self.has_last_entry_of(job, catalog, end).await?,
             };
@@ -182,19 +182,6 @@ impl Backup {
         for node in self.context.log().members().replicas {
             self.context.peers().send(node, &Shipped(shipped));
         }
-    }
-}
-
-/// The first release trims to the archive's very end and takes no notes, so an upgrade has to trust it.
-async fn ends_in_first_format(
-    job: &Job,
-    catalog: &Catalog,
-    end: Position,
-) -> Result<bool, BackupError> {
-    let rows = catalog.bases.last().map(|base| base.part_name(job.shard, 0));
-    match catalog.segment_before(end).map(|segment| segment.name(job.shard)).or(rows) {
-        Some(name) => job.vault.is_in_first_format(&name).await,
-        None => Ok(false),
     }
 }
 

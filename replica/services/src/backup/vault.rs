@@ -117,13 +117,6 @@ impl Vault {
         object.map(|object| self.unseal(name, &object)).transpose()
     }
 
-    /// Whether the first release could have written it. Not if it is missing.
-    pub(super) async fn is_in_first_format(&self, name: &str) -> Result<bool, BackupError> {
-        let object = self.archive.get(name).await.map_err(BackupError::Unavailable)?;
-        let format = object.as_ref().and_then(|it| it.get(MAGIC.len() + 8..)?.first_chunk());
-        Ok(format == Some(&FORMAT_MIN.to_le_bytes()))
-    }
-
     /// The numbers that each name in `folder` is made of, in order. Other names are left out.
     pub async fn list<const N: usize>(&self, folder: &str) -> Result<Vec<[u64; N]>, BackupError> {
         let names = self.archive.list(folder).await.map_err(BackupError::Unavailable)?;

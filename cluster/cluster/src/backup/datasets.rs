@@ -32,8 +32,9 @@ impl Candidates {
         let mut candidates = Self::default();
         for (index, copy) in copies.iter().enumerate() {
             let (previous, next) = (copies[..index].last(), copies.get(index + 1));
-            if previous.is_some_and(|previous| time + MARGIN < previous.until)
-                || next.is_some_and(|next| next.from + MARGIN < time)
+            // A neighbour's clock may have been wrong, so a copy always counts for its own span.
+            if previous.is_some_and(|previous| time + MARGIN < previous.until.min(copy.from))
+                || next.is_some_and(|next| next.from.max(copy.until) + MARGIN < time)
             {
                 continue;
             }
@@ -126,6 +127,26 @@ mod tests {
     use stratum_stack::Configuration;
 
     use super::*;
+    use crate::backup::map_copies::SavedMap;
+    use crate::map::ClusterRecord;
+
+    #[test]
+    fn a_look_at_the_map_by_a_wrong_clock_takes_no_table_out_of_a_restore() {
+        let copy = |(from, until): (u64, u64)| {
+            let tables = [("t".into(), Dataset::spread(DatasetId(1), &[LogId(1)]))].into();
+            let (shards, dropped, grants) = Default::default();
+            let cluster = ClusterRecord { shards_per_dataset: 1 };
+            let datasets = [("table".into(), tables)].into();
+            let map = SavedMap { cluster, shards, datasets, dropped, last_dataset_id: 1, grants };
+            MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }
+        };
+        let (behind, ahead) = ([(10, 100), (20, 200)], [(10, 900), (100, 200)]);
+        for copies in [behind, ahead].map(|times| times.map(copy)) {
+            for time in (10..=200).map(|seconds| WallTime(seconds * 1000)) {
+                assert!(Candidates::at(time, &copies).0.contains_key("table"), "{time:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_change_that_reached_only_some_shards_is_restored_as_begun() {

@@ -15,7 +15,7 @@ When a replica with a backup to do first plays, and has no note of the trim poin
 The former has since been made to leave out the four seeds that honour a pin for only 3 s: its archive is down for longer, so their hole is the documented one.
 
 ## Cost
-One request to each other replica when a replica starts, or its backup's plan changes. No message changed. It asks only once, so if no newcomer gets an answer, the hole is still there, and is refused.
+One request to each other replica when a replica starts, or its backup's plan changes. No message changed. If too few newcomers get an answer [in a few tries](bug-new-note-of-a-lost-history.md#where-nothing-told-the-histories-apart), the hole is still there, and is refused.
 
 ## Attacked
 By a helper who wrote none of it. Run in the simulator:

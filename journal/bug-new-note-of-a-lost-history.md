@@ -29,8 +29,9 @@ Three cases of the same coincidence still joined.
 
 **Fix.** No message and no file changed.
 - An archive is no longer believed for its format.
-- A leader believes a note, and a newcomer copies one, only if as many replicas have it as a quorum has disks, or most of them do. Another history needs most of the log's servers, so too few can have missed it.
-  If some have the note, it asks for up to a minute, since others may be starting.
+- A leader believes a note, and a replica with a store of its own copies one, only if as many replicas have it as a quorum has disks, or most of them do. Another history needs most of the log's servers, so too few can have missed it.
+  If some have the note, it asks for up to a minute, since others may be starting. A replica whose store is a fresh copy still takes one replica's word: with a quorum for that too,
+  [the move to all new nodes](bug-new-backup-hole-after-a-move.md) stalled its backup on 7 seeds of 300. It passes on 600 now.
 - A replica of e51ed8b cannot answer. It counts as agreeing, unless any replica disagrees. And a replica that starts at the trim point notes that at once. Otherwise an upgrade would leave a hole in an idle shard's backup.
 
 **Tests.** `a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history` was expected to fail, and passes as it was. `a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off` and
@@ -44,7 +45,7 @@ Three cases of the same coincidence still joined.
 ## What is left
 - **With the checksum layer off, the replica that returns serves the lost rows**, and if it leads when a snapshot is due, that has them too. The backup is then true to a wrong store, and only a comparison of stores could tell, which is what was switched off.
   `a_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off` is expected to fail.
-- **With no digest that differs, its note is still believed** if it is not outnumbered: most other replicas run e51ed8b or have not opened their stores, and none disagrees. Or a shard has so many replicas that three were down throughout. Neither has a test.
+- **With no digest that differs, its note is still believed** if it is not outnumbered: most other replicas run e51ed8b or have not opened their stores, and none disagrees. Or enough others have the note, since they are new and have copied it, or a shard has so many replicas that three were down throughout. None of these has a test.
 - **An idle shard's backup gets a hole** if most of its replicas are down for over a minute as it gets a new leader. That takes fewer replicas than log servers, or the log would be down too. To wait for them would leave its new writes unshipped
   while few disks have them, and to go on alone is the bug above. `an_idle_shard_loses_no_moment_while_most_of_its_replicas_are_down` is expected to fail.
 

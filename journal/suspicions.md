@@ -102,7 +102,7 @@ The files of that session's fixes admit these. None has a test that is expected 
 | [`recover` takes the wrong one of two stores that differ](bug-new-recover-did-not-compare-stores.md#attacked) | One differs unnoticed, and the other's node falls silent or restarts while it digests. |
 | [`recover` takes two damaged stores for alike](bug-new-recover-spread-a-damaged-store.md#what-is-left), with a caveat | A node of an older build, and a shard whose last entry was an audit. |
 | [`recover` chooses an emptied node over the store that was kept](bug-new-recover-spread-a-damaged-store.md#attacked), with a caveat | A log with a hole that was never trimmed. |
-| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | A shard went back and was trimmed at the archive's very end, with the checksum layer off in both histories. And a replica of the lost one returns among replicas of e51ed8b or before the others have opened their stores, or three return. |
+| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | A shard went back and was trimmed at the archive's very end, with the checksum layer off in both histories. And a replica of the lost one returns among new replicas or those of e51ed8b, or before the others have opened their stores, or three return. |
 
 **They cost time**
 
@@ -113,6 +113,7 @@ The files of that session's fixes admit these. None has a test that is expected 
 | [`recover` does not end](attacking-the-meta-store.md#on-real-processes) (*seen*) | Replicas that still run e51ed8b. |
 | [A backup offers no new moments, or `recover` must be repeated](bug-new-store-of-an-earlier-recovery.md#attacked) (*seen*) | A second recovery that knew nothing of the first, with the narrower gap. |
 | [`recover` waits](bug-new-recover-chose-a-bad-block.md#what-is-left) | A block that goes bad after it was read, and before the others have their copies. |
+| [`backup wait` prints a moment that is refused](attacking-backups.md#in-the-simulation) (*seen*, on one seed) | It runs while a shard splits unseen by it, and all disks then go back to before that. |
 | [A write waits for a whole drain](bug-new-small-rows-outran-the-drain.md#what-is-left) | A disk that stalls for many seconds, or writes of tens of megabytes. |
 | [A large Txn fails for many seconds](bug-new-ranges-among-long-keys.md#attacked) (*seen*, and not traced) | Many long keys that have just been written. |
 | [A multi's deletions are not read ahead](bug-new-ranges-among-long-keys.md#what-is-left) | Many long paths. |

@@ -9,6 +9,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,11 +21,12 @@ use stratum_stack::{Members, Position, WallTime};
 use stratum_types::wire;
 use tokio::sync::watch;
 
-use super::{Backup, Job, RETRY_PAUSE};
+use super::{Backup, Job, TICK};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// After a restart of all, the others may be long in opening their stores.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(60);
+const NEWCOMER_TRIES: u32 = 8;
 
 /// No entry before `position` has a later time than this.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,6 +52,8 @@ pub(super) struct IdleFile {
     note: Mutex<Option<IdleNote>>,
     /// Counts the store's rewinds. What was found before one is not written after it.
     rewinds: watch::Sender<u64>,
+    /// The store has been empty, or was replaced, since this replica started.
+    is_newcomer: AtomicBool,
     /// Held while the disk is used, and so never by the control thread.
     busy: Mutex<()>,
 }
@@ -60,6 +64,7 @@ impl Backup {
         let (disk, path) = (self.context.host().disk(), self.idle_note_path());
         let _busy = self.idle.busy.lock();
         self.idle.rewinds.send_modify(|count| *count += 1);
+        self.idle.is_newcomer.fetch_or(position == Position::ZERO, Relaxed);
         let read = disk.read_whole(&path);
         let note = read.iter().flatten().find_map(|it| wire::decode::<IdleNote>(it).ok());
         let note = note.filter(|note| note.position <= position);
@@ -112,12 +117,30 @@ impl Backup {
         }
         // The first release took no notes.
         self.note_idle_at(job, trimmed).await;
-        if !self.has_noted_idle_at(trimmed)
-            && self.context.view().is_ok_and(|view| view.position() >= trimmed)
-            && let Some(note) = self.agreed_idle_note(None, |it| it.position == trimmed).await
-        {
+        let is_past = self.context.view().is_ok_and(|view| view.position() >= trimmed);
+        if self.has_noted_idle_at(trimmed) || !is_past {
+            return;
+        }
+        let is_wanted = |note: IdleNote| note.position == trimmed;
+        let note = match self.idle.is_newcomer.load(Relaxed) {
+            true => self.any_idle_note(is_wanted).await,
+            false => self.agreed_idle_note(None, is_wanted).await,
+        };
+        if let Some(note) = note {
             self.keep_idle_note(note, rewinds).await;
         }
+    }
+
+    /// In a move, those who have the note may leave before they have answered. A later try finds it
+    /// with the newcomers that were quicker.
+    async fn any_idle_note(&self, is_wanted: impl Fn(IdleNote) -> bool) -> Option<IdleNote> {
+        for _ in 0..NEWCOMER_TRIES {
+            if let Some(note) = self.gather_idle_notes(None, 1, &is_wanted).await.0.pop() {
+                return Some(note);
+            }
+            self.context.host().sleep(TICK).await;
+        }
+        None
     }
 
     async fn keep_idle_note(&self, note: IdleNote, rewinds: u64) {
@@ -181,12 +204,14 @@ impl Backup {
         let host = self.context.host();
         let give_up = host.now() + CONFIRMATION_WAIT;
         loop {
-            let (notes, are_enough) = self.gather_idle_notes(own, &is_wanted).await;
+            let Members { replicas, quorum, .. } = self.context.log().members();
+            let needed = quorum.min(replicas.len() / 2 + 1);
+            let (notes, are_enough) = self.gather_idle_notes(own, needed, &is_wanted).await;
             let latest = notes.into_iter().max_by_key(|note| note.time)?;
             if are_enough || host.now() >= give_up {
                 return are_enough.then_some(latest);
             }
-            host.sleep(RETRY_PAUSE).await;
+            host.sleep(TICK).await;
         }
     }
 
@@ -194,10 +219,10 @@ impl Backup {
     async fn gather_idle_notes(
         &self,
         own: Option<IdleNote>,
+        needed: usize,
         is_wanted: impl Fn(IdleNote) -> bool,
     ) -> (Vec<IdleNote>, bool) {
-        let Members { replicas, quorum, .. } = self.context.log().members();
-        let needed = quorum.min(replicas.len() / 2 + 1);
+        let replicas = self.context.log().members().replicas;
         let ask = |node| self.context.peers().call(node, &AskIdleNote, ANSWER_WAIT);
         let others = replicas.into_iter().filter(|&node| node != self.context.me());
         let mut answers = FuturesUnordered::from_iter(others.map(ask));

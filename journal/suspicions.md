@@ -92,11 +92,11 @@ The files of that session's fixes admit these. None has a test that is expected 
 
 | what | it takes |
 | --- | --- |
+| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | A shard went back and was trimmed at the archive's very end, with the checksum layer off in both histories. And a replica of the lost one returns among new replicas or those of e51ed8b, or before the others have opened their stores, or three return. |
 | [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. |
-| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | The known issue's coincidence, with the checksum layer off, or with 0554a2cf on the node that has the note, or with [no digest in either history](bug-new-backup-hole-after-a-restore.md#cost). Its row names the first two, and its test has neither. |
 
 **They cost time**
 
 | what | it takes |
 | --- | --- |
-| [An idle shard's backup gets a hole](bug-new-note-of-a-lost-history.md#attacked) (the wait was *seen*) | Most of its replicas are down for over a minute as it gets a new leader. That is a cost of a fix. |
+| [`backup wait` prints a moment that is refused](attacking-backups.md#in-the-simulation) (*seen*, on one seed) | It runs while a shard splits unseen by it, and all disks then go back to before that. |

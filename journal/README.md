@@ -305,6 +305,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An untrimmed log gained an open file every four seconds](bug-new-untrimmed-log-open-files.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](bug-new-upgrade-cannot-be-taken-back.md)
 - [New: an upgraded node stayed unhealthy while two members were down](bug-new-upgraded-node-stayed-unhealthy.md)
+- [New: a shard was repaired onto a node that cannot read it](bug-new-repair-onto-an-old-build.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [An etcd watch went on across `recover`, and kept keys that were lost](bug-new-etcd-watch-crossed-a-loss.md)
 - [A reboot waited for a new member whose disk had gone back (open)](bug-new-reboot-beside-a-new-member.md)

@@ -22,4 +22,4 @@ None of 7,000 rows was lost, each of 10,774 adds counted once, and the stores' d
 
 Only read: no way was found for two replicas to apply one entry in different formats. The raise is written outside any command, so
 neither the meter nor a rollback can drop it. It precedes a skip, and travels with forks, snapshots and restores. A raised shard that
-is moved to a node of e51ed8b waits there for the upgrade.
+is moved to a node of e51ed8b waits there for the upgrade, so [it is kept off those](bug-new-repair-onto-an-old-build.md).

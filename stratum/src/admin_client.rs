@@ -134,8 +134,11 @@ impl AdminClient {
                     bail!(BadRequest(read_text(response.into_body())?.trim().into()))
                 }
                 Ok(response) => {
-                    let said = read_text(response.into_body());
+                    let (status, said) = (response.status(), read_text(response.into_body()));
                     failure = said.map_or_else(|error| error.to_string(), |it| it.trim().into());
+                    if failure.is_empty() {
+                        failure = format!("{address} says only {status}; is its build older?");
+                    }
                     break;
                 }
                 Err(error) => {
@@ -221,5 +224,13 @@ mod tests {
         assert!(told(admin(&mute, REFUSED).post("/", &body)).contains(IN_DOUBT));
         assert_eq!(told(admin(DOWN, DONE).post_once("/", &body)), "7");
         assert!(told(admin(&mute, DONE).post_once("/", &body)).contains(IN_DOUBT));
+    }
+
+    #[test]
+    fn a_refusal_without_words_is_explained() {
+        let unknown = node("HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n");
+        let admin = AdminClient::new(vec![unknown], &Dialer::default());
+        let why = admin.post::<u8>("/", &serde_json::json!({})).unwrap_err();
+        assert!(why.to_string().ends_with("404 Not Found; is its build older?"), "{why}");
     }
 }

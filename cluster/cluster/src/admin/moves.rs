@@ -134,13 +134,17 @@ fn check_move(
     servers: Vec<NodeId>,
 ) -> Result<Placement, AdminError> {
     let (layout, now) = (map.filled_layout(|_| false), record.placement());
-    let copies = now.servers.len();
+    let (copies, too_old) = (now.servers.len(), map.nodes_too_old_for(record));
     let why = if let Some(node) = servers.iter().find(|node| !map.nodes.contains_key(node)) {
         format!("{node} has not joined the cluster")
     } else if let Some(node) = servers.iter().find(|node| map.roll.draining.contains(node)) {
         format!("{node} is drained; name another, or run `stratum node drain {node} --cancel`")
     } else if let Some(node) = servers.iter().find(|node| map.roll.lost.contains(node)) {
         format!("{node} has been down too long to be given anything; name another")
+    } else if let Some(node) =
+        without(&servers, &now.nodes()).iter().find(|it| too_old.contains(it))
+    {
+        format!("{node} runs a build that cannot read {shard}; upgrade it first, or name another")
     } else if servers.len() < copies {
         format!("{shard} has {copies} copies and would be left with fewer; name {copies} nodes")
     } else if layout.least_crowding(servers.len()).is_some_and(|it| it < layout.crowding(&servers))
@@ -148,7 +152,8 @@ fn check_move(
         format!("one zone or rack would hold more of {shard} than it need; see `stratum node list`")
     } else {
         let wanted = map.replicas_wanted(record).map(|it| it.max(majority(servers.len())));
-        return Ok(layout.with_replicas(servers, &now, wanted, &|node| map.roll.is_leaving(node)));
+        let is_unfit = |node| map.roll.is_leaving(node) || too_old.contains(&node);
+        return Ok(layout.with_replicas(servers, &now, wanted, &is_unfit));
     };
     Err(AdminError::Invalid(why))
 }

@@ -230,6 +230,7 @@ impl Controller {
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),
+            too_old: map.nodes_too_old_for(record),
         };
         let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));

@@ -36,6 +36,8 @@ pub(super) struct Shard {
     pub is_down: bool,
     /// The nodes that have long been unable to open their stores of it.
     pub broken: Vec<NodeId>,
+    /// The nodes whose build cannot read its stores.
+    pub too_old: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,13 +64,14 @@ impl Shard {
         self.moving.as_ref().map_or(&self.placement, |moving| &moving.to)
     }
 
-    /// Whether `node` has it already, or has the disk space for it. Repair may go into the reserve.
+    /// Whether `node` has it already, or has the build and the disk space for it. Repair may go into
+    /// the reserve.
     fn fits_on(&self, node: NodeId, layout: &Layout, reason: Reason) -> bool {
         let priority =
             if reason == Reason::Repair { Priority::Coordination } else { Priority::Data };
-        self.placement.contains(node)
-            || self.destination().contains(node)
-            || layout.fits(node, self.disk_bytes, priority)
+        let has_room =
+            self.destination().contains(node) || layout.fits(node, self.disk_bytes, priority);
+        self.placement.contains(node) || (has_room && !self.too_old.contains(&node))
     }
 }
 

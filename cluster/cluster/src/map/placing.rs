@@ -137,6 +137,17 @@ impl Map {
         self.nodes.keys().copied().filter(is_free)
     }
 
+    /// The nodes on which a new replica of this shard would only stop. A shard raises its format once
+    /// all its replicas have the newer build, and does not wait for one that is lost.
+    pub fn nodes_too_old_for(&self, record: &ShardRecord) -> BTreeSet<NodeId> {
+        let present = |node: &NodeId| !self.roll.lost.contains(node);
+        let replicas = record.placement().replicas.into_iter().filter(present);
+        let raised = replicas.filter_map(|node| Some(self.nodes.get(&node)?.format())).min();
+        let raised = raised.filter(|_| matches!(record.purpose, Purpose::Databases(_)));
+        let too_old = self.nodes.iter().filter(|(_, it)| Some(it.format()) < raised);
+        too_old.map(|(&node, _)| node).collect()
+    }
+
     pub fn has_dataset_on(&self, shard: LogId) -> bool {
         let mut datasets = self.datasets.values().flat_map(|by_name| by_name.values());
         datasets.any(|dataset| dataset.ranges.iter().any(|range| range.shard == shard))

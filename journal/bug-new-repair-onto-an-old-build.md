@@ -1,0 +1,29 @@
+# A shard was repaired onto a node that cannot read it
+
+## How it showed
+Seven real processes went from e51ed8b to this build under load and faults. One shard had raised its format, and then lost a node. The controller
+sent it to a spare that still ran e51ed8b, where the replica stopped: "its store is in format 2 ... upgrade this node". So the shard stayed
+a copy short, though an upgraded spare was idle, and the old spare failed `/healthz`. A move is given up only after an hour. A move for balance
+or for a drain went the same way, and `stratum shard move` to such a node never ended.
+
+## Cause
+Placement took no notice of builds. In a large cluster some shards [raise their format](raising-the-format.md) long before the last node is upgraded.
+
+## Fix
+The map already says which build each node has. A node is too old for a shard if all the shard's replicas that are not lost have a newer one.
+The controller gives the shard to no such node, and turns a move away from one. `stratum shard move` refuses, and says to upgrade it first.
+Bare logs have no format, and go anywhere.
+
+## Tests
+`a_shard_is_kept_off_the_nodes_whose_build_cannot_read_it` fails without the rule, and
+`a_node_of_an_earlier_build_is_too_old_for_a_shard_that_has_no_other_such_replica` says which nodes it means.
+On eight real processes, with one upgraded spare and two old ones, a shard was still unrepaired 40 s after a death. With the fix it went to the upgraded spare.
+
+## What is left
+- A controller of e51ed8b still begins such moves, so upgrade the MetaStore's members first.
+- With no upgraded spare, the shard stays a copy short until there is one.
+- A replica of e51ed8b that was silent while its shard raised the format, and is back, makes the shard look unraised. Status says to upgrade that node.
+
+## Found beside it
+`stratum layer disable` failed with no words at all if a node of e51ed8b got the request, which it does not know. A refusal without words is now
+given with its node and status. The test is `a_refusal_without_words_is_explained`.

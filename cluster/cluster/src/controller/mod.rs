@@ -27,7 +27,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stratum_host::{Instant, Task};
 use stratum_log::MetaStore;
-use stratum_stack::Headroom;
+use stratum_stack::{Format, Headroom};
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
@@ -215,6 +215,8 @@ impl Controller {
 
     fn survey(&self, broken: &[(LogId, NodeId)]) -> (Layout, Vec<Shard>) {
         let map = self.node.map();
+        // Only during an upgrade is it worth looking at every node for every shard.
+        let is_upgrading = map.common_format() < Format::NEWEST;
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
             placement: record.placement(),
@@ -230,7 +232,7 @@ impl Controller {
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),
-            too_old: map.nodes_too_old_for(record),
+            too_old: if is_upgrading { map.nodes_too_old_for(record) } else { BTreeSet::new() },
         };
         let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));

@@ -94,6 +94,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
 - [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
+- [The last search of operations, on real processes](last-search-of-operations.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)

@@ -94,6 +94,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
 - [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
+- [The last search of operations, on real processes](last-search-of-operations.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
@@ -321,6 +322,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An untrimmed log gained an open file every four seconds](bug-new-untrimmed-log-open-files.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](bug-new-upgrade-cannot-be-taken-back.md)
 - [New: an upgraded node stayed unhealthy while two members were down](bug-new-upgraded-node-stayed-unhealthy.md)
+- [New: a shard was repaired onto a node that cannot read it](bug-new-repair-onto-an-old-build.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [An etcd watch went on across `recover`, and kept keys that were lost](bug-new-etcd-watch-crossed-a-loss.md)
 - [A reboot waited for a new member whose disk had gone back (open)](bug-new-reboot-beside-a-new-member.md)

@@ -93,7 +93,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
-- [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
+- [The suspicions of the last round](suspicions.md), [its last search above the log](last-search-above-the-log.md), and [a second one](second-search-above-the-log.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
@@ -257,6 +257,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
 - [Ranges among long keys halt the home shard (mended in part)](bug-new-ranges-among-long-keys.md)
+- [After an upgrade, one small Txn among long keys halted the home shard](bug-new-long-keys-after-an-upgrade.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
 - [`layer list` took the word of a replica that was cut off](bug-new-layer-list-from-a-cut-off-replica.md)

@@ -26,5 +26,5 @@ Nothing was broken at first. A later search found that those slow reads [can hal
   and an old one were each filled from a snapshot, the sampled rows read rightly, and the audits agreed. The median cold read over HTTP took 0.64 to 0.86 ms
   on e51ed8b and 0.73 to 0.83 ms on ours, on a busy machine. That rules out only a large cost.
 - Read: an old file's index and filter are one block each, and are read anew each time if larger than a thirty-second of `store_memory_mib`.
-  That takes a small setting or long keys, and ends when the file is compacted.
+  That takes a small setting or long keys, and ends when the file is compacted. It was later [seen, and mended in part](bug-new-long-keys-after-an-upgrade.md).
 - The sample config still gave the caches five eighths. It now says three quarters.

@@ -1,6 +1,7 @@
 //! Gives disk space back after a database has deleted much. Left alone, a store does that only as
 //! new writes push the deletions down, and an idle one never does. On a disk that is short, it does
-//! so after any deletion at all: the writes that would push it down are being refused.
+//! so after any deletion at all: the writes that would push it down are being refused. It also
+//! rewrites a store that [wants it](stratum_store::Store::wants_rewriting).
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -93,6 +94,8 @@ impl Service for Reclaim {
         }
         // What was deleted before this start is not known.
         let mut deletions_reclaimed = None;
+        // Once, so that a store which it does not help is not rewritten for ever.
+        let mut wants_rewriting = store.wants_rewriting();
         let mut shortage = self.context.quota().budget().shortage();
         loop {
             let is_short = *shortage.borrow_and_update();
@@ -100,16 +103,17 @@ impl Service for Reclaim {
                 biased;
                 () = self.asked.notified() => {}
                 _ = shortage.changed() => {}
-                () = async { host.sleep(PAUSE).await }, if is_short => {}
+                () = async { host.sleep(PAUSE).await }, if is_short || wants_rewriting => {}
             }
             let (freed, deletions) = (self.freed.load(Relaxed), Some(store.deletions()));
             let is_worthwhile = self.is_worthwhile(freed);
-            let is_needed = *shortage.borrow() && deletions != deletions_reclaimed;
+            let is_needed =
+                wants_rewriting || (*shortage.borrow() && deletions != deletions_reclaimed);
             if !(is_worthwhile || is_needed && self.is_possible().await) {
                 continue;
             }
             let began = host.now();
-            deletions_reclaimed = deletions;
+            (deletions_reclaimed, wants_rewriting) = (deletions, false);
             self.freed.fetch_sub(freed, Relaxed);
             self.is_at_work.store(true, Relaxed);
             if is_worthwhile {

@@ -195,6 +195,10 @@ impl Store for Cached {
         self.below.footprint()
     }
 
+    fn wants_rewriting(&self) -> bool {
+        self.below.wants_rewriting()
+    }
+
     fn is_read_overdue(&self) -> bool {
         self.below.is_read_overdue()
     }

@@ -124,6 +124,12 @@ pub trait Store: Any + Send + Sync {
         0
     }
 
+    /// Whether an earlier build left files that are slow to read, until a [`reclaim`](Self::reclaim)
+    /// has rewritten them. Cheap.
+    fn wants_rewriting(&self) -> bool {
+        false
+    }
+
     /// Whether a read of a row or a few, which began before the last call, is still under way. It is
     /// for one caller, who asks at intervals. Cheap.
     fn is_read_overdue(&self) -> bool {

@@ -296,6 +296,10 @@ impl Store for Buffered {
         self.0.deletions.load(Relaxed)
     }
 
+    fn wants_rewriting(&self) -> bool {
+        self.0.below.wants_rewriting()
+    }
+
     fn is_read_overdue(&self) -> bool {
         self.0.below.is_read_overdue()
     }

@@ -28,6 +28,7 @@ const UNREACHED_FILES: i32 = 1 << 20;
 #[derive(Clone)]
 pub struct RocksEngine {
     blocks: Cache,
+    pub(super) cache_bytes_max: usize,
     pub(super) throttle: Arc<Throttle>,
     pub(super) paced_deleter: PacedDeleter,
 }
@@ -39,7 +40,8 @@ impl RocksEngine {
         let shards = (cache_bytes_max / CACHE_SHARD_BYTES_MIN).max(1);
         cache.set_num_shard_bits(shards.ilog2().min(CACHE_SHARD_BITS_MAX) as i32);
         let blocks = Cache::new_lru_cache_opts(&cache);
-        Self { blocks, throttle: Arc::default(), paced_deleter: PacedDeleter::default() }
+        let (throttle, paced_deleter) = Default::default();
+        Self { blocks, cache_bytes_max, throttle, paced_deleter }
     }
 
     pub(super) fn options(&self) -> Options {
@@ -210,6 +212,7 @@ mod tests {
         assert!(!store.snapshot().is_slow_to_seek());
         write(&store, 0..80);
         write(&store, 80..800);
+        assert!(!store.wants_rewriting());
         assert_seeks_are_cheap(&store);
 
         drop(store);
@@ -217,5 +220,38 @@ mod tests {
         assert!(store.snapshot().is_slow_to_seek());
         store.reclaim().unwrap();
         assert_seeks_are_cheap(&store);
+    }
+
+    #[test]
+    fn long_keys_that_the_first_release_wrote_are_cheap_to_seek_once_they_are_rewritten() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(16 << 20));
+        let open = || RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        let path = open().current().db().path().to_owned();
+        let start = |number: u16| number.wrapping_mul(40_503).to_be_bytes();
+        let key = |number, end| [&start(number)[..], &[0; 64_000], &[end]].concat();
+
+        // RocksDB's default is what e51ed8b had: an index in one piece.
+        let mut options = Options::default();
+        options.set_compression_type(DBCompressionType::None);
+        let old = rocksdb::DB::open(&options, path).unwrap();
+        (0..800).for_each(|number| old.put(key(number / 2, number as u8 % 2), []).unwrap());
+        old.flush().unwrap();
+        drop(old);
+
+        let store = open();
+        assert!(store.snapshot().is_slow_to_seek(), "nothing would be read ahead");
+        store.write(&mut [(&[0xff; 3][..], None)].into_iter()).unwrap();
+        assert!(store.wants_rewriting());
+        store.reclaim().unwrap();
+        assert!(!store.wants_rewriting());
+        let (snapshot, before) = (store.snapshot(), bytes_read());
+        for number in 0..100 {
+            let first = snapshot.range(&start(number), &[0xff; 3], Direction::Forward).next();
+            assert!(first.unwrap().unwrap().0 == key(number, 0));
+        }
+        let each = (bytes_read() - before) / 100;
+        assert!(each < 2 << 20, "each seek read {each} bytes");
+        assert!(snapshot.is_slow_to_seek());
+        assert_eq!(snapshot.range(&[], &[0xff; 3], Direction::Forward).count(), 800);
     }
 }

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,6 +26,8 @@ const VERIFY_CACHE_BYTES: usize = 8 << 20;
 /// A store has long keys if its index is larger than this, and its keys there are longer on average.
 const SMALL_INDEX_BYTES: u64 = 4 << 20;
 const SHORT_KEY_BYTES: u64 = 1024;
+/// An index in one piece has no list to measure. With short keys, its rows are this many times larger.
+const ROWS_PER_INDEX_MIN: u64 = 32;
 
 pub(super) struct Generation {
     pub number: u64,
@@ -33,6 +35,8 @@ pub(super) struct Generation {
     db: Option<DB>,
     retired: AtomicBool,
     has_long_keys: AtomicBool,
+    /// e51ed8b wrote each file's index in one piece. Those pieces take at least this much.
+    whole_index_bytes: AtomicU64,
     fetch_times: FetchTimes,
     pub reads: ReadWatch,
 }
@@ -60,14 +64,20 @@ impl Generation {
                 opened => break opened?,
             }
         };
-        let (retired, has_long_keys, fetch_times, reads) = Default::default();
-        let generation = Self { number, db: Some(db), retired, has_long_keys, fetch_times, reads };
+        let (retired, has_long_keys, whole_index_bytes, fetch_times, reads) = Default::default();
+        let db = Some(db);
+        let generation =
+            Self { number, db, retired, has_long_keys, whole_index_bytes, fetch_times, reads };
         generation.measure_keys();
         Ok(Arc::new(generation))
     }
 
     pub fn has_long_keys(&self) -> bool {
         self.has_long_keys.load(Relaxed)
+    }
+
+    pub fn whole_index_bytes(&self) -> u64 {
+        self.whole_index_bytes.load(Relaxed)
     }
 
     /// Finds out whether it has long keys, and has compactions write their files to suit. *Slow.*
@@ -77,10 +87,13 @@ impl Generation {
             let value = sums.split("; ").find(|it| it.starts_with(name))?.rsplit_once('=')?.1;
             value.parse::<u64>().ok()
         };
-        let [index_bytes, list_bytes, parts] =
-            ["index block size", "top-level index size", "# index partitions"]
+        let [row_bytes, index_bytes, list_bytes, parts] =
+            ["data block size", "index block size", "top-level index size", "# index partitions"]
                 .map(|name| sum(name).unwrap_or(0));
-        let are_long = index_bytes > SMALL_INDEX_BYTES && list_bytes > parts * SHORT_KEY_BYTES;
+        let whole = index_bytes.saturating_sub(parts * 2 * index_part_bytes(true) as u64);
+        self.whole_index_bytes.store(whole, Relaxed);
+        let are_long = index_bytes > SMALL_INDEX_BYTES
+            && (list_bytes > parts * SHORT_KEY_BYTES || whole > row_bytes / ROWS_PER_INDEX_MIN);
         if self.has_long_keys.swap(are_long, Relaxed) != are_long {
             let table = format!("{{metadata_block_size={}}}", index_part_bytes(are_long));
             // It takes effect even if the disk has no room for RocksDB's note of it, which nobody reads.

@@ -152,6 +152,11 @@ impl Store for RocksStore {
         self.0.current.read().reads.is_overdue()
     }
 
+    fn wants_rewriting(&self) -> bool {
+        // Each seek reads them anew if they do not fit.
+        self.0.current.read().whole_index_bytes() > self.0.engine.cache_bytes_max as u64
+    }
+
     fn reclaim(&self) -> Result<(), StoreError> {
         self.0.engine.paced_deleter.hold_files_in(self.current().db().path());
         let mut options = CompactOptions::default();
@@ -160,6 +165,7 @@ impl Store for RocksStore {
         // lasts.
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        self.current().measure_keys();
         Ok(())
     }
 

@@ -94,6 +94,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
 - [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
+- [The last search of operations, on real processes](last-search-of-operations.md)
+- [The suspicions of the last round](suspicions.md), [its last search above the log](last-search-above-the-log.md), and [a second one](second-search-above-the-log.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
@@ -104,6 +106,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The simulation planted a stray row in a store that could take none](replaced-stray-row-on-a-failing-disk.md)
 - [The simulation `wide` took a rightly refused snapshot for a failed one](replaced-check-of-wide.md)
+- [Five failures on an overloaded machine](five-failures-under-overload.md)
 - [The simulator's changes from 0554a2cf to 6a16fc57 left its checks as strict](simulator-changes-checked.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
 - [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)
@@ -211,6 +214,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup offered moments of a lost split with the wrong map](bug-new-lost-split-in-a-backup.md)
 - [A split just after a restart broke the restore of moments before it](bug-new-split-with-an-old-time.md)
 - [A former leader took moments out of a backup](bug-new-late-writes-to-the-archive.md)
+- [Attacking backups and restores](attacking-backups.md)
+- [One shipment by clocks that were ahead cut later restores short](bug-new-shipment-by-a-wrong-clock.md)
 - [A copy of the map was deleted while moments still needed it](bug-new-map-copy-expired-early.md)
 - [A backup kept the damage of its leader's store](bug-new-backup-kept-the-leaders-damage.md)
 - [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
@@ -244,6 +249,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One client's longest writes, on many shards, ended a node](bug-new-long-writes-on-many-shards.md)
 - [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
 - [Former members of the MetaStore brought back the store that they had (partly open)](bug-new-former-members-elected-an-old-log.md)
+- [A member of a lost history ended its node, or served that history](bug-new-member-of-a-lost-history.md)
+- [A node whose disk crawled never became a member of the MetaStore](bug-new-crawling-newcomer.md)
+- [`recover` found no MetaStore, on an empty node whose only seed was empty too](bug-new-recover-on-a-node-that-knew-nobody.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)
 - [A store of an earlier recovery played on after a later one (partly open)](bug-new-store-of-an-earlier-recovery.md)
 - [A split that began during `recover` left its child down](bug-new-split-during-recovery.md)
@@ -260,6 +268,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A flood stopped its client's connections that had a few calls open](bug-new-overdrawn-clients-busy-connections.md)
 - [A second process with a node's ID took its own pause for the first one's silence](bug-new-paused-duplicate-takes-over.md)
 - [Ranges among long keys halt the home shard (mended in part)](bug-new-ranges-among-long-keys.md)
+- [After an upgrade, one small Txn among long keys halted the home shard](bug-new-long-keys-after-an-upgrade.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`layer list` and `node list` answered without knowing](bug-new-lists-that-nobody-gave.md)
 - [`layer list` took the word of a replica that was cut off](bug-new-layer-list-from-a-cut-off-replica.md)
@@ -310,6 +319,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [One client's timers make another's late (open)](bug-new-timers-share-one-queue.md)
 - [One writer of small rows stopped its shard for seconds](bug-new-small-rows-outran-the-drain.md)
+- [A get or a scan waited for ever on a disk that hangs](bug-new-table-read-hung.md)
 - [A new index passes millions of deleted rows in one step (open)](bug-new-index-among-deleted-rows.md)
 - [Stores that were tried again during a split never served again](bug-new-unaudited-stores-stuck-at-a-fork.md)
 - [A stream that went unread after a small answer was never ended](bug-new-unread-after-a-small-answer.md)
@@ -317,6 +327,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An untrimmed log gained an open file every four seconds](bug-new-untrimmed-log-open-files.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](bug-new-upgrade-cannot-be-taken-back.md)
 - [New: an upgraded node stayed unhealthy while two members were down](bug-new-upgraded-node-stayed-unhealthy.md)
+- [New: a shard was repaired onto a node that cannot read it](bug-new-repair-onto-an-old-build.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [An etcd watch went on across `recover`, and kept keys that were lost](bug-new-etcd-watch-crossed-a-loss.md)
 - [A reboot waited for a new member whose disk had gone back (open)](bug-new-reboot-beside-a-new-member.md)

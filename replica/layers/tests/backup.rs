@@ -113,6 +113,12 @@ impl Rig {
 
     /// Replaces the shard with one that is restored, and checks it to the millisecond.
     async fn check_restore(&mut self, time: WallTime) {
+        self.restore(time).await;
+        let expected = Vec::from_iter(self.rung.iter().copied().filter(|&rung| rung <= time));
+        assert_eq!(rings(&self.shard, 3, 0), expected);
+    }
+
+    async fn restore(&mut self, time: WallTime) {
         let recipe = self.catalog().await.recipe(time).unwrap();
         recipe.verify(&self.vault).await.unwrap();
         (1..=3).for_each(|node| self.shard.machine(node).wipe());
@@ -126,8 +132,6 @@ impl Rig {
         // The log grows until all have a store, if their snapshots are audited.
         futures::join!(self.shard.contents(1), self.shard.contents(3));
         assert_replicas_agree(&self.shard, 3).await;
-        let expected = Vec::from_iter(self.rung.iter().copied().filter(|&rung| rung <= time));
-        assert_eq!(rings(&self.shard, 3, 0), expected);
     }
 }
 
@@ -250,9 +254,7 @@ fn a_split_just_after_a_restart_is_in_no_moment_from_before_it() {
     });
 }
 
-/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
 #[test]
-#[should_panic = "it is given from the lost history"]
 fn a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -268,9 +270,7 @@ fn a_backup_that_the_first_release_shipped_last_is_not_joined_to_another_history
     });
 }
 
-/// An open bug: see `journal/bug-new-late-writes-to-the-archive.md`.
 #[test]
-#[should_panic = "it was offered before"]
 fn a_head_that_lands_late_takes_no_moment_back() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -285,6 +285,47 @@ fn a_head_that_lands_late_takes_no_moment_back() {
         (1..=3).for_each(|node| rig.shard.machine(node).kill());
         rig.archive.objects.lock().insert("s1/head".into(), late);
         assert!(rig.catalog().await.recipe(moment).is_ok(), "it was offered before");
+    });
+}
+
+/// All that the former leader wrote lands again, and a hole follows.
+#[test]
+fn late_writes_before_a_hole_take_no_moment_back() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(3 * SECOND).await;
+        let late = rig.archive.objects.lock().clone();
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(10 * SECOND).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.archive.objects.lock().extend(late);
+        rig.write_for(1, 60).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
+        rig.check_restore(rig.rung[49] + 8 * SECOND).await;
+    });
+}
+
+#[test]
+fn copies_of_the_head_do_not_pile_up() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let rig = Rig::start(&sim, 20 * SECOND, 5 * SECOND).await;
+        let count = async || rig.archive.list("s1/heads").await.unwrap().len();
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(5 * SECOND).await;
+        assert_eq!(count().await, 1);
+        rig.archive.refuses_deletes.store(true, Relaxed);
+        sim.sleep(5 * SECOND).await;
+        assert!(
+            count().await > 1 && rig.shard.replica(2).service::<Backup>().unwrap().delay() < SECOND
+        );
+        rig.archive.refuses_deletes.store(false, Relaxed);
+        sim.sleep(20 * SECOND).await;
+        assert_eq!(count().await, 1);
     });
 }
 
@@ -356,9 +397,16 @@ fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
             catalog.recipe(last)?.verify(&rig.vault).await
         };
         check().await.unwrap();
+        let windows = rig.catalog().await.windows();
         for name in whole.keys().filter(|name| name.starts_with("s1/")) {
             rig.archive.objects.lock().clone_from(&whole);
             rig.archive.objects.lock().remove(name);
+            // No moment needs the head's copy while the head is there.
+            if name.starts_with("s1/heads/") {
+                check().await.unwrap();
+                assert_eq!(rig.catalog().await.windows(), windows);
+                continue;
+            }
             assert!(matches!(check().await, Err(BackupError::Incomplete(_))), "{name}");
         }
     });
@@ -515,11 +563,23 @@ async fn gone_back_without(
     away: u32,
     before_the_look: impl AsyncFnOnce(&mut Rig),
 ) -> WallTime {
+    gone_back_after(rig, away, async |_| {}, before_the_look).await
+}
+
+/// The same, where both histories have a `beginning`.
+async fn gone_back_after(
+    rig: &mut Rig,
+    away: u32,
+    beginning: impl AsyncFn(&Rig),
+    before_the_look: impl AsyncFnOnce(&mut Rig),
+) -> WallTime {
+    beginning(rig).await;
     rig.write_for(1, 10).await;
     rig.sim.sleep(5 * SECOND).await;
     let (end, old) = (rig.shard.log.tail(), rig.shard.machine(away).copy_disk());
     (1..=3).for_each(|node| rig.shard.machine(node).wipe());
     rig.shard = TestShard::start(&rig.sim, 3, rig.stack).await;
+    beginning(rig).await;
     rig.shard.machine(away).restore_disk(&old);
     rig.rung.clear();
     while rig.shard.log.tail() < end {
@@ -656,6 +716,134 @@ fn a_lost_store_that_rolled_no_digest_does_not_join_a_backup_to_its_history() {
     });
 }
 
+/// Neither history has rolled a digest since they parted. It is left until the backup has gone on.
+async fn returned_with_no_digests(sim: &Sim, leader: u32, is_switched_on_again: bool) -> Rig {
+    let mut rig = Rig::start_with(sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+    let switching_off =
+        async |rig: &Rig| rig.shard.replica(1).switch("checksum", false).await.unwrap();
+    let returning = async |rig: &mut Rig| {
+        rig.shard.restart(3).await;
+        rig.shard.log.set_leader(NodeId(leader));
+        if is_switched_on_again {
+            rig.shard.replica(3).switch("checksum", true).await.unwrap();
+        }
+        rig.assign(3);
+        sim.sleep(SECOND).await;
+    };
+    let moment = gone_back_after(&mut rig, 3, switching_off, returning).await;
+    rig.write_for(1, 80).await;
+    assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+    rig
+}
+
+#[test]
+fn a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = returned_with_no_digests(&sim, 1, false).await;
+        rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+    });
+    let sim = Sim::new(1);
+    sim.clone().run(async move { _ = returned_with_no_digests(&sim, 3, false).await });
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "the snapshot has rows of the lost history"]
+fn a_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = returned_with_no_digests(&sim, 3, false).await;
+        let first = rig.rung[0];
+        rig.restore(rig.rung[rig.rung.len() - 20]).await;
+        assert_eq!(rings(&rig.shard, 3, 0)[0], first, "the snapshot has rows of the lost history");
+    });
+}
+
+#[test]
+fn a_lost_store_does_not_join_a_backup_when_the_checksum_layer_was_off_in_both_histories() {
+    for leader in [1, 3] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = returned_with_no_digests(&sim, leader, true).await;
+            rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+        });
+    }
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "there is a hole"]
+fn an_idle_shard_loses_no_moment_while_most_of_its_replicas_are_down() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        [1, 3].into_iter().for_each(|node| rig.shard.machine(node).kill());
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(90 * SECOND).await;
+        for node in [1, 3] {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        sim.sleep(60 * SECOND).await;
+        let catalog = rig.catalog().await;
+        assert!(catalog.recipe(rig.rung[49] + 150 * SECOND).is_ok());
+        assert!(catalog.recipe(rig.rung[49] + 40 * SECOND).is_ok(), "there is a hole");
+    });
+}
+
+/// No entry gets the wrong time, so the shard's own is true again at once.
+async fn shipped_once_by_clocks_that_were_ahead(sim: &Sim) -> Rig {
+    let mut rig = Rig::start(sim, 3600 * SECOND, Duration::MAX).await;
+    rig.write_for(1, 2).await;
+    rig.archive.is_down.store(true, Relaxed);
+    rig.write_for(1, 1).await;
+    for step_ms in [3_600_000, -3_600_000] {
+        for node in 1..=3 {
+            rig.shard.machine(node).kill();
+            rig.shard.machine(node).step_wall_clock(step_ms);
+        }
+        rig.archive.is_down.store(false, Relaxed);
+        for node in 1..=3 {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        sim.sleep(5 * SECOND).await;
+    }
+    rig
+}
+
+#[test]
+fn a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
+        rig.write_for(1, 10).await;
+        sim.sleep(2 * SECOND).await;
+        assert!(rig.rung[129] < rig.rung[0] + 60 * SECOND);
+        // The last is later than every true shipment.
+        for time in [rig.rung[100], rig.rung[25], rig.rung[129] + 60 * SECOND] {
+            rig.check_restore(time).await;
+        }
+    });
+}
+
+#[test]
+fn a_shipment_by_clocks_that_were_ahead_does_not_hide_a_later_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 60).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
+        rig.check_restore(rig.rung[710]).await;
+    });
+}
+
 /// No entry is left to compare, and the shard is written to before the new job has looked.
 #[test]
 fn an_idle_shard_loses_no_moment_to_a_restart_of_all_or_a_new_plan() {
@@ -744,8 +932,10 @@ fn an_idle_shard_loses_no_moment_to_a_change_of_all_its_replicas() {
     });
 }
 
-/// The first release trims to the archive's very end, and takes no notes.
+/// The first release trims to the archive's very end, and takes no notes. An open bug: see
+/// `journal/bug-new-note-of-a-lost-history.md`.
 #[test]
+#[should_panic = "the log of s1 from position"]
 fn an_upgrade_of_all_at_once_leaves_no_hole() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -766,6 +956,33 @@ fn an_upgrade_of_all_at_once_leaves_no_hole() {
             rig.shard.restart(node).await;
             rig.assign(node);
         }
+        rig.write_for(1, 5).await;
+        rig.check_restore(rig.rung[65]).await;
+    });
+}
+
+/// It is written to only once its replicas have started, and the archive is down until then.
+#[test]
+fn an_upgrade_of_all_at_once_leaves_no_hole_in_the_backup_of_an_idle_shard() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, audited_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        for machine in (1..=3).map(|node| rig.shard.machine(node)) {
+            let is_note = |path: &Path| path == Path::new("idle-s1");
+            machine.lose_power();
+            machine.restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_note));
+        }
+        rig.archive.is_down.store(true, Relaxed);
+        for node in 1..=3 {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        sim.sleep(SECOND).await;
+        rig.write_for(1, 3).await;
+        rig.archive.is_down.store(false, Relaxed);
         rig.write_for(1, 5).await;
         rig.check_restore(rig.rung[65]).await;
     });

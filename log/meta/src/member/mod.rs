@@ -177,6 +177,7 @@ impl Member {
         tokio::select! {
             biased;
             () = self.until_forked() => FORKED.into(),
+            why = self.gate.until_contradicted() => why,
             (never, ..) = duties => match never {},
             never = self.host().probe_disk_while_idle() => match never {},
             last = metrics.wait_until(|metrics| metrics.running_state.is_err()) => {

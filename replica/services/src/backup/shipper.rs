@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use super::catalog::Segment;
 use super::forks::NotedForks;
+use super::heads::HeadCopy;
 use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job, Reach, Shipped};
 
@@ -44,7 +45,7 @@ impl Backup {
         tokio::select! {
             biased;
             failed = self.keep_shipping_bases(job, latest, &progress) => failed,
-            failed = self.keep_shipping_log(job, from, forks, &progress) => failed,
+            failed = self.keep_shipping_log(job, from, forks, catalog.head_copy, &progress) => failed,
         }
     }
 
@@ -64,8 +65,8 @@ impl Backup {
             let is_own = match end == trimmed {
                 // A shard that went back wrote those entries after the archive last heard of it.
                 true => {
-                    self.is_older_than(job, end, catalog.last_reach()).await
-                        || position > end && ends_in_first_format(job, catalog, end).await?
+                    end == Position::ZERO
+                        || self.is_older_than(job, end, catalog.last_reach()).await
                 }
                 false => self.has_last_entry_of(job, catalog, end).await?,
             };
@@ -111,6 +112,7 @@ impl Backup {
         job: &Job,
         from: Position,
         mut forks: NotedForks,
+        mut head_copy: Option<HeadCopy>,
         progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         let (host, log) = (self.context.host(), self.context.log());
@@ -130,8 +132,12 @@ impl Backup {
                 self.tell_replicas(job, shipped);
             }
             if progress.has_base.load(Relaxed) {
-                job.vault.put(&Reach::name(job.shard), &Reach { time, ..shipped }).await?;
-                shipped.time = time;
+                let head = Reach { time, ..shipped };
+                if head != shipped {
+                    head_copy = Some(HeadCopy::replace(head_copy, job, head).await?);
+                }
+                job.vault.put(&Reach::name(job.shard), &head).await?;
+                shipped = head;
                 up_to_date.set((time.0 / 1000) as i64);
                 *self.due.lock() = Some(began + job.schedule.ship_every);
             }
@@ -176,19 +182,6 @@ impl Backup {
         for node in self.context.log().members().replicas {
             self.context.peers().send(node, &Shipped(shipped));
         }
-    }
-}
-
-/// The first release trims to the archive's very end and takes no notes, so an upgrade has to trust it.
-async fn ends_in_first_format(
-    job: &Job,
-    catalog: &Catalog,
-    end: Position,
-) -> Result<bool, BackupError> {
-    let rows = catalog.bases.last().map(|base| base.part_name(job.shard, 0));
-    match catalog.segment_before(end).map(|segment| segment.name(job.shard)).or(rows) {
-        Some(name) => job.vault.is_in_first_format(&name).await,
-        None => Ok(false),
     }
 }
 

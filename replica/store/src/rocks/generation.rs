@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,7 +13,6 @@ use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
 use super::engine::index_part_bytes;
-use super::fetch_times::{FetchTimes, RISKS};
 use super::read_watch::ReadWatch;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError, is_bad_sector};
@@ -26,6 +25,8 @@ const VERIFY_CACHE_BYTES: usize = 8 << 20;
 /// A store has long keys if its index is larger than this, and its keys there are longer on average.
 const SMALL_INDEX_BYTES: u64 = 4 << 20;
 const SHORT_KEY_BYTES: u64 = 1024;
+/// An index in one piece has no list to measure. With short keys, its rows are this many times larger.
+const ROWS_PER_INDEX_MIN: u64 = 32;
 
 pub(super) struct Generation {
     pub number: u64,
@@ -33,7 +34,8 @@ pub(super) struct Generation {
     db: Option<DB>,
     retired: AtomicBool,
     has_long_keys: AtomicBool,
-    fetch_times: FetchTimes,
+    /// e51ed8b wrote each file's index in one piece. Those pieces take at least this much.
+    whole_index_bytes: AtomicU64,
     pub reads: ReadWatch,
 }
 
@@ -60,14 +62,19 @@ impl Generation {
                 opened => break opened?,
             }
         };
-        let (retired, has_long_keys, fetch_times, reads) = Default::default();
-        let generation = Self { number, db: Some(db), retired, has_long_keys, fetch_times, reads };
+        let (retired, has_long_keys, whole_index_bytes, reads) = Default::default();
+        let db = Some(db);
+        let generation = Self { number, db, retired, has_long_keys, whole_index_bytes, reads };
         generation.measure_keys();
         Ok(Arc::new(generation))
     }
 
     pub fn has_long_keys(&self) -> bool {
         self.has_long_keys.load(Relaxed)
+    }
+
+    pub fn whole_index_bytes(&self) -> u64 {
+        self.whole_index_bytes.load(Relaxed)
     }
 
     /// Finds out whether it has long keys, and has compactions write their files to suit. *Slow.*
@@ -77,10 +84,13 @@ impl Generation {
             let value = sums.split("; ").find(|it| it.starts_with(name))?.rsplit_once('=')?.1;
             value.parse::<u64>().ok()
         };
-        let [index_bytes, list_bytes, parts] =
-            ["index block size", "top-level index size", "# index partitions"]
+        let [row_bytes, index_bytes, list_bytes, parts] =
+            ["data block size", "index block size", "top-level index size", "# index partitions"]
                 .map(|name| sum(name).unwrap_or(0));
-        let are_long = index_bytes > SMALL_INDEX_BYTES && list_bytes > parts * SHORT_KEY_BYTES;
+        let whole = index_bytes.saturating_sub(parts * 2 * index_part_bytes(true) as u64);
+        self.whole_index_bytes.store(whole, Relaxed);
+        let are_long = index_bytes > SMALL_INDEX_BYTES
+            && (list_bytes > parts * SHORT_KEY_BYTES || whole > row_bytes / ROWS_PER_INDEX_MIN);
         if self.has_long_keys.swap(are_long, Relaxed) != are_long {
             let table = format!("{{metadata_block_size={}}}", index_part_bytes(are_long));
             // It takes effect even if the disk has no room for RocksDB's note of it, which nobody reads.
@@ -164,19 +174,13 @@ impl Snapshot for Frozen {
     ) -> Rows<'_> {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
-        let (times, reads) = (&self.borrow_owner().fetch_times, &self.borrow_owner().reads);
-        let fetch = match cold {
-            ColdRows::GiveUp => None,
-            ColdRows::FetchIfQuick => times.risk(&RISKS),
-            ColdRows::Fetch => Some(times.begin()),
-        };
-        let Some(mut fetch) = fetch else {
+        if cold == ColdRows::GiveUp {
             options.set_read_tier(ReadTier::BlockCache);
             return self.range_with(options, from, until, direction);
-        };
-        let mut rows =
-            reads.watch(|| fetch.time(|| self.range_with(options, from, until, direction)));
-        Box::new(std::iter::from_fn(move || reads.watch(|| fetch.time(|| rows.next()))))
+        }
+        let reads = &self.borrow_owner().reads;
+        let mut rows = reads.watch(|| self.range_with(options, from, until, direction));
+        Box::new(std::iter::from_fn(move || reads.watch(|| rows.next())))
     }
 
     fn is_slow_to_seek(&self) -> bool {

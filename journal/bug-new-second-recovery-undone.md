@@ -30,6 +30,8 @@ Neither needs a new message. The cost is the refusal, and up to a second for the
 - **Most clocks were ahead at the first recovery, or behind at the second, and no running node had heard of the first.** When members of the first return, their store replaces the second's.
   `an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one` is expected to fail. The second recovery finds the same on its nodes however far the first leapt, so no leap is sure to lead past it.
   The members would have to refuse a ballot of another rebuilding, and that is a new rule of elections.
+- **The first history was rebuilt twice in quick succession.** A rebuilding leaps by at least a billion, which the clock takes 17 minutes to pass. So with every clock right, a second history that begins within 17 minutes of the first is below it, and each further rebuilding adds 17.
+  `two_rebuildings_in_quick_succession_do_not_undo_a_later_one` is expected to fail. No fix was tried: a shorter leap would no longer be sure to pass what the lost disks held, which every recovery needs.
 - Both recoveries must be given on this build. An older one trusts its own clock, or leaps by a fixed amount.
 - A shard's positions leapt by a fixed gap too. That has [its own entry](bug-new-store-of-an-earlier-recovery.md).
 - Segment numbers still leap by a fixed amount, so two such recoveries [give out the same ones](bug-new-recover-repeated-a-foreign-trim.md). [Shard IDs no longer do](bug-new-two-recoveries-one-id.md).
@@ -46,5 +48,7 @@ By its author's [random scenes](attacking-the-meta-store.md), which had not foun
   Now the distance counts. `copies_of_one_history_all_count` was seen to fail. Another helper [broke that mend](bug-new-map-of-a-recent-recovery.md), and the distance is now shorter.
 - **A clock that was ahead at the first recovery** puts a second that knows nothing of it below it every time, and not half the time. When members of the first return, their store replaces the second's.
   With the first's disks gone, the second store never became healthy on 2 of 10 seeds of a scene that is not kept. Its nodes had been restarted one by one, and all still named the first's leader. See [above](#a-clock-that-is-wrong).
+- **Broken by the leap past what nodes have heard, and mended.** It took the missed leap off every version, also off those that nobody had heard of since. In a store that had been rebuilt before, those ended below the first history's.
+  Now none starts lower than on the best disk. `a_rebuilding_lifts_the_registers_that_nobody_has_heard_of_past_an_earlier_one` was seen to fail. The same helper found the rebuildings in quick succession.
 - On five real processes, a cluster was recovered by this build, by 0554a2cf and by this build again, and ran on either and on both in between. Seals, grants, rows and a drain all worked.
 - Only read: no version or term reaches a narrower type.

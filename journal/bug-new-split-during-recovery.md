@@ -20,7 +20,7 @@ One more read of the map for each shard.
 Each attempt at `recover` added a gap, even one that failed. Five to nine of those took the parent past where its child's log is to begin, and it could never fork. The parent served all rows, but the child stayed down,
 and each `recover` failed with "the split does not fit".
 
-Now an attempt that finds a whole gap untrimmed, with no store past it, adds only a thousandth of one. Nothing has served since that gap was left. It adds that much because the earlier attempt's order to skip may yet be obeyed.
+Now an attempt that finds a whole gap untrimmed, with no store past it, adds only a thousandth of one, and what the clock has widened it by since. Nothing has served since that gap was left. It adds that much because the earlier attempt's order to skip may yet be obeyed.
 `recover_finishes_a_split_however_often_it_was_cut_short` failed without this on each of four seeds. In a scene that is not kept, 25 attempts were cut short at random times, on half of 40 seeds with the MetaStore lost too. Every split ended.
 
 ## What is left
@@ -29,3 +29,6 @@ By reading, thousands of attempts still use the room up, and so do five rebuildi
 ## Attacked
 By a helper who wrote none of it, in the simulator only. On 200 seeds a split was asked for at any time from 5 s before `recover` to 25 s after it began, on half of them with the MetaStore lost too. One `recover` was enough each time, with every row.
 Repeated attempts showed the case above.
+
+Another helper broke that mend. A repeat added a fixed amount. If it was undone by putting back copies of the folders and then given again, both gave out the same positions, and so the same zxids and revisions.
+A repeat now leaps as far as a first attempt would at that time. `a_repeat_leaps_past_an_earlier_one_that_was_undone` failed without this on each of nine seeds.

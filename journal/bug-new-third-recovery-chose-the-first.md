@@ -9,8 +9,8 @@ It took the furthest store for the newest. That holds only within one history.
 
 ## Fix
 Each recovery begins an era, and a store's time never falls. So before the replicas play out, `recover` compares the furthest store with those of other eras.
-- One of those has a later time, and stands where the chain's kept entries do. The furthest is then passed over, with a caveat, and is not waited for.
-- Only the time speaks for the other, or only the chain does. `recover` fails and names both. A store of the very first era needs the time, since every history comes from that era.
+- One of those has a later time, stands where the chain's kept entries do, and is less than half a gap behind, so that the furthest cannot come from it. The furthest is then passed over, with a caveat, and is not waited for.
+- Only the time speaks for the other, or only the chain does, or it is further behind. `recover` fails and names both. A store of the very first era needs the time, since every history comes from that era.
 - Otherwise the furthest is chosen, as before.
 
 The child of an unfinished split is not compared, since it may have been forked in two eras.
@@ -26,12 +26,27 @@ and `a_third_recovery_does_not_guess_which_of_two_was_the_later`. So did `recove
 
 ## Cost
 Two more questions to each replica. By reading, `recover` also asks the operator where the furthest store is right: the shard was recovered twice before, the map has lost the later of those, and a store from between the two runs.
+And it asks where the first history had more recoveries than the second.
 
 ## What is left
 - Only read: if no store of the second history runs, or only a damaged one, that of the first is chosen, and nothing says that it was once given up.
   So it is if the second's stores are all behind the trim point and the first's clocks were ahead.
-- A node of the first that returned with its log files keeps the shard in quarantine. `recover` then fails with "has no replica", as it did before, and that node must be stopped.
+- Only read: if the map is the first history's and so is the later time, the second's store is passed over, with a caveat. That takes [clocks that were ahead](bug-new-second-recovery-undone.md#what-is-left).
 
 ## Attacked
 By its author, in a scene that is not kept, on 40 seeds. One or both nodes of the first returned, before or after the third loss, with or without their log files and the saved maps, and half of the time an attempt was cut short.
 On 11 it failed for the quarantine. On the rest it succeeded with the second history's rows.
+
+Then by a helper who wrote none of it. Each of these tests was seen to fail, or the scene that it was made from.
+- **Broken by the fix, and mended.** One ordinary recovery left out a store whose last entries had a time that was ahead. It returned when no map knew of that recovery, so both the chain and the time spoke for it.
+  The right store was passed over, and all writes since were lost. A store that comes from another is a whole gap further, so `recover` now fails in that case: `recover_does_not_go_back_to_a_store_that_an_earlier_recovery_left_out`.
+  It cannot tell that from a first history with three recoveries. So the odd seeds of `a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first` now demand the refusal, follow its advice, and then demand the same rows.
+- **Broken, and mended.** An attempt was cut short between its trim and the skip. Every store was then behind the trim point, none was compared, and the repeat went on from the first history in silence.
+  Now the time is still compared, and `recover` fails: `a_third_recovery_that_is_cut_short_after_its_trim_does_not_go_back_to_the_first`.
+- **The quarantine.** A node of the first that returns with its log files runs no replica, and `recover` failed with only "has no replica". It still fails, since that store may be the last copy of acknowledged writes.
+  But it says what to do, and both stopping and emptying that node lead on: `a_third_recovery_says_what_to_do_with_a_replica_in_quarantine`.
+
+Also run, in scenes that are not kept:
+- Three ordinary recoveries in a row, with splits, attempts that were cut short, stale nodes that returned, clocks that went back and lost MetaStores (40 seeds). None was refused, and no row was lost.
+- A node that is emptied as the others play out takes no copy of the store that was passed over (300 seeds, before the mends).
+- Two histories at random (240 seeds). On 23 the first won, and each of those had [two rebuildings in quick succession](bug-new-second-recovery-undone.md#what-is-left).

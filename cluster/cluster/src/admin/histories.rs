@@ -69,14 +69,19 @@ impl Node {
         trimmed: Position,
     ) -> Result<Option<Era>, AdminError> {
         let Some((holder, furthest)) = stores.last() else { return Ok(None) };
-        // One that is a gap behind the trim point was given up, by a recovery that the chain knows.
-        let is_rival = |it: &StoredState| it.era != furthest.era && it.position + GAP / 2 > trimmed;
+        // One that is a gap behind the trim point was given up, by a recovery that the chain knows. But
+        // all are, if an attempt was cut short between its trim and the skip.
+        let is_given_up =
+            |it: &StoredState| it.position + GAP / 2 <= trimmed && trimmed <= furthest.position;
+        let is_rival = |it: &StoredState| it.era != furthest.era && !is_given_up(it);
         let mut doubt = None;
         for (node, rival) in stores.iter().filter(|(_, it)| is_rival(it)) {
             let time_of = async |node| self.store_time(shard, node).await.map(|(_, time)| time);
             let times = futures::join!(time_of(*node), time_of(*holder));
             let is_later = matches!(times, (Some(rival), Some(furthest)) if rival > furthest);
-            if is_later && (trimmed..trimmed + GAP / 2).contains(&rival.position) {
+            // A store that is a gap further may come from the rival's history, and the clocks be wrong.
+            let is_sibling = furthest.position < rival.position + GAP / 2;
+            if is_later && is_sibling && (trimmed..trimmed + GAP / 2).contains(&rival.position) {
                 return Ok(Some(furthest.era));
             }
             // Every history comes from the first era.

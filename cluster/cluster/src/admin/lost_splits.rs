@@ -91,7 +91,12 @@ impl Node {
         let node = self.clone();
         self.peers().serve(move |_, DescribeStore(shard), responder| {
             let Some(replica) = node.replica(shard) else {
-                let why = format!("{} has no replica of {shard}", node.id());
+                let mut why = format!("{} has no replica of {shard}", node.id());
+                if node.is_quarantined(shard) {
+                    why += ", but keeps its store as the record of lost entries. Stop that node and \
+                            copy its data folder, as \"Lost entries\" in docs/runbook.md says. Then \
+                            give this command again";
+                }
                 return responder.reply(&Err(unavailable(why)));
             };
             let reading = async move { responder.reply(&Ok(replica.stored_state().await.ok())) };

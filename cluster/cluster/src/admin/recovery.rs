@@ -492,9 +492,11 @@ pub(super) fn check_most_run(
 /// only use up the room before the log of a child. But that attempt's order to skip may yet be obeyed.
 fn gap_needed(chain: &Chain, gap: u64, furthest: Position) -> u64 {
     let start = chain.live().start;
+    let reached = chain.trimmed().max(furthest);
     // One that was doubted with the MetaStore's rebuilding may be an old chain.
-    if chain.trimmed().max(furthest) + GAP <= start && chain.gap() < Some(GAP) {
-        REPEAT_GAP
+    if reached + GAP <= start && chain.gap() < Some(GAP) {
+        // It is widened like a first attempt's, since another repeat may have been undone.
+        REPEAT_GAP + ((reached + gap).max(start) - start)
     } else {
         gap + (furthest.max(start) - start)
     }

@@ -100,8 +100,12 @@ impl RecoverySurvey {
         // term or its versions show how far it leapt. Those versions need not leap as far again.
         let top =
             |all: &BTreeMap<_, Versioned>| all.values().map(|it| it.version.0).fold(0, u64::max);
-        let missed = top(&values).saturating_sub(top(&best.values()));
-        values.values_mut().for_each(|it| it.version.0 = it.version.0.saturating_sub(missed));
+        let own = best.values();
+        let missed = top(&values).saturating_sub(top(&own));
+        for (key, Versioned { version, .. }) in &mut values {
+            let least = own.get(key).map_or(0, |it| it.version.0);
+            version.0 = version.0.saturating_sub(missed).max(least);
+        }
         let missed = missed.max(self.term.saturating_sub(leader_id.term));
         // If none has, only the clock can lead past it. No store takes an entry each microsecond.
         let leap = (missed + LEAP).max((now.0 * 1000).saturating_sub(index));

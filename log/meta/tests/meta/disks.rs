@@ -320,7 +320,7 @@ fn a_founding_outlasts_a_disk_that_stalls() {
 }
 
 /// An operator goes on without two members, and later with just those two. Then the others return.
-fn rebuild_twice(first_clock_ahead_ms: i64) {
+fn rebuild_twice(first_clock_ahead_ms: i64, repeats_of_the_first: usize) {
     for_seeds(0..20, 5, async |cluster| {
         cluster.found(5).await;
         cluster.put(1, "k", "old").await.unwrap();
@@ -342,6 +342,10 @@ fn rebuild_twice(first_clock_ahead_ms: i64) {
         };
         cluster.machine(a).step_wall_clock(first_clock_ahead_ms);
         go_on_with([a, b], [d, e]).await;
+        for _ in 0..repeats_of_the_first {
+            cluster.machine(b).wipe();
+            go_on_with([a, b], [d, e]).await;
+        }
         for node in [a, b, a] {
             hand_over(node).await;
             cluster.put(node, "k", "given up").await.unwrap();
@@ -360,7 +364,7 @@ fn rebuild_twice(first_clock_ahead_ms: i64) {
 
 #[test]
 fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of_it() {
-    rebuild_twice(0);
+    rebuild_twice(0, 0);
 }
 
 /// An open bug: see `journal/bug-new-second-recovery-undone.md`. The one clock here stands for most of the
@@ -368,7 +372,14 @@ fn members_of_an_earlier_rebuilding_do_not_undo_a_later_one_that_knew_nothing_of
 #[test]
 #[should_panic = "given up"]
 fn an_earlier_rebuilding_whose_clock_was_ahead_does_not_undo_a_later_one() {
-    rebuild_twice(3_600_000);
+    rebuild_twice(3_600_000, 0);
+}
+
+/// An open bug, in the same file. The least leap is as much as 17 minutes of the clock.
+#[test]
+#[should_panic = "given up"]
+fn two_rebuildings_in_quick_succession_do_not_undo_a_later_one() {
+    rebuild_twice(0, 1);
 }
 
 /// The members of the first are gone, but a node that heard of it runs on. On odd seeds it has heard of a
@@ -402,6 +413,43 @@ fn a_rebuilding_leads_past_an_earlier_one_that_a_running_node_has_heard_of() {
             cluster.until("its watch goes on", || watch.borrow().value == "acknowledged").await;
             assert!(watch.borrow().version.0 < term / 2 * 3, "it has leapt twice");
         }
+    });
+}
+
+/// The store was rebuilt once before, so all its versions are high. Only one register is heard of.
+#[test]
+fn a_rebuilding_lifts_the_registers_that_nobody_has_heard_of_past_an_earlier_one() {
+    for_seeds(0..4, 6, async |cluster| {
+        cluster.found(5).await;
+        for key in ["heard", "unheard"] {
+            cluster.put(1, key, "old").await.unwrap();
+        }
+        let go_on_with = async |started: &[u32], lost: &[u32]| {
+            (1..=5).for_each(|node| cluster.machine(node).lose_power());
+            lost.iter().for_each(|&node| cluster.machine(node).wipe());
+            for &node in started {
+                cluster.boot(node).await;
+            }
+            cluster.sim.sleep(millis(10_000)).await;
+            cluster.rebuild(started[0]).await.unwrap();
+            cluster.until_caught_up(started.iter().copied()).await;
+            cluster.read(started[0], "unheard").await.unwrap().version
+        };
+        go_on_with(&[1, 2, 3, 4, 5], &[3, 4, 5]).await;
+        let _watch = cluster.meta(6).watch("heard");
+        (1..=6).for_each(|node| cluster.machine(node).step_wall_clock(86_400_000));
+        let earlier = go_on_with(&[1, 2, 3], &[3]).await;
+        cluster.sim.sleep(millis(3000)).await;
+        (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(3).wipe();
+        for node in [3, 4, 5] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(6).await.unwrap();
+        cluster.until_caught_up([3, 4, 5]).await;
+        let later = cluster.read(4, "unheard").await.unwrap().version;
+        assert!(later > earlier, "it has gone back from {earlier:?} to {later:?}");
     });
 }
 

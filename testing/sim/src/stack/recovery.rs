@@ -2123,7 +2123,7 @@ pub fn a_third_recovery_does_not_go_on_from_a_store_of_the_first(sim: &Sim) -> R
 }
 
 /// The same, but a read has stopped the replica that returned. On odd seeds the first history has had
-/// three recoveries, and so is past the third's gap too.
+/// three recoveries, so its store might come from the second's, and the operator must choose.
 pub fn a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first(
     sim: &Sim,
 ) -> Result<(), String> {
@@ -2139,8 +2139,14 @@ pub fn a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first(
         scene.lose_the_second_historys_log().await;
         let node = scene.node(MEMBERS[3]);
         let recovered = sim.host().timeout(2 * RECOVERY_TIME_MAX, node.recover()).await;
-        let caveats = recovered.expect("it ends").expect("four run").caveats;
-        assert!(caveats.iter().any(|it| it.contains("from the store of n1,")), "{caveats:?}");
+        let recovered = recovered.expect("it ends");
+        if sim.seed().is_multiple_of(2) {
+            let caveats = recovered.expect("four run").caveats;
+            assert!(caveats.iter().any(|it| it.contains("from the store of n1,")), "{caveats:?}");
+        } else {
+            recovered.expect_err("only the time speaks against a store that is a gap further");
+            scene.recover_or_move_away(MEMBERS[3], MEMBERS[0]).await;
+        }
         scene.cluster.machine(MEMBERS[0]).kill();
         sim.sleep(ms(30_000)).await;
         for node in [MEMBERS[0], MEMBERS[3]] {
@@ -2178,6 +2184,127 @@ pub fn a_third_recovery_does_not_guess_which_of_two_was_the_later(sim: &Sim) -> 
     })
 }
 
+/// The first recovery misses a store, whose last entries were stamped by clocks that were ahead. No map
+/// knows of that recovery when the store returns, so both the chain and the time speak for it.
+pub fn recover_does_not_go_back_to_a_store_that_an_earlier_recovery_left_out(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let left_out = SECOND_FIVE[0];
+        let machines = || scene.cluster.nodes.iter().map(|&it| scene.cluster.machine(it));
+        let disks = Vec::from_iter(machines().map(|it| it.copy_disk()));
+        machines().for_each(|it| it.step_wall_clock(3_600_000));
+        sim.sleep(ms(30_000)).await;
+        scene.write_to(SHARD, left_out, "given up", 1).await;
+        sim.sleep(ms(30_000)).await;
+        scene.write_to(SHARD, left_out, "given up", 1).await;
+        scene.replica(left_out).flush().await.expect("its disk is sound");
+        scene.kill(left_out);
+        for ((machine, disk), &node) in machines().zip(&disks).zip(scene.cluster.nodes.iter()) {
+            machine.step_wall_clock(-3_600_000);
+            if node != left_out {
+                machine.restore_disk(disk);
+            }
+        }
+        SECOND_FIVE[1..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.go_on_without(MEMBERS[0], &[MEMBERS[3], MEMBERS[4], left_out]).await;
+        let acknowledged = scene.write_to(SHARD, SECOND_FIVE[4], "acknowledged", 1).await;
+        sim.sleep(ms(15_000)).await;
+        scene.lose_saved_maps();
+        scene.lose_members();
+        sim.sleep(ms(5000)).await;
+        scene.recover_or_move_away(MEMBERS[4], left_out).await;
+        scene.cluster.expect_health("after the recovery").await;
+        scene.assert_rows_of(vec![acknowledged]).await;
+    })
+}
+
+/// An attempt is cut short and the folders are copied. The next attempt is then undone by those copies.
+pub fn a_repeat_leaps_past_an_earlier_one_that_was_undone(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        scene.recover_until(MEMBERS[0], "recover.played_out").await;
+        sim.sleep(ms(5000)).await;
+        let machines = || scene.cluster.nodes.iter().map(|&it| scene.cluster.machine(it));
+        machines().for_each(|it| it.kill());
+        let disks = Vec::from_iter(machines().map(|it| it.copy_disk()));
+        let log = || scene.node(SECOND_FIVE[4]).log(SHARD).expect("it is open");
+        scene.recover().await;
+        scene.write_to(SHARD, SECOND_FIVE[4], "given up", 10).await;
+        let seen = log().barrier().await.expect("all run");
+        scene.system.digests.lock().clear();
+        machines().zip(&disks).for_each(|(machine, disk)| machine.restore_disk(disk));
+        sim.sleep(ms(30_000)).await;
+        scene.recover().await;
+        let next = log().barrier().await.expect("all run");
+        assert!(next > seen, "it gives out {next} after {seen}");
+    })
+}
+
+/// Every store is then behind the trim point, so the chain speaks for none.
+pub fn a_third_recovery_that_is_cut_short_after_its_trim_does_not_go_back_to_the_first(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        let acknowledged = scene.recover_again_and_bring_back_the_first().await;
+        scene.lose_the_second_historys_log().await;
+        let node = scene.node(MEMBERS[3]);
+        let trimmed = || node.log(SHARD).map(|it| it.trimmed());
+        let trimming = async {
+            sim.next_mark("recover.played_out").await;
+            let before = trimmed();
+            while trimmed() == before {
+                sim.sleep(ms(1) / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = trimming => {}
+            outcome = node.recover() => panic!("it has ended: {outcome:?}"),
+        }
+        drop(node);
+        scene.cluster.machine(MEMBERS[3]).kill();
+        sim.sleep(ms(20_000)).await;
+        scene.recover_or_move_away(MEMBERS[3], MEMBERS[0]).await;
+        let rows = scene.rows_once_caught_up(MEMBERS[3], SHARD, &acknowledged).await;
+        assert_eq!(rows, Some(table::BALLAST_ROWS));
+    })
+}
+
+/// It has returned with its log files, which contradict the second history.
+pub fn a_third_recovery_says_what_to_do_with_a_replica_in_quarantine(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        scene.go_on_without(MEMBERS[0], &MEMBERS[3..]).await;
+        scene.write_to(SHARD, MEMBERS[0], "given up", 10).await;
+        scene.go_on_without(MEMBERS[3], &MEMBERS[..2]).await;
+        let acknowledged = scene.write_to(SHARD, MEMBERS[3], "acknowledged", 45).await;
+        scene.system.digests.lock().clear();
+        scene.cluster.release_all();
+        scene.kill(MEMBERS[1]);
+        sim.sleep(ms(30_000)).await;
+        scene.lose_the_second_historys_log().await;
+        let why = scene.node(MEMBERS[3]).recover().await.expect_err("n1 is asked").to_string();
+        assert!(why.contains("n1 has no replica") && why.contains("Stop that node"), "{why}");
+        if sim.seed().is_multiple_of(2) {
+            scene.kill(MEMBERS[0]);
+        } else {
+            scene.cluster.machine(MEMBERS[0]).wipe();
+        }
+        sim.sleep(ms(5000)).await;
+        scene.node(MEMBERS[3]).recover().await.expect("three run");
+        let rows = scene.rows_once_caught_up(MEMBERS[3], SHARD, &acknowledged).await;
+        assert_eq!(rows, Some(table::BALLAST_ROWS));
+    })
+}
+
 /// The stores of a recovery are left, but no member or map that knows of it. The next gap is narrower.
 pub fn recover_goes_past_a_store_that_skipped_a_gap_which_no_map_knows_of(
     sim: &Sim,
@@ -2205,11 +2332,7 @@ pub fn recover_finishes_a_split_however_often_it_was_cut_short(sim: &Sim) -> Res
         let split = sim.host().timeout(ms(3000), node.split_shard(SHARD)).await;
         assert!(split.is_err(), "the log is down");
         for _ in 0..10 {
-            tokio::select! {
-                biased;
-                _ = sim.next_mark("recover.played_out") => {}
-                outcome = node.recover() => panic!("it has ended: {outcome:?}"),
-            }
+            scene.recover_until(MEMBERS[0], "recover.played_out").await;
         }
         let outcome = node.recover().await;
         scene.assert_rows().await;
@@ -2870,6 +2993,27 @@ impl Scene {
         self.cluster.machine(MEMBERS[2]).wipe();
         self.cluster.sim.sleep(ms(5000)).await;
         self.node(through).recover().await.expect("three run");
+    }
+
+    /// If it cannot tell which store is right it must name that of `stale`, which then goes.
+    async fn recover_or_move_away(&self, through: NodeId, stale: NodeId) {
+        let Err(why) = self.node(through).recover().await else { return };
+        let says = ["of different recoveries", &format!("that of {stale} ")];
+        assert!(says.iter().all(|it| why.to_string().contains(it)), "{why}");
+        for shard in self.system.stage.shards.iter() {
+            self.replace_file(stale, &format!("store-{shard}"), &DiskCopy::default());
+        }
+        self.cluster.sim.sleep(ms(5000)).await;
+        self.node(through).recover().await.expect("most run");
+    }
+
+    async fn recover_until(&self, through: NodeId, mark: &'static str) {
+        let node = self.node(through);
+        tokio::select! {
+            biased;
+            _ = self.cluster.sim.next_mark(mark) => {}
+            outcome = node.recover() => panic!("it has ended: {outcome:?}"),
+        }
     }
 
     /// A gap's widening starts over every 29 days.

@@ -32,7 +32,27 @@ One more call in an election, by a voter whose own log is older than its note.
 - **A dead end.** All members are put back, a former member runs on meanwhile, and the store is then moved to it. It has heard of the history that was given up since its start, so it keeps its note, and a restart does not help.
   `former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart` is expected to fail (10 of 10 seeds). It could tell only by trusting the leader that feeds it, and a deposed leader looks the same for a moment.
   By reading, a rebuilding after their restart ends it. That was run only with nodes that had never been members.
-- No note is kept of a store that has shrunk to one member, and the write was lost on 10 of 10 seeds. By reading, the controller never shrinks it, and no command does. So that scene is not kept.
+- No note is kept of a store that has shrunk to one member, and the write was lost on 10 of 10 seeds. By reading, the controller never shrinks it, and no command does. `former_members_of_a_store_that_has_shrunk_to_one_elect_no_old_log` is expected to fail.
+- **A lost write.** Nodes that ran on while all members were put back, and then joined, believe in the members that they had heard of. So they keep no note when they are replaced.
+  `former_members_that_had_outlasted_a_history_elect_no_old_log` is expected to fail.
+- **No leader until a restart.** If the store is moved to such nodes, they do not stand, since a view only moves forward. They also tell others of the members that they believe in.
+  `nodes_that_ran_while_a_history_was_given_up_lead_without_a_restart` is expected to fail. A view has the index of its membership and not its term, so nothing in it says which history it is of.
+  To stand in spite of the view would change the rule of elections, and was not built.
+
+## A mend that was built and left out
+Each lost write above needs a former member that still answers to the ID that the old membership has. In bb88ae45 a removed member *leaves*: its node draws a new ID, as it would on an empty disk, and keeps its log.
+No poll or election of an old log then gets an answer from it. It first asks a voter, with the usual probe, whether its removal is committed. It is not healthy until it has left, and it leaves again after each restart.
+
+**It is not in the product.** It has no new message or format. But it changes who answers polls and elections, and what a node does after each removal and restart. That is a change of protocol, and none could be begun so late in the round.
+To revert the commit "Take the leaving of removed members out" brings it back, with its tests and documents.
+
+- **What it closed.** All four ways to lose a write, and the dead end: their six tests passed, and so did the model (19,241 states). It did nothing for an older build, or for the wait until a restart.
+- **What it cost.** A removed node was unhealthy for a second. If it became a member again, a copy of its disk from its earlier time counted no more than an empty one. In the random scene [below](#attacked), 12 of 60 seeds of its first form ended in a wait, where 4 did without it.
+  With five members none of 160 did, and no seed lost a write. It also gave a member that was removed and added again a new ID, which a view of a lost history does not have. Two tests failed for that, until it waited a second before it left.
+- **Nobody else attacked it**, and it never ran on real processes.
+
+No smaller mend was found. A former member can be kept out only if it stops answering, or judges logs otherwise, and either is such a change.
+To set its log aside is the same change and a worse one, by reading: a first node that went back would take former members for nodes that never knew of the growth, and `recover` may find no other log.
 
 ## Attacked
 Another helper **broke it twice**. First, the note outlived its history, as when only the members were put back, or a second recovery leapt less far than the first. A store that was then moved to such nodes had no leader for good.

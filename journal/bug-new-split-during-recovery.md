@@ -32,3 +32,6 @@ Repeated attempts showed the case above.
 
 Another helper broke that mend. A repeat added a fixed amount. If it was undone by putting back copies of the folders and then given again, both gave out the same positions, and so the same zxids and revisions.
 A repeat now leaps as far as a first attempt would at that time. `a_repeat_leaps_past_an_earlier_one_that_was_undone` failed without this on each of nine seeds.
+
+[Random scenes](attacking-the-meta-store.md#why-recover-failed) **broke the first fix**, on one seed of 220. To read the map again brings its records up to date, and not its chains. So a node whose watches lagged missed the child's gap, and `recover` failed as before.
+It now catches up on the chains too. `recover_brings_up_the_child_of_a_split_though_its_watches_lag` failed without that.

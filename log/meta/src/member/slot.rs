@@ -159,7 +159,7 @@ impl MemberSlot {
         let was_empty = self.taken.get().is_none();
         if let Some(taken) = self.take(Contents::blank(founding, self.fresh), Admission::Full)
             && !matches!(*self.node.standing.borrow(), Standing::Failed(_))
-            && !self.node.peers.host().has_bad_disk()
+            && (!self.node.peers.host().has_bad_disk() || self.is_crawling_newcomer(taken.id))
         {
             if was_empty {
                 self.node.directory.growth().note_new_member(&self.node.directory.view());
@@ -167,6 +167,13 @@ impl MemberSlot {
             self.node.directory.growth().note_enlisting();
             responder.reply(&taken.id);
         }
+    }
+
+    /// A disk that crawls seems to hang in each write. If its node fell silent then, the leader would
+    /// drop it before it had stored anything. Once it votes, it is passed by like any other.
+    fn is_crawling_newcomer(&self, id: MemberId) -> bool {
+        self.node.peers.host().is_disk_crawling()
+            && !self.node.directory.view().voters.contains_key(&id)
     }
 
     fn replace_with_staged(

@@ -186,6 +186,88 @@ fn a_member_of_a_lost_history_stops_and_says_so() {
     }
 }
 
+/// Two members are cut off, and a third is empty. The node that rebuilds the store is killed when
+/// only its own member has been replaced. Returns that node and the two that it has yet to reach.
+async fn cut_a_rebuilding_short(cluster: &Cluster) -> [u32; 3] {
+    cluster.found(5).await;
+    let [asked, other, emptied, d, e] = cluster.others(&[]);
+    for node in [asked, other, emptied] {
+        [d, e].iter().for_each(|&absent| cluster.cut_both_ways(node, absent));
+    }
+    cluster.machine(emptied).wipe();
+    cluster.boot(emptied).await;
+    cluster.sim.sleep(millis(5_000)).await;
+    let survey = cluster.on(asked, async |meta| meta.recovery_survey(&[], millis(1_000)).await);
+    let (survey, host) = (survey.await, cluster.peers(asked).host().clone());
+    [other, emptied].iter().for_each(|&node| cluster.sim.cut(&name(asked), &name(node)));
+    let now = host.wall_time();
+    host.spawn(async move { drop(survey.rebuild(survey.registers(), now).await) }).detach();
+    cluster.sim.sleep(millis(100)).await;
+    cluster.machine(asked).kill();
+    [asked, other, emptied]
+}
+
+/// The absent are back before the rebuilt store has reached the others, so the old one goes on.
+async fn let_a_rebuilding_arrive_late(cluster: &Cluster) {
+    let [asked, ..] = cut_a_rebuilding_short(cluster).await;
+    cluster.sim.sleep(millis(3_000)).await;
+    cluster.sim.heal_all();
+    cluster.sim.sleep(millis(3_000)).await;
+    cluster.boot(asked).await;
+    cluster.sim.sleep(millis(20_000)).await;
+}
+
+/// An open bug: see `journal/bug-new-rebuilding-cut-short.md`.
+#[test]
+#[should_panic = "the store has no leader"]
+fn the_store_serves_after_a_rebuilding_that_arrived_late() {
+    for_seeds(0..100, 5, async |cluster| {
+        let_a_rebuilding_arrive_late(&cluster).await;
+        cluster.put(1, "k", "v").await.expect("the store has no leader");
+    });
+}
+
+#[test]
+fn members_that_a_late_rebuilding_stops_name_that_cause_and_can_be_emptied() {
+    for_seeds(0..30, 5, async |cluster| {
+        let_a_rebuilding_arrive_late(&cluster).await;
+        for node in 1..=5 {
+            let awaiting = cluster.status(node).awaiting.unwrap_or_default();
+            if awaiting.contains("two histories") {
+                assert!(awaiting.contains("a recovery was cut short"), "{awaiting}");
+                cluster.machine(node).wipe();
+                cluster.boot(node).await;
+            }
+        }
+        cluster.sim.sleep(millis(10_000)).await;
+        if cluster.read(1, "k").await.is_err() {
+            cluster.rebuild(1).await.unwrap();
+        }
+        cluster.until_caught_up(1..=5).await;
+    });
+}
+
+/// An open bug: see `journal/bug-new-rebuilding-cut-short.md`.
+#[test]
+#[should_panic = "an acknowledged write is lost"]
+fn a_rebuilding_that_was_cut_short_does_not_undo_what_the_old_store_did_since() {
+    for_seeds(0..60, 5, async |cluster| {
+        let [asked, other, emptied] = cut_a_rebuilding_short(&cluster).await;
+        // What was on its way to them is lost.
+        for node in [other, emptied] {
+            cluster.machine(node).kill();
+            cluster.boot(node).await;
+        }
+        cluster.sim.heal_all();
+        cluster.sim.sleep(millis(60_000)).await;
+        cluster.put(other, "k", "acknowledged").await.unwrap();
+        cluster.boot(asked).await;
+        cluster.sim.sleep(millis(20_000)).await;
+        let found = cluster.read(other, "k").await.unwrap();
+        assert_eq!(found.value, "acknowledged", "an acknowledged write is lost");
+    });
+}
+
 #[test]
 fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
     for_seeds(0..5, 5, async |cluster| {

@@ -250,6 +250,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [An old core went on, though a machine had seen the store go on without it](bug-new-old-core-on-a-running-machine.md)
 - [Former members of the MetaStore brought back the store that they had (partly open)](bug-new-former-members-elected-an-old-log.md)
 - [A member of a lost history ended its node, or served that history](bug-new-member-of-a-lost-history.md)
+- [A rebuilding that was cut short left the MetaStore with two histories (open)](bug-new-rebuilding-cut-short.md)
 - [A node whose disk crawled never became a member of the MetaStore](bug-new-crawling-newcomer.md)
 - [`recover` found no MetaStore, on an empty node whose only seed was empty too](bug-new-recover-on-a-node-that-knew-nobody.md)
 - [A second recovery was undone by nodes of the first (partly open)](bug-new-second-recovery-undone.md)

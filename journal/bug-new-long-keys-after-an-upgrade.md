@@ -35,3 +35,13 @@ Such a store is compacted once, at the usual pace. So is a store of e51ed8b with
 Until that has ended, a command that is too small to be read ahead still reads whole indexes: 30 to 60 ms for one range, in that run. Many at once can still halt the shard, as in [the known issue](bug-new-ranges-among-long-keys.md#what-is-left).
 An index that fits in the cache but not in one of its shards, or beside other stores', is not rewritten.
 A replica that takes its snapshot from a node of e51ed8b reads ahead at once, but is rewritten only after its next start, or by its usual compactions. Those two were only read.
+
+## Attacked
+By a helper who wrote none of it, and found nothing. On real processes with `store_memory_mib = 16` and the data in memory, e51ed8b wrote 0.2 GB of such keys, and small writes were sent throughout.
+- Three nodes were upgraded in turn, twice over, and each was killed seconds after its start, which was mostly in mid-rewrite. The next start finished the work, and a later one rewrote nothing.
+  No write failed, waited over half a second or was lost. `stratum shard verify` ran after the second, and the replicas agreed.
+- One node was left 150, 215 or 330 MB of disk. With the least it waited, and rewrote the store once there was room. With 215 it came within 10 MB of full, and did not stop.
+  Writes were refused meanwhile, since the disk was in its reserve. By reading, a store on such a disk was compacted at each start before, too.
+- A store of 28 MB with keys of up to 250 bytes was compacted at its first start, as it is without the fix, and not at its second.
+
+Only read: a large store of e51ed8b whose keys of some hundred bytes differ at their ends can count as one of long keys. That changes how it is read, and not what is read. No store of gigabytes was tried.

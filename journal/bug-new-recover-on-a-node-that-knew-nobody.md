@@ -15,3 +15,7 @@ If none of those holds a store, the survey also asks the nodes that have called 
 
 ## What is left
 Nobody calls on an empty node that was no member. Give the command to another.
+
+## Attacked
+By a helper who wrote none of it, with no scene of its own. It was in the build of [another attack](bug-new-member-of-a-lost-history.md#attacked), whose random scenes include stores that grew from one node.
+By reading, each caller is asked once, so the survey ends, and a rebuilding is still refused if two clusters answer.

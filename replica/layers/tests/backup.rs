@@ -823,8 +823,9 @@ fn a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short() {
         rig.write_for(1, 10).await;
         sim.sleep(2 * SECOND).await;
         assert!(rig.rung[129] < rig.rung[0] + 60 * SECOND);
-        // The last is later than every true shipment.
-        for time in [rig.rung[100], rig.rung[25], rig.rung[129] + 60 * SECOND] {
+        let unshipped = rig.rung[129] + 60 * SECOND;
+        assert!(rig.catalog().await.recipe(unshipped).is_err(), "no true shipment is as late");
+        for time in [rig.rung[100], rig.rung[25]] {
             rig.check_restore(time).await;
         }
     });
@@ -841,6 +842,47 @@ fn a_shipment_by_clocks_that_were_ahead_does_not_hide_a_later_hole() {
         rig.write_for(1, 10).await;
         assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
         rig.check_restore(rig.rung[710]).await;
+    });
+}
+
+/// The backup has a hole just when the time of that shipment comes true.
+#[test]
+fn a_shipment_by_clocks_that_were_ahead_does_not_fill_a_hole_at_its_time() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
+        rig.write_for(1, 1).await;
+        sim.sleep(3550 * SECOND).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 80).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        let (catalog, moment) = (rig.catalog().await, rig.rung[140]);
+        assert!(catalog.recipe(moment).is_err(), "it is given without its last ten seconds");
+        assert!(!catalog.windows().iter().any(|window| window.contains(&moment)));
+        rig.check_restore(rig.rung[900]).await;
+    });
+}
+
+#[test]
+fn a_copy_of_the_head_does_not_hide_the_loss_of_a_later_segment() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 2).await;
+        sim.sleep(3 * SECOND).await;
+        let earlier = rig.archive.objects.lock().clone();
+        // As an idle round leaves it, while the clocks are ahead.
+        let (until, time) = (rig.shard.log.tail(), rig.rung[19] + 3600 * SECOND);
+        rig.write_for(1, 2).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).kill());
+        rig.vault.put(&Vault::name("s1/heads", &[100, until.0, time.0]), &()).await.unwrap();
+        rig.catalog().await.check_end().unwrap();
+        rig.archive
+            .objects
+            .lock()
+            .retain(|it, _| !it.contains("/log/") || earlier.contains_key(it));
+        assert!(rig.catalog().await.check_end().is_err(), "the loss is not noticed");
     });
 }
 

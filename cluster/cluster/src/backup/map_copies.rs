@@ -93,8 +93,19 @@ impl MapCopy {
         }
     }
 
-    pub async fn earliest(vault: &Vault) -> Result<Option<Self>, BackupError> {
-        Self::first_of(vault, &vault.list(FOLDER).await?).await
+    /// Whether some epoch has that moment. It reads no further back than that takes.
+    pub async fn is_saved_for(vault: &Vault, time: WallTime) -> Result<bool, BackupError> {
+        let numbers = vault.list(FOLDER).await?;
+        let mut first = 0;
+        for (index, &[number]) in numbers.iter().enumerate().rev() {
+            let copy = unless_damaged(Self::read(vault, number).await)?;
+            if copy.is_some_and(|copy| copy.from + MARGIN <= time) {
+                first = index;
+                break;
+            }
+        }
+        let history = Self::history_of(vault, None, &numbers[first..]).await?;
+        Ok(history.epochs.iter().any(|epoch| epoch.span.contains(&time)))
     }
 
     /// The first that is not damaged.
@@ -109,10 +120,17 @@ impl MapCopy {
 
     /// A damaged copy costs only its own moments.
     pub async fn history(vault: &Vault) -> Result<MapHistory, BackupError> {
-        let mut epochs: Vec<Epoch> = Vec::new();
         let head = unless_damaged(vault.try_get::<u64>(HEAD).await)?.flatten();
-        let (numbers, mut next) = (vault.list(FOLDER).await?, None);
-        for &[number] in &numbers {
+        Self::history_of(vault, head, &vault.list(FOLDER).await?).await
+    }
+
+    async fn history_of(
+        vault: &Vault,
+        head: Option<u64>,
+        numbers: &[[u64; 1]],
+    ) -> Result<MapHistory, BackupError> {
+        let (mut epochs, mut next) = (Vec::<Epoch>::new(), None);
+        for &[number] in numbers {
             let copy = unless_damaged(Self::read(vault, number).await)?;
             let Some(copy) = copy else { continue };
             let follows = next.replace(number + 1) == Some(number);

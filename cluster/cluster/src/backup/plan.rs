@@ -147,8 +147,8 @@ impl Backups {
 
 /// One shard at a time, since a listing may be long.
 async fn check_listed(vault: Vault, shards: Vec<LogId>, time: WallTime) -> Result<(), BackupError> {
-    if MapCopy::earliest(&vault).await?.is_none_or(|copy| copy.from > time) {
-        return Err(BackupError::Incomplete("the map from before then".into()));
+    if !MapCopy::is_saved_for(&vault, time).await? {
+        return Err(BackupError::Incomplete("the map of that moment".into()));
     }
     for &shard in &shards {
         let catalog = Catalog::read(&vault, shard).await?;

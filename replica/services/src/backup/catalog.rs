@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Position, WallTime};
@@ -19,6 +20,9 @@ use stratum_types::LogId;
 
 use super::heads::HeadCopy;
 use super::{BackupError, Recipe, Vault};
+
+/// Times may be out of order by this much with no clock at fault, as when two replicas ship at once.
+const DISORDER_MAX: Duration = Duration::from_secs(60);
 
 /// Says that all that was committed before `time` lies before `until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +111,8 @@ pub struct Catalog {
     pub(super) bases: Vec<Base>,
     /// By their first positions. They overlap where two replicas shipped at once.
     pub(super) segments: Vec<Segment>,
+    /// Those of the segments that are to be believed.
+    reaches: Vec<Reach>,
     /// By child, and then by time.
     pub(super) forks: Vec<Fork>,
     /// Or why there is none, which matters only to a restore of the latest moment.
@@ -125,7 +131,8 @@ impl Catalog {
         let listed = Self::list(vault, shard).await?;
         // A copy has no more to say once the shard has gone on.
         let copied = head_copy.map(|copy| copy.reach).filter(|it| Some(it.until) == listed.end());
-        let head = head.map(|head| copied.filter(|it| it.time > head.time).unwrap_or(head));
+        let is_past = |copy: &Reach, head: Reach| copy.time > head.time && copy.until >= head.until;
+        let head = head.map(|head| copied.filter(|it| is_past(it, head)).unwrap_or(head));
         let folder = format!("{shard}/forks");
         let standing = vault.list(&folder).await?.into_iter().map(|fork: [u64; 2]| (fork, None));
         let undone = vault.list(&folder).await?.into_iter();
@@ -151,9 +158,10 @@ impl Catalog {
         };
         let bases = vault.list(&format!("{shard}/base")).await?.into_iter().map(base).collect();
         let segments =
-            vault.list(&format!("{shard}/log")).await?.into_iter().map(segment).collect();
+            Vec::from_iter(vault.list(&format!("{shard}/log")).await?.into_iter().map(segment));
+        let reaches = believed_reaches(&segments);
         let head = Err(BackupError::Incomplete(Reach::name(shard)));
-        Ok(Self { shard, bases, segments, forks: Vec::new(), head, head_copy: None })
+        Ok(Self { shard, bases, segments, reaches, forks: Vec::new(), head, head_copy: None })
     }
 
     /// The moments to which the shard can be restored: a span for each base, in order.
@@ -259,10 +267,25 @@ impl Catalog {
     }
 
     fn reaches(&self) -> impl Iterator<Item = Reach> {
-        self.segments.iter().map(|segment| segment.reach).chain(self.head.clone())
+        self.reaches.iter().copied().chain(self.head.clone())
     }
 
     fn hole(&self, at: Position) -> String {
         format!("the log of {} from position {at}", self.shard)
     }
+}
+
+/// Leaves out those from clocks that were ahead, which shows once later entries have been shipped far
+/// earlier. Such a reach would vouch for every moment before its time, even in a hole.
+fn believed_reaches(segments: &[Segment]) -> Vec<Reach> {
+    let mut earliest_from = vec![None; segments.len() + 1];
+    for (index, segment) in segments.iter().enumerate().rev() {
+        let time = Some(segment.reach.time).filter(|&time| time > WallTime::default());
+        earliest_from[index] = time.into_iter().chain(earliest_from[index + 1]).min();
+    }
+    let is_believed = |own: &&Segment| {
+        let later = segments.partition_point(|it| it.from < own.reach.until || it.from == own.from);
+        earliest_from[later].is_none_or(|time| own.reach.time <= time + DISORDER_MAX)
+    };
+    segments.iter().filter(is_believed).map(|segment| segment.reach).collect()
 }

@@ -80,6 +80,36 @@ pub fn a_lost_split_refuses_its_own_moments_and_no_later_one(sim: &Sim) -> Resul
     })
 }
 
+/// The shards are the same before and after it, so a waiter that missed the child sees no change.
+pub fn no_moment_is_promised_between_a_lost_split_and_the_next_copy_of_the_map(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::quietly(sim, FOR_EVER, async |scene| {
+        let (disks, archive) = (scene.copy_disks(), &scene.archiver.0.objects);
+        scene.split().await;
+        sim.sleep(ms(3000)).await;
+        *archive.refused_prefix.lock() = Some("map");
+        for (&node, disk) in scene.cluster.nodes.iter().zip(&disks) {
+            scene.cluster.machine(node).lose_power();
+            scene.cluster.machine(node).restore_disk(disk);
+        }
+        scene.cluster.expect_health("after all have gone back").await;
+        for _ in 0..100 {
+            scene.write().await;
+        }
+        let between = scene.moment_amid(ms(10_000)).await;
+        *archive.refused_prefix.lock() = None;
+        let later = scene.moment_amid(ms(5000)).await;
+        for (moment, is_offered) in [(between, false), (later, true)] {
+            assert_eq!(scene.is_offered(moment).await, is_offered);
+            let archiver = scene.archiver.clone();
+            let asking = async move |it| Some(archiver.of(&it).status(Some(moment)).await.is_ok());
+            let is_printed = scene.call(CALL_WAIT, asking).await;
+            assert_eq!(is_printed, Some(is_offered), "whether `backup wait` may print it");
+        }
+    })
+}
+
 /// It wakes with the listing that it had before the split.
 pub fn a_former_leader_replaces_no_copy_of_the_map(sim: &Sim) -> Result<(), String> {
     Scene::quietly(sim, FOR_EVER, async |scene| {

@@ -16,7 +16,7 @@ use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{DatasetId, Parts, Position, Slice, Stack, Tag, Urgency, WallTime};
+use stratum_stack::{DatasetId, Format, Parts, Position, Slice, Stack, Tag, Urgency, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use self::common::{Bells, Command, assert_replicas_agree, rings, send};
@@ -43,6 +43,11 @@ fn stack(parts: Parts) -> Stack {
 
 fn audited_stack(parts: Parts) -> Stack {
     services(parts).layer(Checksum::new).layer(Time::new).serve(Bells)
+}
+
+/// As while some replica runs the first release.
+fn unraised_stack(parts: Parts) -> Stack {
+    services(parts).newest_format(Format::First).layer(Time::new).serve(Bells)
 }
 
 /// A shard of three that is backed up, and when each of its entries was applied.
@@ -1000,6 +1005,48 @@ fn an_upgrade_of_all_at_once_leaves_no_hole() {
         }
         rig.write_for(1, 5).await;
         rig.check_restore(rig.rung[65]).await;
+    });
+}
+
+/// It is written to early in a round, and each replica has restarted with no note before the next.
+#[test]
+fn a_quick_rolling_upgrade_leaves_no_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, unraised_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        rig.schedule.ship_every = 10 * SECOND;
+        (1..=3).for_each(|node| rig.assign(node));
+        sim.sleep(SECOND).await;
+        rig.write_for(1, 2).await;
+        for node in [3, 2, 1] {
+            let (machine, is_note) =
+                (rig.shard.machine(node), |path: &Path| path == Path::new("idle-s1"));
+            machine.lose_power();
+            machine.restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_note));
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        rig.write_for(1, 25).await;
+        assert_eq!(rig.catalog().await.windows().len(), 1, "there is a hole");
+        rig.check_restore(rig.rung[65]).await;
+    });
+}
+
+#[test]
+fn an_upgrade_does_not_join_a_backup_that_missed_a_round_to_another_history() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, unraised_stack, 3600 * SECOND, Duration::MAX).await;
+        let upgrading = async |rig: &mut Rig| {
+            rig.shard.machine(3).wipe();
+            rig.shard.restart(3).await;
+            rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
+        };
+        let moment = gone_back_without(&mut rig, 3, upgrading).await;
+        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
     });
 }
 

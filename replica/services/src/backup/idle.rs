@@ -17,16 +17,18 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_net::{CallError, Handler, Message, Request};
-use stratum_stack::{Members, Position, WallTime};
+use stratum_stack::{Format, Members, Position, WallTime};
 use stratum_types::wire;
 use tokio::sync::watch;
 
-use super::{Backup, Job, TICK};
+use super::{Backup, Job, Reach, TICK};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 /// After a restart of all, the others may be long in opening their stores.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(60);
 const NEWCOMER_TRIES: u32 = 8;
+/// How late a round may be, with a leader that was at work until just now.
+const ROUND_DELAY_MAX: Duration = Duration::from_secs(3);
 
 /// No entry before `position` has a later time than this.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -118,6 +120,9 @@ impl Backup {
         // The first release took no notes.
         self.note_idle_at(job, trimmed).await;
         let is_past = self.context.view().is_ok_and(|view| view.position() >= trimmed);
+        if is_past {
+            self.note_head_of_first_release(job, trimmed).await;
+        }
         if self.has_noted_idle_at(trimmed) || !is_past {
             return;
         }
@@ -128,6 +133,22 @@ impl Backup {
         };
         if let Some(note) = note {
             self.keep_idle_note(note, rewinds).await;
+        }
+    }
+
+    /// In an upgrade, the shard may have been written to before this replica could take a note. The
+    /// first release's word then does, while that release is still at work: it has shipped within the
+    /// last round, and would go on from there in the next, whatever the history.
+    async fn note_head_of_first_release(&self, job: &Job, position: Position) {
+        let rewinds = *self.idle.rewinds.borrow();
+        if self.context.format() == Format::First
+            && !self.has_noted_idle_at(position)
+            && let Ok(Some(Reach { until, time })) = Reach::latest(&job.vault, job.shard).await
+            && until == position
+            && (time..=time + job.schedule.ship_every + ROUND_DELAY_MAX)
+                .contains(&self.now(job).await)
+        {
+            self.keep_idle_note(IdleNote { position, time }, rewinds).await;
         }
     }
 
@@ -179,6 +200,7 @@ impl Backup {
         position: Position,
         time: WallTime,
     ) -> bool {
+        self.note_head_of_first_release(job, position).await;
         let shows_it = |note: IdleNote| note.position == position && note.time <= time;
         let knows_it =
             || (job.latest_before)(position) <= time || self.idle.note.lock().is_some_and(shows_it);

@@ -214,6 +214,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A backup offered moments of a lost split with the wrong map](bug-new-lost-split-in-a-backup.md)
 - [A split just after a restart broke the restore of moments before it](bug-new-split-with-an-old-time.md)
 - [A former leader took moments out of a backup](bug-new-late-writes-to-the-archive.md)
+- [`backup wait` printed a moment that lay between two maps](bug-new-wait-between-two-maps.md)
 - [Attacking backups and restores](attacking-backups.md)
 - [One shipment by clocks that were ahead cut later restores short](bug-new-shipment-by-a-wrong-clock.md)
 - [A copy of the map was deleted while moments still needed it](bug-new-map-copy-expired-early.md)

@@ -25,4 +25,4 @@ Wall clocks were wrong only in the two runs on one node that showed that bug and
 ## In the simulation
 `backups` ran 1,600 seeds, and one failed: a moment that `backup wait` could have printed was refused in the end. A shard split, and all disks went back to before that within a second.
 By the log, the waiter never saw the child, and so kept its first goal. Its second then fell before the first look at the map after the loss. The last check of `backup wait` does not read the map's copies, which would show that.
-This was not confirmed or mended, and has no test.
+A story has since shown that, and [it is mended](bug-new-wait-between-two-maps.md).

@@ -20,5 +20,12 @@ A copy now always counts for its own span. That can only add candidates, among w
 ## Cost
 None. Only the reader changed, so it holds for the backups of older builds, and not when one of them restores.
 
-Until the wrong time has passed, `backup list` may still offer that shard's moments in a hole, which a restore then refuses. And a moment after its last true shipment is given as of that shipment, if the map and the other shards have it.
-So a restore with no `--at` may name the wrong time, and give each shard as it was last shipped. That is within [the error of its clock](../docs/backup.md#what-is-consistent).
+## Attacked
+By a helper who wrote none of it. The wrong shipment still vouched for moments before its time that no true one had reached.
+- If the backup had a hole just when that time came true, the hole's moments were offered, and a restore gave the state from before the hole and said nothing.
+- A moment after the last true shipment was given as of that shipment, so a restore with no `--at` could name the wrong time.
+
+Both are mended in the reader. A segment's time is not believed if later entries were shipped over a minute earlier. The minute is for two replicas that ship at once. A smaller error counts as
+[the error of the shard's clock](../docs/backup.md#what-is-consistent), and so does one that no later shipment has shown.
+`a_shipment_by_clocks_that_were_ahead_does_not_fill_a_hole_at_its_time` fails without that. So does `a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short`, which now demands
+that a moment which was never shipped be refused. The change to the map's copies was only read.

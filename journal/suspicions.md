@@ -99,4 +99,3 @@ The files of that session's fixes admit these. None has a test that is expected 
 
 | what | it takes |
 | --- | --- |
-| [`backup wait` prints a moment that is refused](attacking-backups.md#in-the-simulation) (*seen*, on one seed) | It runs while a shard splits unseen by it, and all disks then go back to before that. |

@@ -854,6 +854,7 @@ fn a_shipment_by_clocks_that_were_ahead_does_not_hide_a_later_hole() {
 #[test]
 fn a_shipment_by_clocks_that_were_ahead_does_not_fill_a_hole_at_its_time() {
     let sim = Sim::new(1);
+    sim.set_time_limit(7200 * SECOND);
     sim.clone().run(async move {
         let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
         rig.write_for(1, 1).await;
@@ -1035,11 +1036,13 @@ fn a_quick_rolling_upgrade_leaves_no_hole() {
     });
 }
 
-#[test]
-fn an_upgrade_does_not_join_a_backup_that_missed_a_round_to_another_history() {
+/// It is looked at five or six seconds after its last shipment.
+fn gone_back_amid_an_upgrade(ship_every: Duration) {
     let sim = Sim::new(1);
     sim.clone().run(async move {
         let mut rig = Rig::start_with(&sim, unraised_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.schedule.ship_every = ship_every;
+        (1..=3).for_each(|node| rig.assign(node));
         let upgrading = async |rig: &mut Rig| {
             rig.shard.machine(3).wipe();
             rig.shard.restart(3).await;
@@ -1048,6 +1051,18 @@ fn an_upgrade_does_not_join_a_backup_that_missed_a_round_to_another_history() {
         let moment = gone_back_without(&mut rig, 3, upgrading).await;
         assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
     });
+}
+
+#[test]
+fn an_upgrade_does_not_join_a_backup_that_missed_a_round_to_another_history() {
+    gone_back_amid_an_upgrade(SECOND);
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn an_upgrade_does_not_join_a_backup_to_a_history_that_began_within_a_round() {
+    gone_back_amid_an_upgrade(7 * SECOND);
 }
 
 /// It is written to only once its replicas have started, and the archive is down until then.

@@ -48,13 +48,14 @@ No replica had started at the trim point, so none had a note.
 
 **Fix.** While a shard is still in its first format, a replica takes the archive's head for a note, if that is at the trim point and no older than one round and 3 s. Then e51ed8b was shipping just now, and would itself go on from there,
 whatever the history. A quorum of notes is needed as before. `a_quick_rolling_upgrade_leaves_no_hole` fails without it, and `an_upgrade_does_not_join_a_backup_that_missed_a_round_to_another_history` guards the bound.
+The same four runs now leave no hole.
 
 **Cost.** One read of the head, and the second case under "What is left". It adds little, since any leader of e51ed8b joins two histories with no such coincidence.
 
 **Tried for an upgrade of all at once.** An entry's ticket names one run of its proposer. So the archive was believed if its last segment and the unshipped entries had a proposer in common. Both tests then passed, that of the upgrade and
 that of the lost history. But a proposer may outlive a loss, and with one entry of such a survivor in the new history the restore mixed the two. It would also miss a quiet shard that two nodes write to in turn. It was taken out.
 
-**The old bug was worse.** It gave wrong rows and said nothing. The hole refuses moments, and loses no row. They run from the last shipment, one round before the stop at most, to the next snapshot: 4 s in a cluster of one, and 63 s in one of five, whose leaders
+**The old bug was worse.** It gave wrong rows and said nothing. The hole refuses moments, and loses no row. They run from the last shipment, one round before the stop at most, to the next snapshot: 4 s in three runs, and 63 s in one whose leaders
 waited for more notes. The cluster is down for part of that. Until that snapshot is saved, the latest moment on offer is the one before the hole. The leader's log says that it starts anew, `backup list` shows two spans, and
 [the steps of an upgrade](../docs/operations.md#restarting-and-upgrading) tell how to avoid it.
 

@@ -16,7 +16,7 @@ use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{DatasetId, Parts, Position, Slice, Stack, Tag, Urgency, WallTime};
+use stratum_stack::{DatasetId, Format, Parts, Position, Slice, Stack, Tag, Urgency, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use self::common::{Bells, Command, assert_replicas_agree, rings, send};
@@ -43,6 +43,11 @@ fn stack(parts: Parts) -> Stack {
 
 fn audited_stack(parts: Parts) -> Stack {
     services(parts).layer(Checksum::new).layer(Time::new).serve(Bells)
+}
+
+/// As while some replica runs the first release.
+fn unraised_stack(parts: Parts) -> Stack {
+    services(parts).newest_format(Format::First).layer(Time::new).serve(Bells)
 }
 
 /// A shard of three that is backed up, and when each of its entries was applied.
@@ -823,8 +828,9 @@ fn a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short() {
         rig.write_for(1, 10).await;
         sim.sleep(2 * SECOND).await;
         assert!(rig.rung[129] < rig.rung[0] + 60 * SECOND);
-        // The last is later than every true shipment.
-        for time in [rig.rung[100], rig.rung[25], rig.rung[129] + 60 * SECOND] {
+        let unshipped = rig.rung[129] + 60 * SECOND;
+        assert!(rig.catalog().await.recipe(unshipped).is_err(), "no true shipment is as late");
+        for time in [rig.rung[100], rig.rung[25]] {
             rig.check_restore(time).await;
         }
     });
@@ -841,6 +847,48 @@ fn a_shipment_by_clocks_that_were_ahead_does_not_hide_a_later_hole() {
         rig.write_for(1, 10).await;
         assert!(rig.catalog().await.recipe(rig.rung[100]).is_err());
         rig.check_restore(rig.rung[710]).await;
+    });
+}
+
+/// The backup has a hole just when the time of that shipment comes true.
+#[test]
+fn a_shipment_by_clocks_that_were_ahead_does_not_fill_a_hole_at_its_time() {
+    let sim = Sim::new(1);
+    sim.set_time_limit(7200 * SECOND);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_that_were_ahead(&sim).await;
+        rig.write_for(1, 1).await;
+        sim.sleep(3550 * SECOND).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 80).await;
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+        let (catalog, moment) = (rig.catalog().await, rig.rung[140]);
+        assert!(catalog.recipe(moment).is_err(), "it is given without its last ten seconds");
+        assert!(!catalog.windows().iter().any(|window| window.contains(&moment)));
+        rig.check_restore(rig.rung[900]).await;
+    });
+}
+
+#[test]
+fn a_copy_of_the_head_does_not_hide_the_loss_of_a_later_segment() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 2).await;
+        sim.sleep(3 * SECOND).await;
+        let earlier = rig.archive.objects.lock().clone();
+        // As an idle round leaves it, while the clocks are ahead.
+        let (until, time) = (rig.shard.log.tail(), rig.rung[19] + 3600 * SECOND);
+        rig.write_for(1, 2).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).kill());
+        rig.vault.put(&Vault::name("s1/heads", &[100, until.0, time.0]), &()).await.unwrap();
+        rig.catalog().await.check_end().unwrap();
+        rig.archive
+            .objects
+            .lock()
+            .retain(|it, _| !it.contains("/log/") || earlier.contains_key(it));
+        assert!(rig.catalog().await.check_end().is_err(), "the loss is not noticed");
     });
 }
 
@@ -959,6 +1007,62 @@ fn an_upgrade_of_all_at_once_leaves_no_hole() {
         rig.write_for(1, 5).await;
         rig.check_restore(rig.rung[65]).await;
     });
+}
+
+/// It is written to early in a round, and each replica has restarted with no note before the next.
+#[test]
+fn a_quick_rolling_upgrade_leaves_no_hole() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, unraised_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        rig.schedule.ship_every = 10 * SECOND;
+        (1..=3).for_each(|node| rig.assign(node));
+        sim.sleep(SECOND).await;
+        rig.write_for(1, 2).await;
+        for node in [3, 2, 1] {
+            let (machine, is_note) =
+                (rig.shard.machine(node), |path: &Path| path == Path::new("idle-s1"));
+            machine.lose_power();
+            machine.restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_note));
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        rig.write_for(1, 25).await;
+        assert_eq!(rig.catalog().await.windows().len(), 1, "there is a hole");
+        rig.check_restore(rig.rung[65]).await;
+    });
+}
+
+/// It is looked at five or six seconds after its last shipment.
+fn gone_back_amid_an_upgrade(ship_every: Duration) {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start_with(&sim, unraised_stack, 3600 * SECOND, Duration::MAX).await;
+        rig.schedule.ship_every = ship_every;
+        (1..=3).for_each(|node| rig.assign(node));
+        let upgrading = async |rig: &mut Rig| {
+            rig.shard.machine(3).wipe();
+            rig.shard.restart(3).await;
+            rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
+        };
+        let moment = gone_back_without(&mut rig, 3, upgrading).await;
+        assert!(rig.catalog().await.recipe(moment).is_err(), "it is given from the lost history");
+    });
+}
+
+#[test]
+fn an_upgrade_does_not_join_a_backup_that_missed_a_round_to_another_history() {
+    gone_back_amid_an_upgrade(SECOND);
+}
+
+/// An open bug: see `journal/bug-new-note-of-a-lost-history.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn an_upgrade_does_not_join_a_backup_to_a_history_that_began_within_a_round() {
+    gone_back_amid_an_upgrade(7 * SECOND);
 }
 
 /// It is written to only once its replicas have started, and the archive is down until then.

@@ -246,6 +246,43 @@ fn check_drain(
         Some((what, copies, _)) => Err(AdminError::Invalid(format!(
             "{what} needs {copies} nodes, and without {node} there would be {left}; add a node first"
         ))),
-        None => Ok(()),
+        None => check_builds_left(map, roll, node),
+    }
+}
+
+/// Such a drain would wait for an upgrade, and nothing would say so.
+fn check_builds_left(map: &Map, roll: &Roll, node: NodeId) -> Result<(), AdminError> {
+    for (shard, record) in map.shards.iter().filter(|(_, it)| it.replicas.contains(&node)) {
+        let too_old = map.nodes_too_old_for(record);
+        let staying = map.nodes.keys().filter(|&&other| !roll.is_leaving(other));
+        let (old, able): (Vec<&NodeId>, Vec<_>) = staying.partition(|it| too_old.contains(it));
+        if let Some(old) = old.first().filter(|_| able.len() < record.destination().replicas.len())
+        {
+            return Err(AdminError::Invalid(format!(
+                "without {node}, too few nodes have a build that can read {shard}; upgrade {old} first"
+            )));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Purpose;
+    use crate::map::{ShardRecord, from_json};
+
+    #[test]
+    fn a_drain_is_refused_while_no_spare_can_read_a_shard() {
+        let old: NodeRecord = from_json(br#"{"peer_address":"a:1","frontends":{}}"#).unwrap();
+        let (new, five) = (old.clone().of_this_build(), Vec::from_iter((1..=5).map(NodeId)));
+        let mut map = Map::default();
+        map.nodes.extend(five.iter().map(|&node| (node, new.clone())).chain([(NodeId(6), old)]));
+        map.shards.insert(LogId(1), ShardRecord::new(Purpose::HOME, five.clone()));
+        let roll = Roll { draining: [NodeId(5)].into(), ..Roll::default() };
+        let refusal = check_drain(&map, &roll, NodeId(5), &five).unwrap_err();
+        assert!(refusal.to_string().contains("upgrade n6 first"), "{refusal}");
+        map.nodes.insert(NodeId(6), new);
+        check_drain(&map, &roll, NodeId(5), &five).unwrap();
     }
 }

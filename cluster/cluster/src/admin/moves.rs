@@ -141,10 +141,6 @@ fn check_move(
         format!("{node} is drained; name another, or run `stratum node drain {node} --cancel`")
     } else if let Some(node) = servers.iter().find(|node| map.roll.lost.contains(node)) {
         format!("{node} has been down too long to be given anything; name another")
-    } else if let Some(node) =
-        without(&servers, &now.nodes()).iter().find(|it| too_old.contains(it))
-    {
-        format!("{node} runs a build that cannot read {shard}; upgrade it first, or name another")
     } else if servers.len() < copies {
         format!("{shard} has {copies} copies and would be left with fewer; name {copies} nodes")
     } else if layout.least_crowding(servers.len()).is_some_and(|it| it < layout.crowding(&servers))
@@ -153,7 +149,10 @@ fn check_move(
     } else {
         let wanted = map.replicas_wanted(record).map(|it| it.max(majority(servers.len())));
         let is_unfit = |node| map.roll.is_leaving(node) || too_old.contains(&node);
-        return Ok(layout.with_replicas(servers, &now, wanted, &is_unfit));
+        let to = layout.with_replicas(servers, &now, wanted, &is_unfit);
+        let new_replicas = without(&to.replicas, &now.replicas);
+        let Some(node) = new_replicas.iter().find(|it| too_old.contains(it)) else { return Ok(to) };
+        format!("{node} runs a build that cannot read {shard}; upgrade it first, or name another")
     };
     Err(AdminError::Invalid(why))
 }

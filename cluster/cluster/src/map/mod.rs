@@ -168,12 +168,16 @@ mod tests {
     #[test]
     fn a_node_of_an_earlier_build_is_too_old_for_a_shard_that_has_no_other_such_replica() {
         let old: NodeRecord = from_json(br#"{"peer_address":"a:1","frontends":{}}"#).unwrap();
-        let nodes = (1..).map(NodeId).zip([old.clone().of_this_build(), old.clone(), old]);
+        let new = old.clone().of_this_build();
+        let nodes = (1..).map(NodeId).zip([new.clone(), old.clone(), old, new]);
         let mut map = Map { nodes: nodes.collect(), ..Map::default() };
-        let on_two = |purpose| ShardRecord::new(purpose, vec![NodeId(1), NodeId(2)]);
-        assert_eq!(map.nodes_too_old_for(&on_two(Purpose::HOME)), [].into());
+        let on_three = |purpose| ShardRecord::new(purpose, [1, 2, 4].map(NodeId).into());
+        assert_eq!(map.nodes_too_old_for(&on_three(Purpose::HOME)), [].into());
         map.roll.lost.insert(NodeId(2));
-        assert_eq!(map.nodes_too_old_for(&on_two(Purpose::HOME)), [2, 3].map(NodeId).into());
-        assert_eq!(map.nodes_too_old_for(&on_two(Purpose::Bare("log".into()))), [].into());
+        assert_eq!(map.nodes_too_old_for(&on_three(Purpose::HOME)), [2, 3].map(NodeId).into());
+        assert_eq!(map.nodes_too_old_for(&on_three(Purpose::Bare("log".into()))), [].into());
+        // Only a majority raises the format.
+        let on_two = ShardRecord::new(Purpose::HOME, vec![NodeId(1), NodeId(2)]);
+        assert_eq!(map.nodes_too_old_for(&on_two), [].into());
     }
 }

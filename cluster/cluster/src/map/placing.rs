@@ -138,12 +138,15 @@ impl Map {
     }
 
     /// The nodes on which a new replica of this shard would only stop. A shard raises its format once
-    /// all its replicas have the newer build, and does not wait for one that is lost.
+    /// all its replicas have the newer build, and does not wait for a minority that is lost.
     pub fn nodes_too_old_for(&self, record: &ShardRecord) -> BTreeSet<NodeId> {
-        let present = |node: &NodeId| !self.roll.lost.contains(node);
-        let replicas = record.placement().replicas.into_iter().filter(present);
-        let raised = replicas.filter_map(|node| Some(self.nodes.get(&node)?.format())).min();
-        let raised = raised.filter(|_| matches!(record.purpose, Purpose::Databases(_)));
+        let present = |node: &&NodeId| !self.roll.lost.contains(node);
+        let format_of = |node: &NodeId| Some(self.nodes.get(node)?.format());
+        let replicas = record.placement().replicas;
+        let raised = replicas.iter().filter(present).filter_map(format_of).min();
+        let having_it = replicas.iter().filter(|node| format_of(node) >= raised).count();
+        let has_format = matches!(record.purpose, Purpose::Databases(_));
+        let raised = raised.filter(|_| has_format && having_it >= majority(replicas.len()));
         let too_old = self.nodes.iter().filter(|(_, it)| Some(it.format()) < raised);
         too_old.map(|(&node, _)| node).collect()
     }

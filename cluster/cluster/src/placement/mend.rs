@@ -58,7 +58,9 @@ impl Layout {
         } else if wanted < servers.len() {
             let serves = |node| servers.contains(&node);
             let kept = self.fill(Vec::new(), wanted, |node| serves(node) && stays(node));
-            let filled = self.fill(kept, wanted, |node| serves(node) && self.is_open(node));
+            let may_take = |node| serves(node) && self.is_open(node);
+            let filled = self.fill(kept, wanted, |node| may_take(node) && !must_go(node));
+            let filled = self.fill(filled, wanted, may_take);
             let filled = self.fill(filled, wanted, |it| serves(it) && now.replicas.contains(&it));
             self.fill(filled, wanted, serves)
         } else {

@@ -114,6 +114,30 @@ fn a_shard_is_kept_off_the_nodes_whose_build_cannot_read_it() {
 }
 
 #[test]
+fn a_node_that_cannot_read_a_shard_may_serve_its_log_and_gets_no_replica() {
+    let with = |servers: [u32; 5], replicas: [u32; 3]| Placement {
+        servers: ids(servers),
+        replicas: ids(replicas),
+    };
+    let repaired = |nodes, dead: u32, too_old: &[u32]| {
+        let mut shards = shards([with([1, 2, 3, 4, 5], [1, 2, 3])]);
+        shards[0].replicas_wanted = Some(3);
+        shards[0].too_old = too_old.iter().copied().map(NodeId).collect();
+        let layout =
+            layout(nodes, |_| (0, 0), |n| if n == dead { LOST } else { Presence::default() });
+        let Step { to, reason, .. } = plan(&layout, &shards, &[]).pop()?;
+        let from = shards[0].placement.clone();
+        shards[0].moving = Some(Move { id: 0, from, to: to.clone(), reason });
+        assert_eq!(plan(&layout, &shards, &[]), [], "the move is turned away");
+        Some(to)
+    };
+    assert_eq!(repaired(6, 5, &[6]), Some(with([1, 2, 3, 4, 6], [1, 2, 3])));
+    assert_eq!(repaired(6, 3, &[4, 6]), Some(with([1, 2, 4, 5, 6], [1, 2, 5])));
+    assert_eq!(repaired(7, 3, &[4, 5, 6]), Some(with([1, 2, 4, 5, 7], [1, 2, 7])));
+    assert_eq!(repaired(6, 3, &[4, 5, 6]), None);
+}
+
+#[test]
 fn a_node_that_is_only_down_sets_nothing_off() {
     let layout = layout(9, |_| (0, 0), |n| Presence { is_down: n == 1, is_leaving: false });
     assert_eq!(plan(&layout, &shards(vec![on(1..=5); 4]), &[]), []);

@@ -64,6 +64,15 @@ which copy and check the long keys of the index. `deletions_among_long_paths` is
 `a_multi_of_thousands_of_deletions_reads_the_nodes_that_it_moves_in_order` was seen to fail without it.
 Those two steps are not metered, and change no answer and no write. By arithmetic they take some hundreds of megabytes more at worst.
 
+### Attacked
+Three real processes, of this build and of 6a16fc57, took 24 multis of up to 8,000 deletions and creations among 0.2 GB of long paths. Three were too much work, and six failed part of the way.
+Every node's listings were right after each, and the stores' digests agreed.
+
+**It had opened a way to halt a replica.** A multi that deleted one absent node 45,000 times failed at its first step, but had the parent's 45,000 children read first.
+That took 1.6 to 3.1 s and 0.1 GB each time, where 6a16fc57 took 0.1 s, and it needed no right on the parent. Now a deletion counts only if its node is there, and only once.
+`a_multi_that_names_one_node_over_and_over_has_no_others_read` was seen to fail without that.
+A multi that names so many real nodes, and then fails, still has three rows read for each, where it had one. The deletion of a node whose own row was too large to read ahead is no longer helped.
+
 ## What is left
 `many_txns_among_long_keys` is expected to fail: its bystander waited 2.5 s. A seek among such keys costs three to seven times what it did on e51ed8b, and each small command seeks by itself.
 One Txn took 3.2 s in the larger store. With about eight times as many such keys as it took before, the lists will again outgrow the cache, and then many small Txns will halt the shard for as long as they did. That was not run.

@@ -10,18 +10,28 @@ or for a drain went the same way, and `stratum shard move` to such a node never 
 Placement took no notice of builds. In a large cluster some shards [raise their format](raising-the-format.md) long before the last node is upgraded.
 
 ## Fix
-The map already says which build each node has. A node is too old for a shard if all the shard's replicas that are not lost have a newer one.
-The controller gives the shard to no such node, and turns a move away from one. `stratum shard move` refuses, and says to upgrade it first.
-Bare logs have no format, and go anywhere.
+The map already says which build each node has. A node is too old for a shard if all the shard's replicas that are not lost have a newer one,
+and most of its replicas do. The controller gives no such node a replica of it, and turns a move away from one. `stratum shard move` refuses, and says to upgrade it first.
+So does `stratum node drain`, if too few other nodes can read a shard. Any build can serve a log, and bare logs go anywhere.
 
 ## Tests
 `a_shard_is_kept_off_the_nodes_whose_build_cannot_read_it` fails without the rule, and
 `a_node_of_an_earlier_build_is_too_old_for_a_shard_that_has_no_other_such_replica` says which nodes it means.
 On eight real processes, with one upgraded spare and two old ones, a shard was still unrepaired 40 s after a death. With the fix it went to the upgraded spare.
 
+## Attacked
+Seven real processes went from e51ed8b to this build, with a death, a drain or a move part of the way, and once with a split. No row was lost.
+With five replicas, every repair was made once a spare was upgraded, and at once while only two replicas were. Three faults were found, and mended.
+
+- **A regression.** A shard with three replicas and five log servers no longer had a dead or drained log server replaced by an old spare. Before the fix that took 10 s.
+  Now only a replica is kept off such a node.
+- Such a shard could still give a replica to one of its own log servers that was too old. This was found by reading.
+  `a_node_that_cannot_read_a_shard_may_serve_its_log_and_gets_no_replica` has both, and was seen to fail at the first.
+- A drain with only old spares waited until one was upgraded, and status had no warning. The test is `a_drain_is_refused_while_no_spare_can_read_a_shard`.
+
 ## What is left
 - A controller of e51ed8b still begins such moves, so upgrade the MetaStore's members first.
-- With no upgraded spare, the shard stays a copy short until there is one.
+- With no upgraded spare, the shard stays a copy short until there is one. Status says that it has too few copies, and not why.
 - A replica of e51ed8b that was silent while its shard raised the format, and is back, makes the shard look unraised. Status says to upgrade that node.
 
 ## Found beside it

@@ -66,6 +66,12 @@ impl MemoryStore {
         }
     }
 
+    /// Like that, but the result counts every seek since its last call.
+    pub fn count_slow_seeks(&self) -> impl Fn() -> usize + use<> {
+        let sought = self.sought.get_or_init(Sought::default).clone();
+        move || std::mem::take(&mut *sought.lock()).len()
+    }
+
     fn replace(&self, rows: Map) -> Result<(), StoreError> {
         self.disk.replace_whole(&self.file, &to_image(&rows))?;
         *self.rows.lock() = rows;

@@ -1,5 +1,6 @@
 //! Creating, changing and deleting nodes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stratum_stack::{Format, Read};
@@ -17,8 +18,11 @@ impl Edit<'_> {
     pub(super) fn read_ahead(&self, steps: &[Step]) {
         let named = || steps.iter().flat_map(Step::rows_read).collect();
         if let Some(ahead) = self.txn.read_ahead(named) {
+            // Or a multi that fails at once could have any number of rows read.
+            let mut seen = BTreeSet::new();
+            let mut can_go = |path| Node::is_at_hand(&ahead, path) && seen.insert(path);
             let losing_a_child = steps.iter().filter_map(|step| match step {
-                Step::Delete { path, .. } => Some(path::split(path).ok()?.0),
+                Step::Delete { path, .. } if can_go(path) => Some(path::split(path).ok()?.0),
                 _ => None,
             });
             children::read_ahead_for_removals(&ahead, losing_a_child);

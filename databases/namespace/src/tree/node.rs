@@ -73,6 +73,11 @@ impl Node {
         range_of(&node_key(path))
     }
 
+    /// Whether it exists, and its row has been read ahead.
+    pub fn is_at_hand(ahead: &ReadAhead, path: &str) -> bool {
+        ahead.peek(&node_key(path)).is_some()
+    }
+
     /// Without its data. One with a long ACL is left out, since nothing meters decoding that.
     pub(super) fn peek(ahead: &ReadAhead, path: &str) -> Option<Self> {
         let row = ahead.peek(&node_key(path)).filter(|row| row.len() <= INLINE_BYTES_MAX + 1024)?;

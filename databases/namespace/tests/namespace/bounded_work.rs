@@ -105,6 +105,26 @@ fn a_multi_of_thousands_of_deletions_reads_the_nodes_that_it_moves_in_order() {
     });
 }
 
+/// It fails at once, so nothing would meter them, and it can be sent again and again.
+#[test]
+fn a_multi_that_names_one_node_over_and_over_has_no_others_read() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        let store: &dyn std::any::Any = cluster.shard.store(2);
+        let count_seeks = store.downcast_ref::<MemoryStore>().unwrap().count_slow_seeks();
+        for first in (0..2000).step_by(100) {
+            let creations = (first..first + 100).map(|n| create(&format!("/{n}"), PERSISTENT));
+            client.ok(multi(MULTI, creations)).await;
+        }
+        for path in ["/absent", "/7"] {
+            count_seeks();
+            client.ok(multi(MULTI, (0..2000).map(|_| delete(path)))).await;
+            let seeks = count_seeks();
+            assert!(seeks < 500, "deleting {path} took {seeks} seeks");
+        }
+    });
+}
+
 #[test]
 fn a_very_long_path_is_refused() {
     simulate(async |cluster| {

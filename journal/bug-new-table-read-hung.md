@@ -22,11 +22,14 @@ That was not measured again. At 10,000 ops/s on a busy machine, two runs of each
 
 ## Attacked
 One real node had 120 to 240 MB of rows and `store_memory_mib=64`. Bursts of up to 4,000 gets or scans went to it on up to six streams, with each read of the disk delayed by 0 to 500 ms.
-The client sent again what had failed. This build and 6a16fc57 took turns on the same files. Every call was served in the end, by the fourth try at the latest, and no burst took much longer than before. Nothing was changed.
+The client sent again what had failed. This build and 6a16fc57 took turns on the same files. Every call was served in the end, by the fourth try at the latest, and no burst took much longer than before. The fix was left as it was.
 
 - Eight cold reads share a thread and its 3 s. So at 40 ms a read, most scans of 100 rows failed once, and at 500 ms eight gets failed twice. 6a16fc57 answered those after 4 to 8 s.
   The warming goes on after the failure, so a later try is served. A client that does not try again sees the failure.
 - On a quick disk, 12,000 scans at once had up to a third of a stream's calls shed once, where 6a16fc57 shed none. Both took 5 s for all of them.
+
+The test's scene was at fault, though. About a second after a start the node had all of its 2.4 MB of rows in memory, unasked, and then "no scan came to the disk".
+That happened in 14 runs of 14 that shared one core. Now the rows outgrow the cache. Its checks are as they were.
 
 ## What is left
 A row that has left the caches between its warming and its answer is read again on a client's thread. If the disk begins to hang in just that moment, that connection hangs with it. This was found by reading.

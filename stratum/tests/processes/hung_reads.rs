@@ -17,8 +17,9 @@ use tonic::Status;
 use crate::{printed, printed_by, start};
 
 const ROWS: usize = 300;
-/// More than a block, so that no row brings another into memory.
-const ROW_BYTES: usize = 8 << 10;
+/// More than a block, so that no row brings another into memory. And together they outgrow the cache,
+/// since a node may read them all by itself just after it starts.
+const ROW_BYTES: usize = 64 << 10;
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// Whether the node gave the call up. It must say something, and keep the connection.
@@ -31,7 +32,8 @@ fn is_late<T>(outcome: Result<Result<T, Status>, Elapsed>) -> bool {
 
 #[test]
 fn a_get_or_a_scan_whose_read_hangs_is_failed_though_the_disk_has_been_quick() {
-    let mut cluster = start(1, &["--shards", "1", "--tune", "flush_every=\"200ms\""]);
+    let (flushes, memory) = ("flush_every=\"200ms\"", "store_memory_mib=16");
+    let mut cluster = start(1, &["--shards", "1", "--tune", flushes, "--tune", memory]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _entered = runtime.enter();
     let [library, flag] = ["hung_reads.so", "hang"].map(|name| cluster.folder().join(name));

@@ -94,7 +94,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
 - [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
-- [The last search of operations, on real processes](last-search-of-operations.md)
+- [The last search of operations, on real processes](last-search-of-operations.md), and [two stalls that the searches saw](two-stalls.md)
 - [The suspicions of the last round](suspicions.md), [its last search above the log](last-search-above-the-log.md), and [a second one](second-search-above-the-log.md)
 
 **Checks that were replaced in the last round**

@@ -24,6 +24,11 @@ On eight real processes, with one upgraded spare and two old ones, a shard was s
 - With no upgraded spare, the shard stays a copy short until there is one.
 - A replica of e51ed8b that was silent while its shard raised the format, and is back, makes the shard look unraised. Status says to upgrade that node.
 
+`testing/defects/repair_among_old_spares` shows all three on real processes, and is expected to fail. It passes if all spares are upgraded first. In each case the repair also ended once a spare was upgraded afterwards: the one that the shard was sent to, if any.
+The script needs e51ed8b's program, so CI skips it.
+The first two lie in what e51ed8b does and can read. For the third the controller would have to learn each shard's format, which the map does not hold.
+To guess it from a majority of new replicas would keep a shard that is not raised off spares that could take it.
+
 ## Found beside it
 `stratum layer disable` failed with no words at all if a node of e51ed8b got the request, which it does not know. A refusal without words is now
 given with its node and status. The test is `a_refusal_without_words_is_explained`.

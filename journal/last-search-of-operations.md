@@ -26,7 +26,7 @@ write but the log's at once through any node, and retried adds in sessions. Ever
 
 In that first run, at a load average of 160, some status missed some nodes for 100 s on end, and other nodes each time. It gives each 150 ms. No node was found silent meanwhile,
 and nothing was lost. So starvation is inferred, and not shown. The second had the same seed and less beside it.
-Three times one client had no answer for 11 to 13 s while a node was paused and the other clients were served. They choose nodes at random, and this was not traced.
+Three times one client had no answer for 11 to 13 s while a node was paused and the other clients were served. They choose nodes at random, and [kept choosing that one](two-stalls.md#one-client-beside-a-paused-node).
 
 Forty new seeds each of `upkeep`, `troubled-growth` and `disk-errors` passed.
 

@@ -6,7 +6,7 @@ Another helper who wrote none of the code went on from [the last search](last-se
 [After an upgrade, one small Txn among long keys halted the home shard](bug-new-long-keys-after-an-upgrade.md), which is mended in part. No acknowledged write was lost, no answer was wrong, no refused write took effect,
 no watch missed or doubled an event, no node ended, and the replicas agreed at the end of every run.
 
-In one upgrade with TLS, hardly anything was served for about 12 s. A restart, a kill, a cut and a split had come within 13 s, at a load average of 100. That was not traced further.
+In one upgrade with TLS, hardly anything was served for about 12 s. A restart, a kill, a cut and a split had come within 13 s, at a load average of 100. [It was looked into later](two-stalls.md#an-upgrade-with-tls).
 
 ## Run
 Fifteen runs of 50 to 140 s, on three to seven nodes with 16 to 64 MiB for their stores and their data in memory. Nine had a rolling upgrade from e51ed8b. Three of those had the fix above, or a first try at it.

@@ -279,6 +279,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out the entries of a log whose move no node had saved](bug-new-recover-loses-a-moved-log.md)
 - [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
 - [`recover` left out a child whose elder was lost](bug-new-recover-loses-a-younger-child.md)
+- [A lost child came back empty, though its parent's store had its rows](bug-new-lost-child-came-back-empty.md)
+- [`recover` leaves out trimmed entries that a running node still holds](bug-new-recover-skips-trimmed-entries.md)
 - [`recover` did not end beside an adopted store and an unfinished split](bug-new-recover-stuck-at-a-fork.md)
 - [`recover` failed if a split was only planned](bug-new-recover-misses-a-planned-child.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)

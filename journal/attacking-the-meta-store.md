@@ -24,7 +24,27 @@ The words of those 18 were not kept, so the scenes were run again, with up to th
 | the same, and `recover` is also given in the midst of faults | 80 | 47 | one where [a split began meanwhile](bug-new-split-during-recovery.md#attacked), which is mended; one where all five members had lost their files, which needs a backup |
 | a disaster takes whole disks | 100 | 54 | two where [an empty node knew nobody](bug-new-recover-on-a-node-that-knew-nobody.md), which is mended |
 
-In the last row 19 seeds missed acknowledged writes, each after a `recover`, which accepts a loss. The checkers know nothing of that. Whether a running node still held any of those writes was not looked into.
+In the last row 19 seeds missed acknowledged writes, each after a `recover`, which accepts a loss. The checkers know nothing of that, so it was looked into apart.
+
+## What `recover` lost
+The scenes that take whole disks were run again on a later build, with an oracle. So these are not the same 19 runs. After each `recover` it listed the acknowledged writes that were missing, and searched every node's raw files
+and open stores for them, as they were when the faults stopped and when `recover` began. As a control, it searched for some that were kept. The run then went on, with only those writes excused.
+
+Of 500 seeds, 252 had a `recover`, and 90 missed writes:
+
+| seeds | where the missing writes were | verdict |
+| ---: | --- | --- |
+| 63 | on no node | The loss that was accepted. |
+| 16 | in a log, but written there only after the faults had stopped | The same. In the four that were read, they were first tries that a paused sequencer had stored too late, and never committed. |
+| 4 | in log files, but trimmed there, or after entries that no node had | The same, since a shard loses the whole end of its log. |
+| 1 | in two nodes' logs, and acknowledged as those were killed | Not settled. Its two writes took as long as two tries, so those copies were probably tries at the wrong half of a split. |
+| 5 | in the parent's store, while nothing was left of the child | **A bug**, which was silent: [the child came back empty](bug-new-lost-child-came-back-empty.md). |
+| 1 | in a log, just after its node's store, but below the chain's trim point | **A bug**: [trimmed entries are left out](bug-new-recover-skips-trimmed-entries.md). |
+
+Three seeds got [the warning that a segment cannot be placed](bug-new-recover-loses-a-moved-log.md#what-is-left). No write was lost later, apart from a `recover`.
+Four runs ended early at the check of the rows that nobody touches: three had an empty shard, and in one a parent had kept its child's old rows.
+In two, `recover` failed three times, after six or more of the seven disks were wiped. In one it failed once, on a store that was still open, and then succeeded.
+The oracle follows only the table's writes, and not the namespace's or etcd's.
 
 ## On real processes
 Five or six nodes, of which up to three ran e51ed8b, took much the same faults under writes, new tables, splits and moves. With `rollbacks_tolerated = 0` the checks found lost tables in the first run.

@@ -148,6 +148,34 @@ fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
+/// An open bug: see `journal/bug-new-lost-child-came-back-empty.md`. It fails only after `recover` has
+/// said that the child is empty.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent() {
+    use stratum_sim::stack::recovery::recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// The same bug, with no store of the parent from after the split.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_forks_a_lost_child_again_from_a_parent_that_goes_back() {
+    use stratum_sim::stack::recovery::recover_forks_a_lost_child_again_from_a_parent_that_goes_back as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+/// An open bug: see `journal/bug-new-recover-skips-trimmed-entries.md`.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_plays_what_a_server_kept_of_a_log_that_was_trimmed_without_it() {
+    use stratum_sim::stack::recovery::recover_plays_what_a_server_kept_of_a_log_that_was_trimmed_without_it as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
 /// An open bug: see the cost in `journal/bug-new-recover-sure-of-a-wrong-end.md`. It fails only after
 /// `recover` has said what it left out.
 #[test]

@@ -196,6 +196,17 @@ impl Node {
         Ok(())
     }
 
+    /// What the operator must know if `shard` goes on from a store at `position`.
+    pub(super) fn emptied_child(&self, shard: LogId, position: Position) -> Option<String> {
+        let parent = self.map().shards.get(&shard)?.lineage.parent?;
+        (position == Position::ZERO).then(|| {
+            format!(
+                "{shard} is empty, since no running node has a store of it. Its rows from before it \
+                 was split off {parent} are left out too, even if an older store has them"
+            )
+        })
+    }
+
     /// Nothing is left of the child that took `slices`, and `parent` cannot keep hashes above a
     /// younger child's. So a new child has those rows as they were, in a copy of the store on `node`.
     ///

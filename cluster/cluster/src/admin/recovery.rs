@@ -320,6 +320,7 @@ impl Node {
         found.caveats.extend(caveats);
         self.record_lost_children(shard, &[node], found).await?;
         self.record_orphans(shard, node, found).await?;
+        found.caveats.extend(self.emptied_child(shard, position));
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
         found.children.extend(self.child_at_gap(shard).await?);

@@ -2492,6 +2492,76 @@ pub fn a_parent_that_goes_back_still_refuses_its_childs_rows(sim: &Sim) -> Resul
     })
 }
 
+/// Two replicas miss a split that the map knows of, and the other three lose their disks.
+pub fn recover_forks_a_lost_child_again_from_a_parent_that_goes_back(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let disks = SECOND_FIVE.map(|node| scene.cluster.machine(node).copy_disk());
+        let node = scene.node(MEMBERS[0]);
+        let child = node.split_shard(SHARD).await.expect("nothing has failed");
+        sim.sleep(*sim.pick(&[ms(100), ms(12_000)])).await;
+        SECOND_FIVE[2..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        (0..2).for_each(|at| scene.cluster.machine(SECOND_FIVE[at]).restore_disk(&disks[at]));
+        if sim.chance(0.5) {
+            sim.sleep(ms(5000)).await;
+            let _cut_short =
+                sim.host().timeout(sim.between(ms(5000)..ms(20_000)), node.recover()).await;
+        }
+        scene.recover().await;
+        scene.assert_rows_of(partitions().collect()).await;
+        sim.sleep(ms(12_000)).await;
+        assert!(!node.is_splitting(SHARD) && !node.is_splitting(child));
+        scene.assert_rows_of(partitions().collect()).await;
+    })
+}
+
+/// Nothing is left of a child. One store of its parent is from after the split, and one from before.
+pub fn recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (old, new) = (scene.cluster.machine(SECOND_FIVE[0]), SECOND_FIVE[1]);
+        let before = old.copy_disk();
+        let child = scene.node(MEMBERS[0]).split_shard(SHARD).await.expect("nothing has failed");
+        sim.sleep(ms(12_000)).await;
+        SECOND_FIVE[2..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.replace_file(new, &format!("store-{child}"), &DiskCopy::default());
+        old.restore_disk(&before);
+        let Recovered { caveats, .. } = scene.recover().await;
+        assert!(caveats.iter().any(|it| it.starts_with(&format!("{child} is empty"))), "unsaid");
+        scene.assert_rows_of(partitions().collect()).await;
+    })
+}
+
+/// Two servers die with rows in their logs that they have not flushed. The other three flush those, trim
+/// the log, and lose their disks.
+pub fn recover_plays_what_a_server_kept_of_a_log_that_was_trimmed_without_it(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.move_shards_to(SECOND_FIVE).await;
+        sim.sleep(ms(12_000)).await;
+        for name in partitions() {
+            scene.write_ballast(name).await;
+        }
+        sim.sleep(ms(100)).await;
+        SECOND_FIVE[3..].iter().for_each(|&node| scene.kill(node));
+        scene.write_ballast("later".into()).await;
+        let log = scene.node(SECOND_FIVE[0]).log(SHARD).expect("it is open");
+        let end = log.barrier().await.expect("a majority runs");
+        sim.sleep(ms(12_000)).await;
+        log.trim(end).await.expect("three stores have flushed that");
+        drop(log);
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.cluster.release_all();
+        scene.recover().await;
+        scene.assert_rows_of(partitions().collect()).await;
+    })
+}
+
 pub fn recover_does_not_wait_for_a_replica_that_has_left(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 11, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;

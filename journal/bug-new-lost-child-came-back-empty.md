@@ -7,19 +7,37 @@ In [random scenes that wipe whole disks](attacking-the-meta-store.md#what-recove
 ## Cause
 A child with no store was recovered like any shard with none. Only the child of an unfinished split got its rows from its parent.
 
-## What was changed
-`recover` now names a child that comes back empty, in a line that begins with `!`. That is no fix, and the bug is open.
+## Fix
+A child with no store now waits for its parent, if that is down too. Once the parent's store is chosen, `recover` looks whether it still owns the child's hashes. If so:
+1. It seals the child's log with a gap, and trims the log to there.
+2. It records the split as unfinished again, with the child's log beginning at that point.
+3. The parent forks into the child as it skips its own gap, as it does in mid-split. Its nodes then finish the split.
 
-## A mend that was built and left out
-If no store of the child was left, and the parent's furthest store still owned its hashes, `recover` recorded the split as unfinished again. The parent was then to fork into the child as it skipped the gap, as it does in mid-split.
-It passed on none of 24 seeds:
-- Where the child's log had been trimmed, the fork did nothing, since a child takes one only at its trim point. The split then ended, which has the parent sweep the last copy of those rows. That is worse than the bug.
+A line that begins with `!` says so. No message, entry or record has a new form. The code is in `cluster/cluster/src/admin/lost_children.rs`.
+
+It costs the child one more gap. And if the child's log cannot be sealed, the parent stays down too, until more of the child's log servers run.
+
+## A first mend that failed
+It left out step 1, and forked at the child's first position. It passed on none of 24 seeds:
+- Where the child's log had been trimmed, the fork did nothing, since a child takes none from before its trim point. The split then ended, which has the parent sweep the last copy of those rows.
 - Elsewhere the child's first position came to have another state than before, and the simulation's check of replicas ended the run.
 
-To fork at the child's trim point may mend the first. That was not tried. The child's surviving entries must then not be played on rows that lack the ones before.
+## What is left
+In these cases the child still comes back empty, and `recover` names it in a line that begins with `!`. That is no fix, and the bug is open.
 
-Nor could it have helped if the parent's furthest store is from after the split, and only an older one has the rows. That older one is replaced, at once if the parent serves.
-A replica forks only as it plays, or into a store that no replica has open, so this takes another order between nodes.
+**The parent's furthest store is from after the split**, and only an older one has the rows. That includes a store that plays past the fork during `recover`, after the child's log was trimmed.
+The older store is replaced before the operator sees the line, and with no `recover` at all if the parent serves. So copy the data folders before you start any node.
+A replica forks only as it plays, or into a store that no replica has open, so a mend takes another order between nodes.
+
+**`recover` does not split again** if:
+- the child has split too. A new fork knows of no grandchild that is on the map, and is of another era than one that is not.
+- a second child of that parent has no store. A shard has a part in one split at a time.
+- either shard is moving, or the parent is in another split.
+
+The parent then keeps those rows on disk until it next splits, but no command reads them. No mend was tried for these, and only the case of a grandchild that the map has lost has a test.
 
 ## Tests
-`recover_forks_a_lost_child_again_from_a_parent_that_goes_back` and `recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent` are expected to fail. The second first demands the line that begins with `!`.
+`recover_forks_a_lost_child_again_from_a_parent_that_goes_back` failed before the fix. `recover_forks_a_lost_child_again_at_a_second_try` cuts `recover` short, and later brings back a lost disk.
+`recover_forks_no_lost_child_over_a_grandchild_that_is_left` shows that the fix does not pass over a grandchild's store.
+
+`recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent` is expected to fail. It first demands the line that begins with `!`.

@@ -95,6 +95,9 @@ stories!(
     recover_finds_two_children_whose_elders_are_lost_in_an_unfinished_split,
     recover_finds_two_children_whose_elders_are_lost_at_a_second_try,
     recover_finds_the_child_of_a_lost_elder,
+    recover_forks_a_lost_child_again_from_a_parent_that_goes_back,
+    recover_forks_a_lost_child_again_at_a_second_try,
+    recover_forks_no_lost_child_over_a_grandchild_that_is_left,
     recover_says_that_a_lost_child_of_a_surviving_child_is_empty,
     a_second_recover_keeps_the_child_that_stands_in_for_a_lost_one,
     recover_takes_an_adopted_store_across_an_unfinished_split,
@@ -163,15 +166,6 @@ fn recover_takes_a_segments_end_from_three_servers_that_an_old_build_has_started
 #[should_panic = "failed: of p"]
 fn recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent() {
     use stratum_sim::stack::recovery::recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent as story;
-    let report = runner::run(story, 0..4, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-/// The same bug, with no store of the parent from after the split.
-#[test]
-#[should_panic = "failed: of p"]
-fn recover_forks_a_lost_child_again_from_a_parent_that_goes_back() {
-    use stratum_sim::stack::recovery::recover_forks_a_lost_child_again_from_a_parent_that_goes_back as story;
     let report = runner::run(story, 0..4, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

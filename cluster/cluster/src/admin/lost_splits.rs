@@ -14,7 +14,7 @@ use stratum_layers::split::{Fork, Split};
 use stratum_log::{Chain, MetaStore, Offset, Versioned};
 use stratum_loglets::native;
 use stratum_net::{CallError, Handler, Message, Request};
-use stratum_stack::{LayerTxn, Replica, Slice, StoredState};
+use stratum_stack::{LayerTxn, Place, Replica, Slice, StoredState};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Order, Task};
@@ -199,6 +199,17 @@ impl Node {
             self.record_lost_split(SplitPlan { parent, fork }, false, found).await?;
         }
         Ok(())
+    }
+
+    /// Whether the store of a shard that the map has lost has some of `slices`.
+    pub(super) async fn has_orphan_in(&self, slices: &[Slice]) -> Result<bool, AdminError> {
+        let known = accounted_for(&self.map());
+        let orphans = self.ask_for_stores(ListOrphans(known)).await?;
+        let mut inherited = orphans.iter().flat_map(|(_, (_, it))| it.ownership.inherited());
+        Ok(inherited.any(|it| {
+            let first = Place { dataset: it.dataset, hash: it.first_hash };
+            slices.iter().any(|slice| slice.contains(first))
+        }))
     }
 
     /// What the operator must know if `shard` goes on from a store at `position`.

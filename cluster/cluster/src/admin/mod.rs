@@ -9,6 +9,7 @@ mod holes;
 mod inspection;
 mod layers;
 mod leaving;
+mod lost_children;
 mod lost_segments;
 mod lost_splits;
 mod membership;

@@ -10,7 +10,7 @@
 //!    replaced by a snapshot.
 //!
 //! The child of an unfinished split may have no store yet. So it comes after its parent, which
-//! forks into it as it skips the gap.
+//! forks into it as it skips the gap. So does a child that has [lost every store](super::lost_children).
 //!
 //! If this is cut short the shard is still down, and the same command starts it over.
 
@@ -131,14 +131,16 @@ impl Node {
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
         shards.iter().filter(is_stuck).for_each(|stuck| _ = gaps.remove(&stuck.id));
         while !gaps.is_empty() {
-            self.adopt_stray_stores(&Vec::from_iter(gaps.keys().copied())).await?;
+            let down = Vec::from_iter(gaps.keys().copied());
+            self.adopt_stray_stores(&down).await?;
+            let storeless = self.storeless_children(&down).await;
             let (children, others): (Vec<_>, Vec<_>) = std::mem::take(&mut gaps)
                 .into_iter()
-                .partition(|&(shard, _)| self.map().split_making(shard).is_some());
-            for generation in [others, children] {
+                .partition(|&(shard, _)| self.awaits_parent(shard, &storeless));
+            for (generation, waiting) in [(others, &storeless[..]), (children, &[])] {
                 let recoveries = generation.into_iter().map(async |(shard, gap)| {
                     let mut found = Findings::default();
-                    (shard, self.recover_shard(shard, gap, &mut found).await, found)
+                    (shard, self.recover_shard(shard, gap, waiting, &mut found).await, found)
                 });
                 let outcomes = join_all(recoveries).await;
                 recovered.caveats.extend(outcomes.iter().flat_map(|it| it.2.caveats.clone()));
@@ -287,6 +289,7 @@ impl Node {
         &self,
         shard: LogId,
         gap: u64,
+        storeless: &[LogId],
         found: &mut Findings,
     ) -> Result<Option<(NodeId, Position)>, AdminError> {
         // A store may have skipped a gap that the map has lost. One that is slow to open is awaited below.
@@ -330,6 +333,7 @@ impl Node {
         found.caveats.extend(caveats);
         self.record_lost_children(shard, &[node], found).await?;
         self.record_orphans(shard, node, found).await?;
+        self.reopen_split(shard, node, storeless, found).await?;
         found.caveats.extend(self.emptied_child(shard, position));
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
@@ -442,7 +446,7 @@ impl Node {
     }
 
     /// The log goes on at least a [`GAP`] past the `furthest` store too.
-    async fn seal_with_gap(
+    pub(super) async fn seal_with_gap(
         &self,
         shard: LogId,
         gap: u64,

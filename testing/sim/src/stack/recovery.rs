@@ -2742,6 +2742,69 @@ pub fn recover_forks_a_lost_child_again_from_a_parent_that_goes_back(
     })
 }
 
+/// The same, but `recover` is cut short about when it reopens the split. Later a lost disk turns up.
+pub fn recover_forks_a_lost_child_again_at_a_second_try(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let machines = SECOND_FIVE.map(|node| scene.cluster.machine(node));
+        let disks = [0, 1].map(|at| machines[at].copy_disk());
+        let node = scene.node(MEMBERS[0]);
+        let child = node.split_shard(SHARD).await.expect("nothing has failed");
+        sim.sleep(*sim.pick(&[ms(100), ms(12_000)])).await;
+        let late = machines[4].copy_disk();
+        machines[2..].iter().for_each(|it| it.wipe());
+        (0..2).for_each(|at| machines[at].restore_disk(&disks[at]));
+        sim.sleep(ms(5000)).await;
+        let until_cut = async {
+            sim.next_mark("recover.digests_asked").await;
+            let within = *sim.pick(&[ms(30), ms(300), ms(8000)]);
+            sim.sleep(sim.between(ms(0)..within)).await;
+        };
+        futures::future::select(Box::pin(node.recover()), Box::pin(until_cut)).await;
+        // An order to skip the gap may still be obeyed, or may die with its node.
+        if sim.chance(0.5) {
+            SECOND_FIVE.iter().for_each(|&it| scene.kill(it));
+            scene.cluster.release_all();
+        }
+        scene.recover().await;
+        scene.assert_rows().await;
+        let later = Vec::from_iter((0..8).map(|at| format!("later{at}")));
+        for name in &later {
+            scene.write_ballast(name.clone()).await;
+        }
+        machines[4].restore_disk(&late);
+        sim.sleep(ms(20_000)).await;
+        scene.cluster.expect_health("once the disk is back").await;
+        assert!(!node.is_splitting(SHARD) && !node.is_splitting(child));
+        scene.assert_rows_of(partitions().chain(later).collect()).await;
+    })
+}
+
+/// The lost child has split too, unknown to the map. One store of that grandchild is left.
+pub fn recover_forks_no_lost_child_over_a_grandchild_that_is_left(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let machines = SECOND_FIVE.map(|node| scene.cluster.machine(node));
+        let disks = [0, 1].map(|at| machines[at].copy_disk());
+        let node = scene.node(MEMBERS[0]);
+        let child = node.split_shard(SHARD).await.expect("nothing has failed");
+        sim.sleep(ms(12_000)).await;
+        MEMBERS[3..].iter().for_each(|&it| scene.kill(it));
+        sim.sleep(ms(3000)).await;
+        let grandchild = node.split_shard(child).await.expect("a majority runs");
+        drop(node);
+        sim.sleep(ms(12_000)).await;
+        let late = machines[0].copy_disk();
+        machines[2..].iter().for_each(|it| it.wipe());
+        (0..2).for_each(|at| machines[at].restore_disk(&disks[at]));
+        for file in ["store", "stamp"] {
+            scene.replace_file(SECOND_FIVE[0], &format!("{file}-{grandchild}"), &late);
+        }
+        let Recovered { shards, .. } = scene.lose_members_and_recover().await;
+        assert!(shards.contains_key(&grandchild), "{shards:?}");
+    })
+}
+
 /// Nothing is left of a child. One store of its parent is from after the split, and one from before.
 pub fn recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent(
     sim: &Sim,

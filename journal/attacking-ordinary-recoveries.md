@@ -23,3 +23,16 @@ Once each, with writes under way unless the disk was full. Every cluster was hea
 | 9 | three members, and three servers of a shard that stayed off | It said to start them. They were started empty at new addresses, and every row was kept. |
 
 In the last case the MetaStore now stays down meanwhile, so `stratum node join --replace` does not work. The empty nodes must be started from their configs.
+
+## After the mends
+Another helper, who wrote none of them, ran the scenes again with all the mends of `recover` together. It used new seeds, and only the simulator. Nothing new broke.
+
+| scene | runs | what came of it |
+| --- | --- | --- |
+| The one above | 619 | Each ended healthy. Every refusal was for nodes that were off, or beside a full disk. On 525 the command was also run without those mends, and lost just as many rows. |
+| The same, after up to three attempts that might be cut short. Most often other nodes restarted meanwhile | 821 | Each ended healthy. The 652 that were also run without those attempts lost just as many rows. |
+| Three recoveries in a row | 100 | None was refused, and no row was lost. |
+| A third recovery that is cut short, or beside a node that is emptied | 90 | Each kept the second history's rows. |
+| Two histories at random | 100 | On 12 the first won. Each of those had [two rebuildings in quick succession](bug-new-second-recovery-undone.md#what-is-left). |
+
+Only read: a replica that had no room says so until its next try at a copy ends. If room is made and that copy is slow, `recover` may still fail with "its disk is full". It has skipped the gap by then, so only the words are wrong.

@@ -16,4 +16,4 @@ It reads the chains afresh before that last look.
 No message changed. It takes one more read of the MetaStore.
 
 ## Attacked
-By no other helper.
+By a helper who wrote none of it. The false refusal did not show in [the second attack on ordinary recoveries](attacking-ordinary-recoveries.md#after-the-mends).

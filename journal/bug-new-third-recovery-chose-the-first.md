@@ -50,3 +50,7 @@ Also run, in scenes that are not kept:
 - Three ordinary recoveries in a row, with splits, attempts that were cut short, stale nodes that returned, clocks that went back and lost MetaStores (40 seeds). None was refused, and no row was lost.
 - A node that is emptied as the others play out takes no copy of the store that was passed over (300 seeds, before the mends).
 - Two histories at random (240 seeds). On 23 the first won, and each of those had [two rebuildings in quick succession](bug-new-second-recovery-undone.md#what-is-left).
+
+A third helper found nothing new in [the second attack on ordinary recoveries](attacking-ordinary-recoveries.md#after-the-mends), and **checked the changed test** beside the old one. Its even seeds are unchanged.
+On odd seeds it is as strict about the data: the same faults, and the same rows on both nodes. It asks less of the command, which may now need an operator, as "Cost" says. Nor is the stopped store still there when it succeeds.
+The old demand was a guess, which loses writes in `recover_does_not_go_back_to_a_store_that_an_earlier_recovery_left_out`. But the new test took any failure for the refusal, if a repeat then succeeded. It now demands that the refusal names the store.

@@ -2272,7 +2272,8 @@ pub fn a_third_recovery_does_not_wait_for_a_stopped_store_of_the_first(
             let caveats = recovered.expect("four run").caveats;
             assert!(caveats.iter().any(|it| it.contains("from the store of n1,")), "{caveats:?}");
         } else {
-            recovered.expect_err("only the time speaks against a store that is a gap further");
+            let why = recovered.expect_err("only the time speaks against one a gap further");
+            assert!(why.to_string().contains("that of n1 is at"), "{why}");
             scene.recover_or_move_away(MEMBERS[3], MEMBERS[0]).await;
         }
         scene.cluster.machine(MEMBERS[0]).kill();

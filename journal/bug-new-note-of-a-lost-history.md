@@ -76,7 +76,7 @@ The first fix, by a helper who wrote none of it. It found [one new hole](bug-new
 - **Run:** two nodes started on full disks, once with rubbish in their notes. They served once there was room, and no store was condemned. The tests of `replica/layers/tests/backup.rs` also pass with the checksum layer in every stack.
 - **Only read:** a note that cannot be deleted halts the replica as any failed write does, until the disk works. No rewind runs on the control thread. The former expected failure changed in nothing but its mark.
 
-The quorum of notes, by another helper who wrote none of it. It found [the hole in a rolling upgrade](#a-quick-rolling-upgrade). That fix was attacked only by its author.
+The quorum of notes, by another helper who wrote none of it. It found [the hole in a rolling upgrade](#a-quick-rolling-upgrade). A third helper read that fix, and ran quick rolling upgrades from e51ed8b on three nodes and on five. Neither left a hole.
 - **Run on real processes, and no hole,** with quiet shards that were written to while the archive was away: restarts of all, at once and in turn, on one, three, five and seven nodes; a minority down; one minority down while the others took their notes, and then another;
   moves of every shard; a drain.
 - **Upgrades from e51ed8b** left none if the clients had stopped and `backup wait` had returned, on one node and on five.

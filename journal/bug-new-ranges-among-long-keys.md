@@ -74,6 +74,7 @@ Every node's listings were right after each, and the stores' digests agreed.
 That took 1.6 to 3.1 s and 0.1 GB each time, where 6a16fc57 took 0.1 s, and it needed no right on the parent. Now a deletion counts only if its node is there, and only once.
 `a_multi_that_names_one_node_over_and_over_has_no_others_read` was seen to fail without that.
 A multi that names so many real nodes, and then fails, still has three rows read for each, where it had one. The deletion of a node whose own row was too large to read ahead is no longer helped.
+Another helper read that mend, and found no fault: it only narrows what is read ahead.
 
 ## What is left
 `many_txns_among_long_keys` is expected to fail: its bystander waited 2.5 s. A seek among such keys costs three to seven times what it did on e51ed8b, and each small command seeks by itself.

@@ -29,3 +29,9 @@ Both are mended in the reader. A segment's time is not believed if later entries
 [the error of the shard's clock](../docs/backup.md#what-is-consistent), and so does one that no later shipment has shown.
 `a_shipment_by_clocks_that_were_ahead_does_not_fill_a_hole_at_its_time` fails without that. So does `a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short`, which now demands
 that a moment which was never shipped be refused. The change to the map's copies was only read.
+
+A third helper attacked those two mends, and found no fault in them. The real node was restored with all 30 rows, and so were four moments around clocks that were behind. A moment by the wrong clocks is no longer offered once true shipments have followed.
+Two shippers at once, a round of a minute and the head's copies were only read.
+
+**The changed test is accepted.** Its other two moments are checked as before, and the third was never shipped, so to refuse it is the stricter answer. But an hour's error is now left out before the first fix sees it, so nothing tested that fix.
+`a_shipment_by_clocks_that_were_a_little_ahead_cuts_no_later_restore_short` has the former checks with an error of 50 s, and fails without that fix.

@@ -801,11 +801,15 @@ fn an_idle_shard_loses_no_moment_while_most_of_its_replicas_are_down() {
 
 /// No entry gets the wrong time, so the shard's own is true again at once.
 async fn shipped_once_by_clocks_that_were_ahead(sim: &Sim) -> Rig {
+    shipped_once_by_clocks_ahead_by(sim, 3_600_000).await
+}
+
+async fn shipped_once_by_clocks_ahead_by(sim: &Sim, error_ms: i64) -> Rig {
     let mut rig = Rig::start(sim, 3600 * SECOND, Duration::MAX).await;
     rig.write_for(1, 2).await;
     rig.archive.is_down.store(true, Relaxed);
     rig.write_for(1, 1).await;
-    for step_ms in [3_600_000, -3_600_000] {
+    for step_ms in [error_ms, -error_ms] {
         for node in 1..=3 {
             rig.shard.machine(node).kill();
             rig.shard.machine(node).step_wall_clock(step_ms);
@@ -831,6 +835,21 @@ fn a_shipment_by_clocks_that_were_ahead_cuts_no_later_restore_short() {
         let unshipped = rig.rung[129] + 60 * SECOND;
         assert!(rig.catalog().await.recipe(unshipped).is_err(), "no true shipment is as late");
         for time in [rig.rung[100], rig.rung[25]] {
+            rig.check_restore(time).await;
+        }
+    });
+}
+
+/// So small an error does not show, and the shipment is believed.
+#[test]
+fn a_shipment_by_clocks_that_were_a_little_ahead_cuts_no_later_restore_short() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = shipped_once_by_clocks_ahead_by(&sim, 50_000).await;
+        rig.write_for(1, 10).await;
+        sim.sleep(2 * SECOND).await;
+        // The last is later than every true shipment.
+        for time in [rig.rung[100], rig.rung[25], rig.rung[129] + 10 * SECOND] {
             rig.check_restore(time).await;
         }
     });

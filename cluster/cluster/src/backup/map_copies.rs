@@ -96,6 +96,10 @@ impl MapCopy {
     /// Whether some epoch has that moment. It reads no further back than that takes.
     pub async fn is_saved_for(vault: &Vault, time: WallTime) -> Result<bool, BackupError> {
         let numbers = vault.list(FOLDER).await?;
+        // An epoch begins with its first copy, even if that was made by clocks that were ahead.
+        if Self::first_of(vault, &numbers).await?.is_none_or(|copy| copy.from > time) {
+            return Ok(false);
+        }
         let mut first = 0;
         for (index, &[number]) in numbers.iter().enumerate().rev() {
             let copy = unless_damaged(Self::read(vault, number).await)?;
@@ -266,5 +270,50 @@ fn unless_damaged<T>(read: Result<T, BackupError>) -> Result<Option<T>, BackupEr
     match read {
         Err(BackupError::Damaged(_)) => Ok(None),
         other => other.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use stratum_host::sim::Sim;
+    use stratum_services::backup::{BackupId, MemoryArchive};
+
+    use super::*;
+
+    /// Takes each copy's number and span, in seconds. Says whether `backup wait` would print the
+    /// 150th second, and whether a restore would find its map.
+    fn promised_and_offered(copies: &'static [(u64, u64, u64)]) -> (bool, bool) {
+        Sim::new(1).run(async move {
+            let vault = Vault::new(Arc::<MemoryArchive>::default(), BackupId(7));
+            for &(number, from, until) in copies {
+                let (shards, datasets, dropped, grants) = Default::default();
+                let (cluster, last_dataset_id) = (ClusterRecord { shards_per_dataset: 1 }, 0);
+                let map = SavedMap { cluster, shards, datasets, dropped, last_dataset_id, grants };
+                let (from, until) = (WallTime(from * 1000), WallTime(until * 1000));
+                let copy = serde_json::to_string(&MapCopy { from, until, map }).unwrap();
+                vault.put(&Vault::name(FOLDER, &[number]), &copy).await.unwrap();
+            }
+            let (time, history) = (WallTime(150_000), MapCopy::history(&vault).await.unwrap());
+            let is_offered = history.epochs.iter().any(|epoch| epoch.span.contains(&time));
+            (MapCopy::is_saved_for(&vault, time).await.unwrap(), is_offered)
+        })
+    }
+
+    #[test]
+    fn a_backup_that_was_begun_by_clocks_that_were_ahead_promises_only_what_it_offers() {
+        assert_eq!(promised_and_offered(&[(0, 10, 20), (1, 100, 200)]), (true, true));
+        let (is_promised, is_offered) = promised_and_offered(&[(0, 3610, 3620), (1, 100, 200)]);
+        assert_eq!(is_promised, is_offered);
+    }
+
+    /// An open bug: see `journal/bug-new-wait-between-two-maps.md`. The second copy is lost, so the
+    /// third begins an epoch.
+    #[test]
+    #[should_panic = "the true moment is refused"]
+    fn an_epoch_that_was_begun_by_clocks_that_were_ahead_has_the_moments_after_their_correction() {
+        let (_, is_offered) = promised_and_offered(&[(0, 10, 20), (2, 3630, 3640), (3, 100, 200)]);
+        assert!(is_offered, "the true moment is refused");
     }
 }

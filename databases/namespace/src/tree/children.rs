@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use stratum_stack::{Direction, Fault, Read, ReadAhead, Txn};
 
-use super::{Key, Node, damaged, key, range_of, text};
+use super::{Key, Node, damaged, key, range_of_key, text};
 use crate::model::path;
 
 /// Single rows come from the cache, and a range must open every file.
@@ -56,7 +56,7 @@ pub fn read_ahead_for_removals<'a>(ahead: &ReadAhead, parents: impl Iterator<Ite
         *left = left.checked_sub(1)?;
         Some((parent, slot_key(parent, *left)))
     }));
-    ahead.read_further(last_slots.iter().map(|(_, slot)| range_of(slot)).collect());
+    ahead.read_further(last_slots.iter().map(|(_, slot)| range_of_key(slot)).collect());
     let moved = last_slots.iter().filter_map(|(parent, slot)| {
         let name = ahead.peek(slot).filter(|name| name.len() <= NAME_BYTES_READ_AHEAD_MAX)?;
         Some(Node::range_of_row(&path::join(parent, str::from_utf8(&name).ok()?)))

@@ -38,7 +38,7 @@ fn key(parts: &[&[u8]]) -> Key {
 }
 
 /// A range that has only this key.
-fn range_of(key: &[u8]) -> (Vec<u8>, Vec<u8>) {
+fn range_of_key(key: &[u8]) -> (Vec<u8>, Vec<u8>) {
     (key.to_vec(), [key, &[0]].concat())
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, ReadAhead, Txn, WallTime};
 use stratum_types::wire;
 
-use super::{Key, damaged, key, range_of, text};
+use super::{Key, damaged, key, range_of_key, text};
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Checked, Code, Data, SessionId, Stat, Zxid, path};
 
@@ -70,7 +70,7 @@ impl Node {
 
     /// A range that has only the row which [`load`](Self::load) reads.
     pub fn range_of_row(path: &str) -> (Vec<u8>, Vec<u8>) {
-        range_of(&node_key(path))
+        range_of_key(&node_key(path))
     }
 
     /// Whether it exists, and its row has been read ahead.

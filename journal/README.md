@@ -93,9 +93,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
-- [The suspicions of the last round](suspicions.md), and [its last search above the log](last-search-above-the-log.md)
-- [The last search of operations, on real processes](last-search-of-operations.md), and [two stalls that the searches saw](two-stalls.md)
 - [The suspicions of the last round](suspicions.md), [its last search above the log](last-search-above-the-log.md), and [a second one](second-search-above-the-log.md)
+- [The last search of operations, on real processes](last-search-of-operations.md), and [two stalls that the searches saw](two-stalls.md)
+- [Five failures on an overloaded machine](five-failures-under-overload.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
@@ -106,7 +106,6 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The customer's `skips` has a race, and `skipped_command` replaces it](replaced-skips-check.md)
 - [The simulation planted a stray row in a store that could take none](replaced-stray-row-on-a-failing-disk.md)
 - [The simulation `wide` took a rightly refused snapshot for a failed one](replaced-check-of-wide.md)
-- [Five failures on an overloaded machine](five-failures-under-overload.md)
 - [The simulator's changes from 0554a2cf to 6a16fc57 left its checks as strict](simulator-changes-checked.md)
 - [The audit's wait for a change of a table: c05258fb is as strict](replaced-wait-in-the-audit.md)
 - [The full disk of a test was not full](replaced-full-disk-that-was-not-full.md)
@@ -281,8 +280,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` left out the entries of a log whose move no node had saved](bug-new-recover-loses-a-moved-log.md)
 - [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
 - [`recover` left out a child whose elder was lost](bug-new-recover-loses-a-younger-child.md)
-- [A lost child came back empty, though its parent's store had its rows](bug-new-lost-child-came-back-empty.md)
-- [`recover` leaves out trimmed entries that a running node still holds](bug-new-recover-skips-trimmed-entries.md)
+- [A lost child came back empty, though its parent's store had its rows (partly open)](bug-new-lost-child-came-back-empty.md)
+- [`recover` leaves out trimmed entries that a running node still holds (open)](bug-new-recover-skips-trimmed-entries.md)
 - [`recover` did not end beside an adopted store and an unfinished split](bug-new-recover-stuck-at-a-fork.md)
 - [`recover` failed if a split was only planned](bug-new-recover-misses-a-planned-child.md)
 - [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)

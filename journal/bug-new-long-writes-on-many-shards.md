@@ -50,7 +50,7 @@ They help, and do not mend it: the script still failed in three runs of six, sin
 the store into a rest of up to 1.5 s, during which other costly commands run out of time, and no session was left to test that. Whoever goes on should begin with
 the first change. To end the wait, the nodes must agree on turns across shards, or a long write must be stored in steps.
 
-In the last session, [a writer was paced by the drain](bug-new-small-rows-outran-the-drain.md). That made no clear difference here: on four cores the script failed in five runs of six, with it and without.
+Later [a writer was paced by the drain](bug-new-small-rows-outran-the-drain.md). That made no clear difference here: on four cores the script failed in five runs of six, with it and without.
 
 ## Attacked
 **Broken, and mended: [the flood won nearly every turn](bug-new-costly-turns-starved-others.md).** Single writes to the flood's own shards still took up to 3 s, as that entry says.

@@ -11,7 +11,7 @@ awaits a fourth, as [the guarantees](../docs/guarantees.md#5-without-a-majority-
 for long. It does not reckon with the replacement.
 
 ## What was tried
-No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up in the round's last session. The simulation was not changed either.
+No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up too late in the round for one. The simulation was not changed either.
 
 ## Test
 `a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back` is expected to fail. It first ran that seed, which any change of timing could have taken elsewhere.

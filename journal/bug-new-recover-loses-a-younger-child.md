@@ -26,7 +26,7 @@ The new child has another ID than the lost one. A new order between nodes, which
 A `recover` that is cut short just then may leave a store that no shard uses.
 
 ## Attacked
-The first fix was, in the last session: the second fault above was found by reading, and then run.
+The first fix was: the second fault above was found by reading, and then run.
 
 The final fix was run in the simulator, and held on 120 seeds: random trees of two to five splits, each child lost or not, the parent old or empty, with or without an earlier recovery,
 up to two `recover`s cut short, and sometimes a second disaster. Every row of a surviving child was there, and every old row of a lost child that has no surviving ancestor.

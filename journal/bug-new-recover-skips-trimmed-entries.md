@@ -1,4 +1,4 @@
-# `recover` leaves out trimmed entries that a running node still holds
+# `recover` leaves out trimmed entries that a running node still holds (open)
 
 ## How it showed
 In [random scenes that wipe whole disks](attacking-the-meta-store.md#what-recover-lost). Two servers die with entries in their logs that they have not flushed. The other three flush those and

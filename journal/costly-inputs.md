@@ -75,7 +75,7 @@ The referee's `many-clients.json` passed its promises, on a machine too busy for
 
 ## The last search
 
-In the last session a helper scaled up what is in no budget or share. One node had TLS, four cores that it shared with the client, and its data in memory.
+Late in the round a helper scaled up what is in no budget or share. One node had TLS, four cores that it shared with the client, and its data in memory.
 The bystander wrote ten times a second to each database. Each is one run, unless its own file has more.
 
 | the client | the node's peak | the bystander waited |

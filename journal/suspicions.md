@@ -55,8 +55,8 @@ Each entry of [the list](../docs/guarantees.md#known-limits), judged by reading.
 | entries | what they are |
 | --- | --- |
 | The first node of a grown cluster on a wrong folder | **A bug** that loses data, with a [known issue](../README.md#known-issues): `grown_first_node_loses_its_whole_machine`. |
-| An old MetaStore can serve again | **A bug** that loses data, with three known issues and tests for each. |
-| One recovery can undo a later one; `recover` does not compare sound stores; seeks among long keys | **Bugs** that were listed later, each with a known issue. |
+| An old MetaStore can serve again | **A bug** that loses data, with five known issues and tests for each. |
+| One recovery can undo a later one, or the old store if it is cut short; `recover` loses more than it must, or leaves a child empty; a backup that was begun by wrong clocks; a copy short in an upgrade; seeks among long keys | **Bugs** that were listed later, each with a known issue. |
 | A replica stops when its store cannot be flushed | **A bug** where that takes a shard's reads down, with a known issue: `all_disks_full_no_reads`. |
 | Floods to many logs or shards hold others up | **A bug** where that lasts seconds, with a known issue: `long_writes_to_many_shards`. What is left of [the floods to bare logs](bug-new-floods-to-many-logs.md) is under a second, and has none. |
 | A paused node is noticed later in an overload; a table client turns slowly | By design: [the price](bug-d1-collapse-after-a-cut.md) of an overload that ends. That [a few slow peers](bug-new-few-slow-peers-pass-for-an-overload.md) passed for one was not, and is mended. |
@@ -82,20 +82,55 @@ No fix was tried: each is the price of avoiding a wrong answer or a worse stall,
 | `GetBounds` needs the MetaStore ([B7](bug-b7-stale-bounds.md#cost)) | F3 |
 | Full disks refuse a delete under a new lock ([C7](bug-c7-fences-fill-disks.md#cost)) | F10 |
 
-[a MetaStore disk that goes back while another lowers its floor](bug-a6-metastore-majority-went-back.md#one-goes-back-while-another-is-rejoining), and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
 These still have no such test: the minute that a thousand nodes on one machine take to get over a flood, a store that takes over an hour to copy,
+and the waits of [promise 5](../docs/guarantees.md#5-without-a-majority-writes-are-refused-and-nothing-acknowledged-is-lost) for a fourth node after a reboot or beside a leader of e51ed8b.
 
-## Admitted in the last session, with no test
-The files of that session's fixes admit these. None has a test that is expected to fail. Only those marked *seen* were ever run into.
+## Admitted, with no test
+The files of the fixes after 0554a2cf admit these. None has a test that is expected to fail. Only those marked *seen* were ever run into.
 
 **They could lose data, or give a wrong answer**
 
 | what | it takes |
 | --- | --- |
-| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | A shard went back and was trimmed at the archive's very end, with the checksum layer off in both histories. And a replica of the lost one returns among new replicas or those of e51ed8b, or before the others have opened their stores, or three return. |
+| [The MetaStore loses a write](bug-a6-metastore-majority-went-back.md#one-goes-back-while-another-is-rejoining) | One member goes back and rejoins within the one round in which another lowers its floor. |
 | [Former members elect an old log](bug-new-former-members-elected-an-old-log.md#what-is-left) | They run an older build. |
+| [An old core goes on](bug-new-old-core-on-a-running-machine.md#what-is-left) with no reboot | Its last member ran an older build. |
+| [A member of a lost history does not stop](bug-new-member-of-a-lost-history.md#what-is-left) | More rollbacks than are tolerated. And it has no snapshot of that history, or the leader's has passed it, or one member led both histories in one term. |
+| [`recover` has its old faults](bug-new-recover-beside-an-earlier-build.md#what-is-left) | It is given to a node of an earlier build. |
+| [A third recovery goes on from a store of the first](bug-new-third-recovery-chose-the-first.md#what-is-left), in silence | A second recovery that knew nothing of the first. And no sound store of the second runs, or the first's clocks were ahead and the second's stores are behind the trim point. |
+| [A third recovery passes over the second's store](bug-new-third-recovery-chose-the-first.md#what-is-left), with a caveat | Such a second recovery, the first's map, and clocks that were ahead. |
+| [Two recoveries give out the same IDs](bug-new-two-recoveries-one-id.md#what-is-left) | Such a second recovery. And a chance of 2 in 100,000 for a hundred shards in each, or an older build. |
+| [`recover` believes the time of a store that was given up](bug-new-recover-loses-a-moved-log.md#attacked) | Such a second recovery, which gave out the same positions. And the record before the store's position is gone, or has no time. |
+| [`recover` goes on from a store with wrong rows](bug-new-recover-passed-over-a-silent-store.md#what-is-left) | Nothing has noticed them, and the store is alone at its position, or it or its rivals are behind the trim point. |
+| [`recover` takes a damaged store for sound](bug-new-recover-missed-a-restart.md#what-is-left) | It is tried again, and then starts over once more within a round trip. |
+| [`recover` takes a node that holds entries for a blank one](bug-new-recover-took-a-starting-node-for-empty.md#attacked) | Its start ends within one round trip of the search, or during the search while its log's disk has failed. |
+| [`recover` leaves out what only an absent node holds](bug-new-recover-took-a-starting-node-for-empty.md#what-is-left), with a caveat | It is down or still starting during the search, while most of the log's servers run. |
+| [A damaged store's later entries are given up](bug-new-recover-chose-an-emptied-node.md#what-is-left) (*seen*) | It is further than a log that was never trimmed. `recover` names it, and cannot go on from it. |
+| [A lost child comes back empty](bug-new-lost-child-came-back-empty.md#what-is-left), with a caveat | It has split too (*seen*), or a second child is lost, or a move or another split is under way. The known issue's row names these, and its test has none. |
+| [A lost child of a surviving child comes back empty](bug-new-recover-loses-a-younger-child.md#attacked) (*seen*) | Only the first parent's old store has its rows. |
+| [`recover` left out two writes that two logs had](attacking-the-meta-store.md#what-recover-lost) (*seen*, on 1 of 500 seeds) | Not settled. Those copies were probably tries at the wrong half of a split. |
+| [A restore mixes two histories](bug-new-note-of-a-lost-history.md#what-is-left) | A shard went back and was trimmed at the archive's very end, with the checksum layer off in both histories. And a replica of the lost one returns among new replicas or those of e51ed8b, or before the others have opened their stores, or three return. |
+| [A restore lacks writes from before its moment](bug-new-shipment-by-a-wrong-clock.md#attacked) | A shipment by clocks that were ahead. And the error is under a minute, or no later shipment has shown it, or an older build restores. |
 
-**They cost time**
+**They cost time, room, or moments of a backup**
 
 | what | it takes |
 | --- | --- |
+| [A split never ends](bug-new-split-during-recovery.md#what-is-left) | Thousands of attempts at `recover`, or five rebuildings of the MetaStore, before the shard has forked. Or an earlier build has stranded it. |
+| [`recover` finds no MetaStore](bug-new-recover-on-a-node-that-knew-nobody.md#what-is-left) | It is given to an empty node that was no member, and whose seeds are empty too. |
+| [`recover` fails](attacking-the-meta-store.md#what-recover-lost) (*seen*) | Six or more of seven disks are wiped. Or a store is still open, and then a repeat succeeds. |
+| [`recover` blames a full disk that has room again](attacking-ordinary-recoveries.md#after-the-mends) | That replica's next copy is slow. Only the words are wrong. |
+| [A node raises its alarm during a recovery](bug-new-recover-counted-a-lost-server.md#attacked) (*seen*, on 4 of 560 seeds) | In the two that were read, a local log, of which that node knew more entries than the seal kept. |
+| [An idle shard's backup gets a hole](bug-new-note-of-a-lost-history.md#where-nothing-told-the-histories-apart) | Too few replicas have the note, as when two are down and a third has just lost its disk, or when [too few newcomers get an answer](bug-new-backup-hole-after-a-move.md#cost). |
+| [A backup's last idle moments are refused](bug-new-late-writes-to-the-archive.md#the-head) | A former leader's write lands late, and an older build ships or restores. |
+| [A copy of the head stays in the archive](bug-new-late-writes-to-the-archive.md#attacked) | Its write failed, and landed all the same. It goes when a snapshot first expires. |
+| [Small commands among long keys are slow](bug-new-long-keys-after-an-upgrade.md#what-is-left) (*seen*) | A store of e51ed8b that is not rewritten yet. It is not rewritten if its index fits in the cache but not beside others, nor before a restart if it came as a snapshot. |
+| [Many small Txns halt the home shard for tens of seconds](bug-new-ranges-among-long-keys.md#what-is-left) | About eight times as many long keys as the known issue's script writes. |
+| [Some rows of a multi are not read ahead](bug-new-ranges-among-long-keys.md#what-is-left) | Many long paths. And large nodes, a parent with a long ACL, TTL nodes or sequential ones. |
+| [A connection hangs with its node's disk](bug-new-table-read-hung.md#what-is-left) | The disk begins to hang just as a warmed row has left the caches. Or the task that settles datasets reads from it (*seen*). |
+| [A replica stops for a whole drain](bug-new-small-rows-outran-the-drain.md#what-is-left) (*seen*) | Its disk stalls for many seconds. The others go on. |
+| [A shard on etcd takes seconds for each write](five-failures-under-overload.md) (*seen*) | Each of etcd's syncs takes 50 ms more. |
+| [New calls wait behind replies that nobody awaits](bug-new-replies-that-nobody-awaited.md#what-is-left) | A program of your own uses `Pipeline`, gives up on calls, and keeps its stream. |
+
+Four slow spells were put down to a starved machine, and that was not shown: [two failed checks](five-failures-under-overload.md), [a stall in an upgrade with TLS](two-stalls.md#an-upgrade-with-tls), and
+[a status that missed nodes](last-search-of-operations.md#run).

@@ -41,3 +41,15 @@ The parent then keeps those rows on disk until it next splits, but no command re
 `recover_forks_no_lost_child_over_a_grandchild_that_is_left` shows that the fix does not pass over a grandchild's store.
 
 `recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent` is expected to fail. It first demands the line that begins with `!`.
+
+## Attacked
+By a helper who wrote none of it, with and without the fix on the same seeds. No scene lost a row with the fix that it kept without.
+- **404 random scenes** had up to three splits, children that moved or had three replicas, and nodes that were late or lost only a store. In 150 of them `recover` was cut short, or a node with the child's store returned,
+  just after the parent's stores were compared. The fix kept more rows in 119, and the same rows in the rest. No parent stayed down once the nodes that `recover` named were started.
+- **About 200 ordinary disasters** around a split lost as many writes either way. In about 70 seeds of [the scenes that wipe disks](attacking-the-meta-store.md#what-recover-lost) the fix lost no more, but only one of them split a child off again.
+  In one other, the two runs' timing parted, and with the fix a later `recover` failed three times to rebuild the MetaStore. That step comes before this code, and the failure was not traced.
+- **Ten real nodes, with a backup running.** The fix kept 20 of 20 old rows, and the build before it kept 7. Five moments from before and after were restored with the right rows. Two from within the outage were refused, as without the fix.
+
+**The fix does not help while a replica of the parent stays down, if there is a spare node.** `recover` gives that replica up, the controller begins to move the shard, and a moving shard is not split again.
+So the child comes back empty as before, with the line that begins with `!`. If the move begins a moment later, `recover` first fails with "has just changed; repeat this command", and has trimmed the child's log by then.
+Start all of the shard's nodes first, if only empty. `recover_forks_a_lost_child_again_while_a_replica_stays_down` is expected to fail, and does on eight seeds of eight. No mend was tried.

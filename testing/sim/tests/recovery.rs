@@ -170,6 +170,15 @@ fn recover_takes_a_lost_childs_rows_from_an_older_store_of_its_parent() {
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
 
+/// The same bug, where `recover` itself brings on a move.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_forks_a_lost_child_again_while_a_replica_stays_down() {
+    use stratum_sim::stack::recovery::recover_forks_a_lost_child_again_while_a_replica_stays_down as story;
+    let report = runner::run(story, 0..8, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
 /// An open bug: see `journal/bug-new-recover-skips-trimmed-entries.md`.
 #[test]
 #[should_panic = "failed: of p"]

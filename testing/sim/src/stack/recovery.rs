@@ -2781,6 +2781,30 @@ pub fn recover_forks_a_lost_child_again_at_a_second_try(sim: &Sim) -> Result<(),
     })
 }
 
+/// Two replicas miss a split, and the other three lose their disks. One of those stays down, so
+/// `recover` gives it up, and the controller begins to replace it.
+pub fn recover_forks_a_lost_child_again_while_a_replica_stays_down(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let machines = SECOND_FIVE.map(|node| scene.cluster.machine(node));
+        let disks = [0, 1].map(|at| machines[at].copy_disk());
+        let node = scene.node(MEMBERS[0]);
+        node.split_shard(SHARD).await.expect("nothing has failed");
+        sim.sleep(ms(12_000)).await;
+        machines[2..].iter().for_each(|it| it.wipe());
+        (0..2).for_each(|at| machines[at].restore_disk(&disks[at]));
+        scene.kill(SECOND_FIVE[4]);
+        sim.sleep(ms(5000)).await;
+        if let Err(why) = node.recover().await {
+            assert!(why.to_string().contains("repeat this command"), "{why}");
+            node.recover().await.expect("most of its nodes run");
+        }
+        scene.assert_rows_of(partitions().collect()).await;
+    })
+}
+
 /// The lost child has split too, unknown to the map. One store of that grandchild is left.
 pub fn recover_forks_no_lost_child_over_a_grandchild_that_is_left(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {

@@ -96,6 +96,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The suspicions of the last round](suspicions.md), [its last search above the log](last-search-above-the-log.md), and [a second one](second-search-above-the-log.md)
 - [The last search of operations, on real processes](last-search-of-operations.md), and [two stalls that the searches saw](two-stalls.md)
 - [Five failures on an overloaded machine](five-failures-under-overload.md)
+- [The simulator takes an isolated thread on a hung disk for a task (open, in the harness)](isolated-work-on-a-hung-disk.md)
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)
@@ -319,6 +320,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The control thread read rows after a skip](bug-new-skip-read-on-control-thread.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [A move that was stuck for an hour shunned sound spares](bug-new-stuck-move-shuns-spares.md)
+- [A move made a replica fetch its snapshot twice (open)](bug-new-move-wastes-a-snapshot.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [One client's timers make another's late (open)](bug-new-timers-share-one-queue.md)
 - [One writer of small rows stopped its shard for seconds](bug-new-small-rows-outran-the-drain.md)

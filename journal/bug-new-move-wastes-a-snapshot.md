@@ -1,0 +1,26 @@
+# A move made a replica fetch its snapshot twice (open)
+
+## How it showed
+`stratum-sim upkeep`, on seeds 97000752 and 97001560, of 2,000 new ones. 55 s after the faults had ended, a node that had come back on an empty disk was still waiting for a snapshot.
+Both fail on 6a16fc57 too. No answer was wrong, and the shard had a majority throughout.
+
+## Cause
+A move waits for its newcomers and for a majority. It does not wait for an old replica that is fetching a snapshot, and a transfer that breaks off starts again from nothing.
+Both seeds copy at 20 KB a second, so one copy fits in the time, and two do not. At the default rate, such a copy is one of 5 to 7 GB.
+
+| seed | what happened |
+| --- | --- |
+| 97000752 | The receiver was moved away. n4 came back at 254.6 s, during the repair that replaced it, and began a copy of 33 s. The repair ended at 280.4 s, and took the shard from n4. 13 ms later the controller gave it back, for balance, and n4 began again. |
+| 97001560 | The donor was moved away. n8 began a copy of 23 s from n7 at 183.5 s. A move took the shard from n7 at 205.8 s, when nearly all was copied. n8 went on asking n7 for 10 s, which is its patience, and began again from n10 at 216.3 s. |
+
+Neither waits for good. A build that went on watching after the limit saw every node healthy 4.2 s and 0.9 s later.
+
+## What would mend it
+None of this was tried, since the seeds came up after the last check had begun. None of it changes a protocol.
+- A receiver gives up at once on a donor that is no longer a replica: see `ask`, in `replica/services/src/snapshot/receiver.rs`. That saves the 10 s, which is more than the second seed lacks, but not the copy.
+- A receiver tries last those donors that a move is about to drop. That saves the copy, unless the move begins later.
+- The first seed is harder. The controller could call off a repair whose lost node is back and fetching, but that node may be further from ready than its replacement.
+
+## Test
+`a_replica_that_is_moved_away_and_straight_back_is_healthy_in_time` and `a_replica_whose_donor_is_moved_away_is_healthy_in_time` run the two seeds, and are expected to fail.
+A change of timing may take either seed elsewhere, so a test that begins to pass does not show a mend. The simulation was not changed: its other wait, `expect_whole`, excuses no copy in vain either.

@@ -95,7 +95,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Bytes in flight](bytes-in-flight.md)
 - [The suspicions of the last round](suspicions.md), [its last search above the log](last-search-above-the-log.md), and [a second one](second-search-above-the-log.md)
 - [The last search of operations, on real processes](last-search-of-operations.md), and [two stalls that the searches saw](two-stalls.md)
-- [Five failures on an overloaded machine](five-failures-under-overload.md)
+- [Five failures on an overloaded machine](five-failures-under-overload.md), and a sixth
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)

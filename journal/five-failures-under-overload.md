@@ -36,3 +36,11 @@ That the machine was why is still inferred.
 ## `power_in_bulk`: not reproduced
 n1 was still catching up 40 s after the faults. It was not stuck: it answered reads in the last 10 s, about 2 s late. The load had gone on at 700 to 2,500 writes a second, and all five replicas fell behind and asked for slack.
 That fits [what is left of a known bug](bug-d2-catch-up-at-saturation.md), since slack counts bytes and not work. It was not shown that this was the cause, nor that n1 would have caught up.
+
+## A sixth, in a later run: `hang-fill`, not reproduced
+[The check at b0fe8a2](../docs/promises.md#a-run-at-b0fe8a2-had-one-new-failure) had 14 cores, at a load average of about 177. The audit's `hang-fill` failed its check `serves`: no ZooKeeper write was answered in one spell of 3 s.
+That was 9 s after n2's disk hung. The seal was long done, and the spell before it had passed. Writes took 1.1 to 1.5 s, and the audit's ZooKeeper client hangs up after 1 s, as in `cuts`.
+The spell served 1,484 table writes, 28 etcd writes and all three kinds of read. No answer was wrong.
+
+**That the overload made the writes slow is inferred, and was not shown.** Their median was 0.7 s in the spell before, too.
+To compare, the scenario was run once more on that build and once on 6a16fc57, side by side. Both passed, with medians of 0.10 to 0.17 s and of 0.06 to 0.18 s. The failure stands, and no code and no check was changed for it.

@@ -97,6 +97,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The last search of operations, on real processes](last-search-of-operations.md), and [two stalls that the searches saw](two-stalls.md)
 - [Five failures on an overloaded machine](five-failures-under-overload.md)
 - [The simulator takes an isolated thread on a hung disk for a task (open, in the harness)](isolated-work-on-a-hung-disk.md)
+- [Five failures on an overloaded machine](five-failures-under-overload.md), and a sixth
 
 **Checks that were replaced in the last round**
 - [The customer's `divergence` can no longer set its scene, and `flipped_bit` replaces it](replaced-divergence-check.md)

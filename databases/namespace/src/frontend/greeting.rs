@@ -132,9 +132,9 @@ impl Frontend {
 
         let credentials = credentials_of(&address);
         let client = Client { epoch, address, timeout, renewed };
-        let mailbox = self.hub.attach(client, socket.account())?;
+        let attached = self.hub.attach(client, socket.account())?;
         Welcome { session: epoch.session, password, timeout }.answer(&hello, socket.output());
-        Ok(Connection::new(self, pinned, socket, mailbox, epoch, credentials))
+        Ok(Connection::new(self, pinned, socket, attached, epoch, credentials))
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.

@@ -13,6 +13,7 @@ mod greeting;
 mod hangup;
 mod hub;
 mod isolation_check;
+mod listings;
 mod mailbox;
 mod missed;
 mod outlines;
@@ -26,7 +27,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join3};
 use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::serve_tcp;
-use stratum_host::{Gauge, Host, Metrics};
+use stratum_host::{Gauge, Host, Metrics, Turns};
 use stratum_layers::liveness::Liveness;
 use stratum_serving::{Pinned, Served};
 use stratum_stack::{Database, Handle};
@@ -41,6 +42,11 @@ use crate::model::SessionId;
 
 /// Rights are to the namespace as a whole. Within it, ACLs decide.
 const WHOLE: Resource = Resource::all_of(Namespace::NAME);
+
+/// So many connections may stand in line for a thread in order to send a large reply. The rest of a
+/// herd waits aside, so that small calls need not wait behind it.
+const LARGE_REPLIES_MAX: usize = 16;
+const ONE_CLIENT_LARGE_REPLIES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -88,6 +94,7 @@ pub async fn serve(
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         outlines: SharedOutlines::default(),
+        large_replies: Turns::new(LARGE_REPLIES_MAX, ONE_CLIENT_LARGE_REPLIES_MAX),
         traffic: Traffic::new(metrics_of(&handle)),
         pinned,
         handle,
@@ -116,6 +123,7 @@ struct Frontend {
     liveness: Arc<Liveness>,
     hub: Hub,
     outlines: SharedOutlines,
+    large_replies: Turns,
     traffic: Traffic,
     settings: Settings,
 }

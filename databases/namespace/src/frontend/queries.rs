@@ -2,17 +2,23 @@
 
 use stratum_stack::{Abort, View};
 
+use super::listings::Listings;
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::path::ROOT;
 use crate::model::{Checked, Code, SessionId};
 use crate::protocol::Query;
-use crate::protocol::reply::{Found, Names};
+use crate::protocol::reply::Found;
 use crate::tree::{Node, Totals, children, ephemerals};
+
+/// A small multiRead may ask for the same large node again and again. Its reply is encoded in one
+/// go.
+const MULTI_BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Reader<'a> {
     pub view: &'a View,
     pub session: SessionId,
     pub who: &'a Credentials,
+    pub listings: &'a Listings,
 }
 
 impl Reader<'_> {
@@ -38,8 +44,7 @@ impl Reader<'_> {
             }
             Query::Children { path, with_stat } => {
                 let node = self.open(path)?;
-                let mut names = Names::expecting(node.child_count());
-                children::visit_names(view, path, &node, |name| names.push(name))?;
+                let names = self.listings.list(view, path, &node)?;
                 Found::Children(names, with_stat.then(|| node.stat()))
             }
             Query::Descendants(path) => Found::Number(self.count_descendants(path)? as i32),
@@ -47,7 +52,9 @@ impl Reader<'_> {
                 let prefix = if matches!(prefix.trim(), "" | ROOT) { "" } else { prefix };
                 Found::Paths(ephemerals::list(view, self.session, prefix)?)
             }
-            Query::Multi(parts) => Found::Multi(self.answer_each(parts)?),
+            Query::Multi(parts) => Some(Found::Multi(self.answer_each(parts)?))
+                .filter(|found| weight(found) <= MULTI_BYTES_MAX)
+                .ok_or(Code::MarshallingError)?,
             Query::Sync(path) => Found::Path(path.clone()),
             Query::WhoAmI => Found::Users(self.who.users()),
         })

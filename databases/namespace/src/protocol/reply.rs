@@ -1,5 +1,7 @@
 //! What clients are told.
 
+use std::sync::Arc;
+
 use super::Shape;
 use super::jute::{Encode, frame};
 use super::opcode::*;
@@ -28,22 +30,25 @@ pub enum Found {
     Multi(Vec<Result<Found, Code>>),
 }
 
-/// A list that is encoded as it grows.
-#[derive(Debug)]
+/// An encoded list. Clones share it.
+#[derive(Clone, Debug)]
 pub struct Names {
     count: i32,
-    encoded: Vec<u8>,
+    encoded: Arc<[u8]>,
 }
 
 impl Names {
-    /// With room for so many short ones, up to a point.
-    pub fn expecting(count: u32) -> Self {
-        Self { count: 0, encoded: Vec::with_capacity(16 * count.min(64) as usize) }
-    }
-
-    pub fn push(&mut self, name: &[u8]) {
-        self.count += 1;
-        name.encode(&mut self.encoded);
+    /// Those that `visit` passes to its argument, which are `expected` to be so many.
+    pub fn gather<E>(
+        expected: u32,
+        visit: impl FnOnce(&mut dyn FnMut(&[u8])) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let (mut count, mut encoded) = (0, Vec::with_capacity(16 * expected.min(64) as usize));
+        visit(&mut |name| {
+            count += 1;
+            name.encode(&mut encoded);
+        })?;
+        Ok(Self { count, encoded: encoded.into() })
     }
 
     pub fn bytes(&self) -> usize {

@@ -14,7 +14,7 @@ mod watching;
 mod writes;
 
 use std::convert::Infallible;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
 use stratum_frontend::{COPIES, Frame, FramedSocket};
@@ -28,6 +28,8 @@ use self::parked::ParkedReads;
 use self::reads::SlowRead;
 use self::writes::Writes;
 use super::hangup::Hangup;
+use super::hub::Attached;
+use super::listings::Listings;
 use super::mailbox::Mailbox;
 use super::{Frontend, WHOLE};
 use crate::Namespace;
@@ -46,6 +48,7 @@ pub(super) struct Connection<'a> {
     pinned: Pinned<Namespace>,
     socket: &'a mut FramedSocket,
     mailbox: Mailbox,
+    listings: Arc<Listings>,
     epoch: ConnectionEpoch,
     credentials: Credentials,
     sasl: sasl::Sasl,
@@ -89,7 +92,7 @@ impl<'a> Connection<'a> {
         frontend: &'a Frontend,
         pinned: Pinned<Namespace>,
         socket: &'a mut FramedSocket,
-        mailbox: Mailbox,
+        Attached { mailbox, listings }: Attached,
         epoch: ConnectionEpoch,
         credentials: Credentials,
     ) -> Self {
@@ -98,6 +101,7 @@ impl<'a> Connection<'a> {
             pinned,
             socket,
             mailbox,
+            listings,
             epoch,
             credentials,
             sasl: Default::default(),

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use stratum_stack::Abort;
 
 use super::Connection;
-use super::reads::{Disk, answer};
+use super::reads::Disk;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{CLAIM_BYTES, Claim, Difference, Hub, Moment};
 use crate::frontend::queries::weight;
@@ -96,11 +96,10 @@ impl Connection<'_> {
         if self.writes.are_large() || !self.socket.has_room() {
             return Ok(false);
         }
-        let (hub, session) = (&self.frontend.hub, self.epoch.session);
+        let hub = &self.frontend.hub;
         let (Moment { view, zxid }, claim) = hub.claim(path)?;
         let credentials = self.credentials.clone();
-        let answer = match Disk::Avoided.read(&view, |it| answer(it, session, &credentials, query))
-        {
+        let answer = match Disk::Avoided.read(&view, |it| self.answer(it, query)) {
             Ok(Ok(found)) => Some(Ok(found)),
             Ok(Err(Abort::Rejected(Code::NoNode))) => Some(Err(Code::NoNode)),
             _ => None,

@@ -1,5 +1,6 @@
 //! Reads, and the watches that come with them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_access::SMALL_BYTES_MAX;
@@ -8,6 +9,7 @@ use stratum_stack::{Abort, BriefReader, FailureKind, HeldView, Slow, View};
 use super::{Connection, Deferred};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Mode, Moment};
+use crate::frontend::listings::Listings;
 use crate::frontend::queries::{Reader, weight};
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::{Checked, Code, SessionId, Zxid};
@@ -17,9 +19,6 @@ use crate::tree::Node;
 
 /// What a read that is not brief is taken to answer, until that is known.
 const LONG_READ_BYTES: usize = 512 << 10;
-/// A small multiRead may ask for the same large node again and again. Its reply is encoded in one
-/// go.
-const MULTI_BYTES_MAX: usize = 16 << 20;
 const READ_WAIT_MAX: Duration = Duration::from_secs(60);
 /// About as many cache misses as a core can have under way.
 const PREFETCHED_MAX: u64 = 16;
@@ -40,12 +39,14 @@ pub(super) struct SlowRead {
 struct Question {
     session: SessionId,
     who: Credentials,
+    listings: Arc<Listings>,
     query: Query<'static>,
 }
 
 impl Question {
     fn answer(&self, view: &View) -> Checked<Found> {
-        answer(view, self.session, &self.who, &self.query)
+        let Self { session, who, listings, query } = self;
+        Reader { view, session: *session, who, listings }.answer(query)
     }
 }
 
@@ -175,9 +176,14 @@ impl Connection<'_> {
         }
     }
 
+    pub(super) fn answer(&self, view: &View, query: &Query) -> Checked<Found> {
+        let (who, listings) = (&self.credentials, &*self.listings);
+        Reader { view, session: self.epoch.session, who, listings }.answer(query)
+    }
+
     /// Answers from the newest moment, if that is quick. A watch is set unless the read is cold.
     fn look(&self, query: &Query, watch: bool, disk: Disk) -> Result<(Moment, Looked), Hangup> {
-        let read = |view: &View| answer(view, self.epoch.session, &self.credentials, query);
+        let read = |view: &View| self.answer(view, query);
         if !watch {
             let moment = self.frontend.hub.moment()?;
             let answer = disk.read(&moment.view, read);
@@ -231,7 +237,8 @@ impl Connection<'_> {
     }
 
     fn question(&self, query: Query<'static>) -> Question {
-        Question { session: self.epoch.session, who: self.credentials.clone(), query }
+        let (who, listings) = (self.credentials.clone(), self.listings.clone());
+        Question { session: self.epoch.session, who, listings, query }
     }
 
     pub(super) async fn warm(
@@ -257,10 +264,25 @@ impl Connection<'_> {
         query: Query<'static>,
         expected_bytes: usize,
     ) -> Result<Checked<Found>, Hangup> {
-        let pinned = self.pinned.clone();
+        let (pinned, listings) = (self.pinned.clone(), self.listings.clone());
         self.meanwhile(pinned.pace_answer(expected_bytes)).await?;
+        let mut scan = None;
+        if let Query::Children { path, .. } = &query
+            && let Some(node) = node_in_memory(&view, path)
+        {
+            let host = self.frontend.host();
+            scan = self.meanwhile(listings.await_or_begin_scan(host, path, node)).await?;
+        }
+        if scan.is_none() {
+            let (turns, payer) = (&self.frontend.large_replies, self.socket.account().payer());
+            let _turn = self.meanwhile(turns.take(payer)).await?;
+            self.meanwhile(stratum_host::yield_now()).await?;
+        }
         let question = self.question(query);
         let answer = self.query(view, move |view| question.answer(view), bytes_of).await?;
+        if let (Some(scan), Some(Ok(Found::Children(names, _)))) = (scan, &answer) {
+            scan.share(names);
+        }
         Ok(answer.unwrap_or(Err(Code::MarshallingError.into())))
     }
 
@@ -282,20 +304,10 @@ impl Connection<'_> {
     }
 }
 
-fn bytes_of(answer: &Checked<Found>) -> usize {
-    answer.as_ref().map_or(0, weight)
+fn node_in_memory(view: &HeldView, path: &str) -> Option<Node> {
+    Disk::Avoided.read(&view.view().ok()?, |view| Node::load(view, path)).ok()?.ok()?
 }
 
-pub(super) fn answer(
-    view: &View,
-    session: SessionId,
-    who: &Credentials,
-    query: &Query,
-) -> Checked<Found> {
-    match (Reader { view, session, who }).answer(query)? {
-        found @ Found::Multi(_) if weight(&found) > MULTI_BYTES_MAX => {
-            Err(Code::MarshallingError.into())
-        }
-        found => Ok(found),
-    }
+fn bytes_of(answer: &Checked<Found>) -> usize {
+    answer.as_ref().map_or(0, weight)
 }

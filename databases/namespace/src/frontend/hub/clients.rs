@@ -14,6 +14,7 @@ use super::modes::{self, Mode};
 use super::versions::Versions;
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
+use crate::frontend::listings::Listings;
 use crate::frontend::mailbox::Mailbox;
 use crate::machine::{Event, Notice};
 use crate::model::acl::Acl;
@@ -47,6 +48,7 @@ type BySession = BTreeMap<SessionId, (Client, Arc<hub::Mailbox<Rules>>)>;
 #[derive(Default)]
 pub(in crate::frontend) struct Rules {
     pub(super) by_session: BySession,
+    pub(super) listings: Arc<Listings>,
     deletions: Deletions,
     pub(super) versions: Versions,
     /// Of the last event.

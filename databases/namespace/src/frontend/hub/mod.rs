@@ -10,6 +10,8 @@ mod deletions;
 mod modes;
 mod versions;
 
+use std::sync::Arc;
+
 use stratum_access::Account;
 use stratum_host::Host;
 use stratum_serving::hub;
@@ -21,6 +23,7 @@ pub(super) use self::modes::Mode;
 pub(super) use self::versions::{CLAIM_BYTES, Claim, Difference};
 use super::Settings;
 use super::hangup::Hangup;
+use super::listings::Listings;
 use super::mailbox::Mailbox;
 use crate::Namespace;
 use crate::model::{ConnectionEpoch, Zxid};
@@ -36,6 +39,12 @@ pub(super) struct Moment {
     pub view: View,
     /// The last command in the view.
     pub zxid: Zxid,
+}
+
+/// What a connection gets from the hub.
+pub(super) struct Attached {
+    pub mailbox: Mailbox,
+    pub listings: Arc<Listings>,
 }
 
 impl Hub {
@@ -85,15 +94,19 @@ impl Hub {
     }
 
     /// Admits a client, unless it has lost its session since it got it.
-    pub fn attach(&self, client: Client, account: &Account) -> Result<Mailbox, Hangup> {
+    pub fn attach(&self, client: Client, account: &Account) -> Result<Attached, Hangup> {
         self.hub.at_view(|view, rules, subscriptions| {
             Session::check(&view, client.epoch).map_err(|_| Hangup::SessionMoved)?;
             // The last event may have been before the feed was opened, or in a gap.
             rules.zxid = Totals::load(&view).map_err(|fault| self.hub.handle().report(fault))?.zxid;
             let notices = subscriptions.open(account, self.notification_bytes_max);
+            // No connection outlasts an import or a gap, and so no listing does.
+            if rules.by_session.is_empty() {
+                rules.listings = Arc::default();
+            }
             // Any earlier connection of the session went when this one's event was heard.
             rules.by_session.insert(client.epoch.session, (client, notices.clone()));
-            Ok(Mailbox::new(notices))
+            Ok(Attached { mailbox: Mailbox::new(notices), listings: rules.listings.clone() })
         })?
     }
 

@@ -2,11 +2,14 @@
 //!
 //! The log holds what is watched, who leads expiry, and each expiry. Renewals stay out of it: every
 //! replica reports those of its frontends (`report.rs`) to the expiry leader (`expiry_leader.rs`).
+//! That keeps the `deadlines`, on a `clock` that runs only while clients can be heard.
 
+mod clock;
+mod deadlines;
 mod expiry_leader;
 mod report;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +23,7 @@ use stratum_stack::{
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
+use self::deadlines::Deadlines;
 use self::expiry_leader::PendingReports;
 use self::report::Renewals;
 use crate::time::Time;
@@ -77,51 +81,22 @@ pub struct Liveness {
 #[derive(Default)]
 struct State {
     term: Term,
-    term_began: Instant,
-    watched: BTreeMap<Key, Watched>,
-    /// When to look at each watch next. Renewals do not move it, so they cost no reordering.
-    checks: BTreeSet<(Instant, Key)>,
-    /// Past the last entry that changed `watched`. That runs ahead of the views while a batch is
+    /// When the term began, or its leader last answered a report.
+    leader_heard: Instant,
+    /// How often this replica has committed an entry and passed a barrier since.
+    rounds_unheard: u32,
+    deadlines: Deadlines,
+    /// Past the last entry that changed `deadlines`. That runs ahead of the views while a batch is
     /// applied, so nobody may be told of it before their replica shows this position.
     changed_until: Position,
     /// The term that this replica found when it had caught up. It led that in an earlier incarnation,
     /// if at all.
     inherited_term: Option<u64>,
-    /// The longest that a report has taken of late, or may have.
-    lag: Duration,
-}
-
-struct Watched {
-    timeout: Duration,
-    renewed: Instant,
-    /// Its silence counts from here, if breaks in the count have put that after its last renewal.
-    excused_until: Instant,
-    /// Or from here, if one of them turns out to have been a stall.
-    stalled_until: Instant,
-    /// How many there have been since its last renewal, or the last outage.
-    breaks: u32,
-    check_at: Instant,
 }
 
 impl State {
-    fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
-        self.stop(key);
-        let watched = Watched {
-            timeout,
-            renewed: now,
-            excused_until: now,
-            stalled_until: now,
-            breaks: 0,
-            check_at: now + timeout,
-        };
-        self.watched.insert(key, watched);
-        self.checks.insert((now + timeout, key));
-    }
-
-    fn stop(&mut self, key: Key) {
-        if let Some(watched) = self.watched.remove(&key) {
-            self.checks.remove(&(watched.check_at, key));
-        }
+    fn hear_from_leader(&mut self, now: Instant) {
+        (self.leader_heard, self.rounds_unheard) = (now, 0);
     }
 }
 
@@ -139,9 +114,9 @@ impl Liveness {
         }
         state.term.claimants.insert(by);
         if state.term.claimants.len() >= support {
-            let term =
+            state.term =
                 Term { number: over + 1, expiry_leader: Some(by), claimants: BTreeSet::new() };
-            state.begin_term(term, self.context.host().now());
+            state.hear_from_leader(self.context.host().now());
         }
         txn.put_value(TERM, &state.term);
         state.term.number > over
@@ -167,7 +142,7 @@ impl Liveness {
     fn stop(&self, txn: &mut LayerTxn, key: Key) {
         txn.delete(&row_key(key));
         let mut state = self.state.lock();
-        state.stop(key);
+        state.deadlines.stop(key);
         state.changed_until = txn.position() + 1;
     }
 }
@@ -205,10 +180,10 @@ impl Layer for Liveness {
     fn load(&self, view: &View) -> Result<(), Fault> {
         let (term, now) = (view.get_value(TERM)?.unwrap_or_default(), self.context.host().now());
         let mut state =
-            State { term, term_began: now, changed_until: view.position(), ..State::default() };
+            State { term, leader_heard: now, changed_until: view.position(), ..State::default() };
         for row in view.with_prefix(&[WATCH]) {
             let (key, row) = row?;
-            state.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
+            state.deadlines.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
         }
         *self.state.lock() = state;
         self.needed.notify_one();
@@ -230,7 +205,7 @@ impl Liveness {
                     let row: Row = (timeout, txn.position(), on_expiry);
                     txn.put_value(&row_key((asker, id)), &row);
                     let mut state = self.state.lock();
-                    state.start((asker, id), timeout, self.context.host().now());
+                    state.deadlines.start((asker, id), timeout, self.context.host().now());
                     state.changed_until = txn.position() + 1;
                     self.needed.notify_one();
                 }

@@ -1,20 +1,22 @@
 //! Every replica's part: taking its frontends' renewals to the expiry leader.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use stratum_host::Instant;
+use stratum_host::{FutureSet, Instant};
 use stratum_net::{Message, Request};
-use stratum_stack::{Condition, Database, Failure, FailureKind, Position, Tag};
-use stratum_types::NodeId;
+use stratum_stack::{Condition, Database, Failure, FailureKind, Format, Position, Tag};
 
-use super::expiry_leader::GAP_MAX;
+use super::clock::{OUTAGE, TICK_MAX};
 use super::{Key, Liveness};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Long enough to outlast a change of expiry leader.
 const ASK_WAIT_MAX: Duration = Duration::from_secs(5);
+/// On the slowest log that serves, a report waits for two barriers and an expiry.
+const RECEIPT_WAIT_MAX: Duration = OUTAGE.saturating_mul(3);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
@@ -22,6 +24,8 @@ pub(super) struct Report {
     pub renewed: Vec<(Key, Duration)>,
     /// Someone waits to hear how long these have left.
     pub asked: Vec<Key>,
+    /// Clients wait to be heard at the sender. It is false before the third format.
+    pub has_backlog: bool,
 }
 
 /// The sender was still the expiry leader after the report came, with the log at `position`.
@@ -45,6 +49,7 @@ pub(super) struct Renewals {
     unconfirmed: HashMap<Key, Instant>,
     /// There is none while nothing is watched and nothing waits.
     confirmed: Option<Instant>,
+    has_backlog: bool,
 }
 
 impl Liveness {
@@ -60,6 +65,12 @@ impl Liveness {
         }
     }
 
+    /// Says that clients of this node are kept waiting before they can be heard, as in a storm of
+    /// reconnections. All timeouts then run at a quarter of their speed, for about a second.
+    pub fn note_backlog(&self) {
+        self.renewals.lock().has_backlog = true;
+    }
+
     /// For each [`keep_alive`](Self::keep_alive) on this node before this instant, either the watch
     /// lasts a full timeout from that call, or this replica has already applied its end.
     ///
@@ -70,35 +81,49 @@ impl Liveness {
     }
 
     /// Renews a watch, and waits until that has counted. `false` means that it is not watched.
-    pub async fn keep_alive_confirmed<D: Database>(&self, id: u64) -> Result<bool, Failure> {
+    pub async fn keep_alive_confirmed<D: Database>(
+        self: &Arc<Self>,
+        id: u64,
+    ) -> Result<bool, Failure> {
         Ok(self.keep_all_alive_confirmed::<D>(&[id]).await?[0])
     }
 
     /// The same for each of several, with one message to the expiry leader.
     pub async fn keep_all_alive_confirmed<D: Database>(
-        &self,
+        self: &Arc<Self>,
         ids: &[u64],
     ) -> Result<Vec<bool>, Failure> {
         let asked = Vec::from_iter(ids.iter().map(|&id| (const { Tag::of(D::NAME) }, id)));
         let renewed = asked.iter().map(|&key| (key, Duration::ZERO)).collect();
-        Ok(self.ask(Report { renewed, asked }).await?.iter().map(Option::is_some).collect())
+        Ok(self.ask(renewed, asked).await?.iter().map(Option::is_some).collect())
     }
 
     /// How long a watch has left, by the expiry leader's count. `None` means that it is not
     /// watched.
-    pub async fn time_left<D: Database>(&self, id: u64) -> Result<Option<Duration>, Failure> {
+    pub async fn time_left<D: Database>(
+        self: &Arc<Self>,
+        id: u64,
+    ) -> Result<Option<Duration>, Failure> {
         let asked = vec![(Tag::of(D::NAME), id)];
-        Ok(self.ask(Report { renewed: Vec::new(), asked }).await?[0])
+        Ok(self.ask(Vec::new(), asked).await?[0])
     }
 
-    async fn ask(&self, report: Report) -> Result<Vec<Option<Duration>>, Failure> {
-        let host = self.context.host();
+    async fn ask(
+        self: &Arc<Self>,
+        renewed: Vec<(Key, Duration)>,
+        asked: Vec<Key>,
+    ) -> Result<Vec<Option<Duration>>, Failure> {
+        let (host, report) =
+            (self.context.host(), Arc::new(Report { renewed, asked, has_backlog: false }));
         let asking = async {
+            let mut deliveries = FutureSet::default();
             loop {
-                if let Some(receipt) = self.deliver(&report).await {
-                    return receipt.left;
+                let (liveness, report) = (self.clone(), report.clone());
+                deliveries.push(async move { liveness.deliver(&report).await });
+                match host.timeout(TICK_MAX, deliveries.next()).await {
+                    Ok(Some(Some(receipt))) => return receipt.left,
+                    _ => host.sleep(RETRY_PAUSE).await,
                 }
-                host.sleep(RETRY_PAUSE).await;
             }
         };
         host.timeout(ASK_WAIT_MAX, asking).await.map_err(|_| {
@@ -106,63 +131,66 @@ impl Liveness {
         })
     }
 
-    /// The expiry leader sets the pace, by holding each report until its next tick.
-    pub(super) async fn report_while_needed(&self) {
-        let host = self.context.host();
+    /// The expiry leader sets the pace, by holding each report until its next tick. If a receipt is
+    /// late, the next report goes without it, and either may be the one that is answered.
+    pub(super) async fn report_while_needed(self: &Arc<Self>) {
+        let (host, mut deliveries) = (self.context.host(), FutureSet::default());
         loop {
-            let (sent, is_idle) = (host.now(), self.state.lock().watched.is_empty());
-            let mut renewed: Vec<_> = {
-                let mut renewals = self.renewals.lock();
-                if is_idle && renewals.unconfirmed.is_empty() {
-                    return renewals.confirmed = None;
+            let sent = host.now();
+            let Some(report) = self.next_report(sent) else { return };
+            let liveness = self.clone();
+            deliveries.push(async move {
+                if liveness.deliver(&report).await.is_some() {
+                    let mut renewals = liveness.renewals.lock();
+                    renewals.confirmed = renewals.confirmed.max(Some(sent));
+                    renewals.unconfirmed.retain(|_, at| *at >= sent);
                 }
-                renewals.confirmed.get_or_insert(sent);
-                renewals.unconfirmed.iter().map(|(&key, &at)| (key, sent - at)).collect()
-            };
-            // A simulation must replay exactly.
-            renewed.sort_unstable();
-            if self.deliver(&Report { renewed, asked: Vec::new() }).await.is_some() {
-                let mut renewals = self.renewals.lock();
-                renewals.confirmed = Some(sent);
-                renewals.unconfirmed.retain(|_, at| *at >= sent);
-            }
+                sent
+            });
+            let newest = async { while deliveries.next().await.is_some_and(|it| it < sent) {} };
+            let _ = host.timeout(TICK_MAX, newest).await;
             host.sleep_until(sent + RETRY_PAUSE).await;
         }
     }
 
+    /// There is none while nothing is watched and nothing waits.
+    fn next_report(&self, now: Instant) -> Option<Report> {
+        let is_idle = self.state.lock().deadlines.is_empty();
+        let may_tell_backlog = self.context.format() >= Format::Third;
+        let mut renewals = self.renewals.lock();
+        let has_backlog = std::mem::take(&mut renewals.has_backlog) && may_tell_backlog;
+        if is_idle && renewals.unconfirmed.is_empty() {
+            renewals.confirmed = None;
+            return None;
+        }
+        renewals.confirmed.get_or_insert(now);
+        let mut renewed =
+            Vec::from_iter(renewals.unconfirmed.iter().map(|(&key, &at)| (key, now - at)));
+        drop(renewals);
+        // A simulation must replay exactly.
+        renewed.sort_unstable();
+        Some(Report { renewed, asked: Vec::new(), has_backlog })
+    }
+
     async fn deliver(&self, report: &Report) -> Option<Receipt> {
-        let patience = GAP_MAX + self.state.lock().slack();
-        let receipt = if self.state.lock().watched.is_empty() {
+        let host = self.context.host();
+        let receipt = if self.state.lock().deadlines.is_empty() {
             // There is no expiry leader then. But this replica may merely be behind.
-            let barrier = self.context.barrier().await.ok()?.position();
+            let barrier = self.barrier().await?;
             let state = self.state.lock();
             let (position, left) =
                 (barrier.max(state.changed_until), vec![None; report.asked.len()]);
-            state.watched.is_empty().then_some(Receipt { position, left })?
+            state.deadlines.is_empty().then_some(Receipt { position, left })?
         } else {
             let expiry_leader = self.state.lock().term.expiry_leader?;
-            let sent = self.context.host().now();
-            let calling = self.context.peers().call(expiry_leader, report, patience);
-            let receipt = tokio::select! {
-                biased;
-                receipt = calling => receipt.ok()?,
-                () = self.until_replaced(expiry_leader) => return None,
-            };
-            self.state.lock().note_lag(self.context.host().now() - sent);
-            receipt
+            let calling = self.context.peers().call(expiry_leader, report, RECEIPT_WAIT_MAX);
+            calling.await.inspect(|_| self.state.lock().hear_from_leader(host.now())).ok()?
         };
         // A renewal may have come too late, and then the frontend must know of the expiry.
         let has_applied =
             |now: &Condition| now.view().is_ok_and(|v| v.position() >= receipt.position);
         let mut condition = self.context.condition();
         let applying = async { condition.wait_for(has_applied).await.is_ok() };
-        self.context.host().timeout(patience, applying).await.ok()?.then_some(receipt)
-    }
-
-    async fn until_replaced(&self, expiry_leader: NodeId) {
-        self.context.host().sleep(GAP_MAX).await;
-        while self.state.lock().term.expiry_leader == Some(expiry_leader) {
-            self.context.host().sleep(RETRY_PAUSE).await;
-        }
+        host.timeout(OUTAGE, applying).await.ok()?.then_some(receipt)
     }
 }

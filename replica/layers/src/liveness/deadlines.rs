@@ -1,0 +1,121 @@
+//! When each watch is overdue, by the [clock](super::clock).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
+use std::time::Duration;
+
+use stratum_host::Instant;
+
+use super::Key;
+use super::clock::{Clock, Delay, Reading, TICK_MAX};
+
+/// So many stalls in one silence give a full timeout anew. With no limit, nothing would expire on a
+/// log that is merely uneven.
+const RESTARTS_MAX: u32 = 6;
+const EXPIRIES_PER_TICK_MAX: usize = 256;
+const CHECKS_PER_TICK_MAX: usize = 4096;
+
+/// Every replica has the watches, but only the expiry leader renews them and moves the clock.
+#[derive(Default)]
+pub(super) struct Deadlines {
+    pub clock: Clock,
+    watched: BTreeMap<Key, Watched>,
+    /// When to look at each watch next. Renewals do not move it, so they cost no reordering.
+    checks: BTreeSet<(Reading, Key)>,
+    restarted: Reading,
+}
+
+struct Watched {
+    timeout: Duration,
+    renewed: Instant,
+    deadline: Reading,
+    /// How often its timeout has begun anew since its last renewal, or the last outage.
+    restarts: u32,
+    check_at: Reading,
+}
+
+impl Deadlines {
+    pub fn is_empty(&self) -> bool {
+        self.watched.is_empty()
+    }
+
+    pub fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
+        self.stop(key);
+        let deadline = self.clock.read(now) + timeout;
+        let watched = Watched { timeout, renewed: now, deadline, restarts: 0, check_at: deadline };
+        self.watched.insert(key, watched);
+        self.checks.insert((deadline, key));
+    }
+
+    pub fn stop(&mut self, key: Key) {
+        if let Some(watched) = self.watched.remove(&key) {
+            self.checks.remove(&(watched.check_at, key));
+        }
+    }
+
+    /// A renewal that is reported again is older by then, and so counts once.
+    pub fn renew(&mut self, key: Key, age: Duration, now: Instant) {
+        let Some(watched) = self.watched.get_mut(&key) else { return };
+        let later_by = (now - watched.renewed).saturating_sub(age);
+        if !later_by.is_zero() {
+            let deadline = (self.clock.read(now) + watched.timeout).saturating_sub(age);
+            (watched.renewed, watched.restarts) = (watched.renewed + later_by, 0);
+            watched.deadline = watched.deadline.max(deadline);
+        }
+    }
+
+    pub fn time_left(&self, key: Key, now: Instant) -> Option<Duration> {
+        let watched = self.watched.get(&key)?;
+        Some(watched.deadline.saturating_sub(self.clock.read(now)).min(watched.timeout))
+    }
+
+    /// Gives watches their full timeouts anew, since their clients may have to find a node again.
+    pub fn restart_after(&mut self, delay: Delay, now: Instant) {
+        let reading = self.clock.read(now);
+        // A barrier and a commit may both meet one stall, and it counts once.
+        let is_another = replace(&mut self.restarted, reading) != reading;
+        for watched in self.watched.values_mut() {
+            watched.restarts = match (delay, watched.restarts) {
+                (Delay::Outage, _) => 0,
+                (Delay::Stall, count @ ..RESTARTS_MAX) | (Delay::Usual, count @ 0) => {
+                    count + u32::from(is_another)
+                }
+                _ => continue,
+            };
+            watched.deadline = watched.deadline.max(reading + watched.timeout);
+        }
+    }
+
+    /// An entry may have no room for all of them. The time that it takes must not save the rest.
+    pub fn condemn(&mut self, keys: &[Key]) {
+        for &key in keys {
+            self.watched.entry(key).and_modify(|watched| watched.restarts = RESTARTS_MAX);
+        }
+    }
+
+    /// Whether [`overdue`](Self::overdue) has more to look at.
+    pub fn has_checks_due(&self) -> bool {
+        self.checks.first().is_some_and(|&(at, _)| at <= self.clock.last_tick())
+    }
+
+    /// Ticks the clock, looks at the watches whose time has come, and puts off the renewed.
+    pub fn overdue(&mut self, now: Instant) -> Vec<Key> {
+        let reading = self.clock.tick(now);
+        let (mut overdue, mut put_off) = (Vec::new(), Vec::new());
+        let due = self.checks.iter().take(CHECKS_PER_TICK_MAX).take_while(|(at, _)| *at <= reading);
+        for &(_, key) in due {
+            match self.watched[&key].deadline + TICK_MAX {
+                end if end > reading => put_off.push((end, key)),
+                _ if overdue.len() == EXPIRIES_PER_TICK_MAX => break,
+                _ => overdue.push(key),
+            }
+        }
+        for (end, key) in put_off {
+            self.watched.entry(key).and_modify(|watched| {
+                self.checks.remove(&(replace(&mut watched.check_at, end), key));
+                self.checks.insert((end, key));
+            });
+        }
+        overdue
+    }
+}

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use stratum_access::OverBudget;
+use stratum_host::Timing;
 use stratum_stack::{Failure, FailureKind};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const PATIENCE: Duration = Timing::CALL;
 
 /// A command or an answer that is larger than this lets smaller ones go first.
 pub(crate) const SMALL_BYTES_MAX: usize = 32 << 10;

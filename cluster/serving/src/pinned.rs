@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join;
 use stratum_access::Account;
-use stratum_host::{Rounds, Task};
+use stratum_host::{Rounds, Task, Timing};
 use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, HeldView, Proposing, View};
 use tokio::sync::watch;
 
@@ -17,7 +17,7 @@ use crate::executor::{Closure, Source};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A replica that can show no fresh view for this long is in more than a failover.
-const STALE_FOR_MAX: Duration = Duration::from_secs(3);
+const STALE_FOR_MAX: Duration = Timing::CALL;
 /// Paces a client's large answers to 500 MB a second.
 const BYTE_TIME: Duration = Duration::from_nanos(1);
 

@@ -1,8 +1,10 @@
 //! Commands.
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Answer, Attachment, Attachments, ClientId, Database, Failure, Handle};
+use stratum_host::Instant;
+use stratum_stack::{Answer, Attachment, Attachments, Caller, Database, Failure, Handle};
 
 use crate::Served;
 use crate::job::Job;
@@ -62,7 +64,7 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
             let home = place.is_none().then(|| served.fit_replica(served.known_shard_of(None)?));
             let Some(replica) = home.flatten() else { return served.perform(place, &write).await };
             // No split can send it elsewhere, so the proposal is the only copy that need be kept.
-            let answering = write.prepare(&replica, served.client).into_future();
+            let answering = write.send(served, &replica);
             drop(write);
             served.host().timeout(served.patience, answering).await.map_err(|_| unconfirmed())?
         })
@@ -70,13 +72,27 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
 }
 
 impl<D: Database> Write<D> {
+    /// For a call that was `made` then.
     pub fn prepare<'a>(
         &self,
+        served: &Served<D>,
         replica: &'a Handle<D>,
-        client: ClientId,
+        made: Instant,
     ) -> stratum_stack::Proposing<'a, D> {
         let proposing = replica.propose(&self.command).with_all(&self.attachments);
-        proposing.by(client).giving_way_above(SMALL_BYTES_MAX)
+        let proposing = proposing.by(served.client).between(made, made + served.patience);
+        proposing.giving_way_above(SMALL_BYTES_MAX)
+    }
+
+    /// It is withdrawn if the result is dropped before its turn comes.
+    fn send(
+        &self,
+        served: &Served<D>,
+        replica: &Handle<D>,
+    ) -> impl Future<Output = Result<Answer<D>, Failure>> + use<D> {
+        let caller = Caller::default();
+        let proposing = self.prepare(served, replica, served.host().now()).wanted_by(&caller);
+        proposing.into_future().inspect(|_| drop(caller))
     }
 }
 
@@ -86,6 +102,6 @@ impl<D: Database> Job<D> for Write<D> {
     type Output = Answer<D>;
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Answer<D>, Failure> {
-        self.prepare(replica, served.client).await
+        self.send(served, replica).await
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
-use stratum_host::Host;
+use stratum_host::{Host, Instant, Timing};
 use stratum_types::{Position, wire};
 use tokio::sync::oneshot;
 
@@ -14,7 +14,7 @@ use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
-    Answer, Attachment, Attachments, ClientId, Database, DatasetId, DatasetWide, Failure,
+    Answer, Attachment, Attachments, Caller, ClientId, Database, DatasetId, DatasetWide, Failure,
     FailureKind, Fault, Feed, Layer, Outcome, Priority, Proposal, Replica, ReplyTo, Tag, View,
 };
 
@@ -56,7 +56,7 @@ impl<D: Database> Handle<D> {
     ) -> Result<RangeInclusive<u64>, Failure> {
         let mut proposal = Proposal::joining(std::iter::empty());
         proposal.0.attachments = attachment.into();
-        (proposal.0.priority, proposal.0.client) = (priority, client);
+        (proposal.0.priority, proposal.0.flow.client) = (priority, client);
         self.submit(proposal).await?;
         // This view is no older than the entry, and a shard never gains hashes.
         Ok(self.read().await?.ownership().hashes_kept(dataset))
@@ -123,7 +123,7 @@ impl<D: Database> Handle<D> {
     }
 }
 
-/// A command that has not been sent yet. One client's commands from one node enter the log in the
+/// A command that has not been sent yet. One client's commands to one database from one node enter the log in the
 /// order sent. But any of them may fail alone, and one that is much work takes effect after later
 /// ones, unless the sessions layer is asked to keep their order. The answer comes once this replica
 /// has applied it, which may take as long as an outage does: set a deadline.
@@ -156,7 +156,33 @@ impl<D: Database> Proposing<'_, D> {
 
     /// Says whose command it is. Those that do not say count as one client's.
     pub fn by(mut self, client: ClientId) -> Self {
-        self.proposal.0.client = client;
+        self.proposal.0.flow.client = client;
+        self
+    }
+
+    /// Drops the command, as `Unavailable`, if `caller` has gone before its turn comes.
+    pub fn wanted_by(mut self, caller: &Caller) -> Self {
+        self.proposal.0.terms.set_caller(caller);
+        self
+    }
+
+    /// The same, for a caller that cannot be told to back off. The command waits its turn however
+    /// long the queue is, so the caller must charge its bytes to a budget until it is answered.
+    pub fn waiting(mut self, caller: &Caller) -> Self {
+        self.proposal.0.terms.must_wait = true;
+        self.wanted_by(caller)
+    }
+
+    /// Puts a small command ahead of all that wait. It is for one that keeps a session alive.
+    pub fn first(mut self) -> Self {
+        self.proposal.0.terms.is_first = true;
+        self
+    }
+
+    /// For a call that was `made` then. The command fails as `Overloaded`, shortly before the
+    /// `deadline`, if its turn has not come.
+    pub fn between(mut self, made: Instant, deadline: Instant) -> Self {
+        self.proposal.0.terms.send_by = Some(Timing::begin_by(made, deadline));
         self
     }
 

@@ -9,6 +9,7 @@
 //! is the machinery that calls them.
 
 mod attachments;
+mod caller;
 mod change_log;
 mod configuration;
 mod context;
@@ -37,6 +38,7 @@ mod state;
 pub mod testing;
 
 pub use attachments::{Attachment, Attachments, DatasetWide};
+pub use caller::Caller;
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};

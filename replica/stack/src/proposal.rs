@@ -4,14 +4,14 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 use serde::Serialize;
-use stratum_host::Instant;
+use stratum_host::{Flow, Instant};
 use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::caller::Terms;
 use crate::replica::Shared;
 use crate::{
-    Attachments, ClientId, Database, DatasetId, Failure, FailureKind, Layer, Outcome, Place,
-    Priority, Tag,
+    Attachments, Database, DatasetId, Failure, FailureKind, Layer, Outcome, Place, Priority, Tag,
 };
 
 /// Left free in front of a body, so that wrapping it does not move it.
@@ -30,7 +30,8 @@ pub(crate) struct Draft {
     lacks_layer: bool,
     pub priority: Priority,
     reply_to: ReplyTo,
-    pub client: ClientId,
+    pub flow: Flow,
+    pub terms: Terms,
     /// When the command was first proposed.
     pub made: Instant,
     unwrapped: Option<Unwrapped>,
@@ -132,6 +133,8 @@ impl Proposal {
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
         let command = Command::Intact(proposal.bytes().len());
         proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, command });
+        let Tag([high, low]) = const { Tag::of(D::NAME) };
+        proposal.0.flow.kind = u32::from_be_bytes([0, high, low, 0]);
         proposal
     }
 
@@ -149,7 +152,8 @@ impl Proposal {
             lacks_layer: false,
             priority: Priority::Cleanup,
             reply_to: ReplyTo::NOBODY,
-            client: ClientId::default(),
+            flow: Flow::default(),
+            terms: Terms::default(),
             made: Instant::default(),
             unwrapped: None,
         }))
@@ -176,7 +180,8 @@ impl Proposal {
         let reply_to = std::mem::replace(&mut self.0.reply_to, ReplyTo::NOBODY);
         let unwrapped @ Some(_) = self.0.unwrapped.take() else { return reply_to };
         let (buffer, attachments) = (self.0.buffer.clone(), Attachments::default());
-        let copy = Draft { buffer, attachments, reply_to, unwrapped, ..*self.0 };
+        let terms = self.0.terms.clone();
+        let copy = Draft { buffer, attachments, reply_to, unwrapped, terms, ..*self.0 };
         ReplyTo(Waiter::Command(Self(Box::new(copy))))
     }
 

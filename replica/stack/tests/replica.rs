@@ -7,8 +7,8 @@ use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
-    Abort, Attachment, Condition, Database, Direction, FailureKind, Fault, Layer, Parts, Position,
-    Read, Stack, Txn,
+    Abort, Attachment, Caller, Condition, Database, Direction, FailureKind, Fault, Layer, Parts,
+    Position, Read, Stack, Txn,
 };
 use stratum_types::{ClientId, NodeId};
 
@@ -194,6 +194,38 @@ fn commands_that_wait_are_refused_when_the_log_goes_down_or_too_many_wait() {
         assert_eq!(counters.propose(&ONE).await.unwrap_err().kind, FailureKind::Overloaded);
         shard.isolate(1);
         assert_eq!(waiting.await.unwrap_err().kind, FailureKind::Unavailable);
+    });
+}
+
+#[test]
+fn commands_that_cannot_be_refused_wait_once_and_are_dropped_if_their_callers_go() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        let add = |client| counters.propose(&ONE).by(ClientId(client));
+        shard.log.delay_appends(NodeId(1));
+        for _ in 0..20 {
+            add(0).then(drop);
+            sim.host().sleep(Duration::from_millis(10)).await;
+        }
+        let (stays, leaves) = (Caller::default(), Caller::default());
+        let crowd =
+            Vec::from_iter((0..60_000).map(|it| add(it / 10).waiting(&stays).into_future()));
+        let left = add(1).waiting(&leaves).into_future();
+        let (light, first) = (add(70_000).into_future(), add(1).first().into_future());
+        let (now, second) = (counters.host().now(), Duration::from_secs(1));
+        let hasty = add(70_001).between(now, now + 3 * second).await;
+        assert_eq!(hasty.unwrap_err().kind, FailureKind::Overloaded);
+        assert!((2 * second..3 * second).contains(&(counters.host().now() - now)));
+        drop(leaves);
+        assert_eq!(left.await.unwrap_err().kind, FailureKind::Unavailable);
+
+        shard.log.land_appends(NodeId(1));
+        assert!(first.await.unwrap().unwrap() <= 21);
+        assert!(light.await.unwrap().unwrap() < 30_000);
+        for answer in crowd {
+            answer.await.unwrap().unwrap();
+        }
+        assert_eq!(add(0).await.unwrap().unwrap(), 60_023);
     });
 }
 

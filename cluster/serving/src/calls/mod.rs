@@ -156,11 +156,11 @@ impl<Q: Query> Calls<Q> {
 
     pub fn propose(&mut self, owed: Owed, command: Command<Q>, attachments: Attachments) {
         let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
-        let (deadline, place) = (turn.deadline, Q::Database::place_of(&command));
+        let (made, deadline, place) = (turn.began, turn.deadline, Q::Database::place_of(&command));
         let write = self.served.write(command, attachments);
         match turn.route(&self.served, place) {
             _ if self.served.awaits_delivery(&write) => self.write_after_delivery(owed, write),
-            Ok(local) => self.writes.propose(&self.served, &local.replica, owed, write, deadline),
+            Ok(local) => self.writes.propose(&self.served, &local.replica, owed, write, made),
             Err(path) => self.write_elsewhere(owed, write, path, deadline),
         }
     }

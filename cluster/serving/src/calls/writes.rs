@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stratum_access::Charge;
 use stratum_host::{Host, Instant};
-use stratum_stack::{Answer, Database, Failure, FailureKind, Handle};
+use stratum_stack::{Answer, Caller, Database, Failure, FailureKind, Handle};
 use stratum_types::{LogId, wire};
 
 use super::debts::Payer;
@@ -26,6 +26,7 @@ pub(super) struct Writes<D: Database> {
     proposed: u64,
     /// From the first write on.
     mailbox: Option<Arc<Mutex<Mailbox<D>>>>,
+    caller: Option<Caller>,
     /// Set for the deadline of what was the oldest write then.
     alarm: Option<BoxFuture<'static, ()>>,
     /// Those that reached a shard which has given their place away, to be sent on.
@@ -68,8 +69,8 @@ impl<D: Database> Mailbox<D> {
 
 impl<D: Database> Default for Writes<D> {
     fn default() -> Self {
-        let (in_flight, proposed, mailbox, alarm, moved) = Default::default();
-        Self { in_flight, proposed, mailbox, alarm, moved }
+        let (in_flight, proposed, mailbox, caller, alarm, moved) = Default::default();
+        Self { in_flight, proposed, mailbox, caller, alarm, moved }
     }
 }
 
@@ -80,7 +81,7 @@ impl<D: Database> Writes<D> {
         replica: &Handle<D>,
         owed: Owed,
         job: Write<D>,
-        deadline: Instant,
+        made: Instant,
     ) {
         let new_mailbox = || {
             let charge = served.account.hold(0);
@@ -89,8 +90,9 @@ impl<D: Database> Writes<D> {
         self.proposed += 1;
         let (number, mailbox) =
             (self.proposed, self.mailbox.get_or_insert_with(new_mailbox).clone());
-        let proposing = job.prepare(replica, served.client);
-        let shard = replica.replica().shard();
+        let proposing =
+            job.prepare(served, replica, made).wanted_by(self.caller.get_or_insert_default());
+        let (shard, deadline) = (replica.replica().shard(), made + served.patience);
         self.in_flight.insert(number, InFlight { owed, deadline, shard, job });
         proposing.then(move |outcome| mailbox.lock().push(number, outcome));
     }

@@ -74,8 +74,9 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
             Ok(charge) => charge,
             Err(why) => return responder.reply(&refuse_all::<J::Output>(jobs.count, why)),
         };
-        let (host, served, way_back) = (served.host(), served.by(&account), way_back.clone());
-        let deadline = host.now() + Duration::from_millis(jobs.patience_ms);
+        let (host, patience) = (served.host(), Duration::from_millis(jobs.patience_ms));
+        let (served, way_back) = (Served { patience, ..served.by(&account) }, way_back.clone());
+        let deadline = host.now() + patience;
         // A turn has limits of its own. Under tokio's, most jobs would be polled in vain.
         let working = tokio::task::unconstrained(async move {
             let doing =

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 const PLAYING_TIME: Duration = Duration::from_millis(4);
-const WEIGHT_MIN: usize = 32 << 10;
+pub(super) const WEIGHT_MIN: usize = 32 << 10;
 pub(super) const WEIGHT_MAX: usize = 1 << 20;
 /// How much of the past is kept at each apply batch.
 const MEMORY: f64 = 0.9;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::Instant;
+use stratum_host::{Instant, Timing};
 
 use super::credit::{Class, Limit};
 use super::inbox::Ticket;
@@ -33,8 +33,6 @@ const COMMIT_TIME: Duration = Duration::from_millis(200);
 /// For this long after a long entry of its own, a client must wait while the node rests.
 const LONG_ENTRY_REMEMBERED: Duration = Duration::from_secs(30);
 const NODE_CHECK_PAUSE: Duration = Duration::from_millis(10);
-/// Less than clients wait, so that they learn that the command changed nothing.
-const POSTPONED_FOR_MAX: Duration = Duration::from_secs(3);
 
 /// Counts a shard's costly entries.
 pub(super) type Turn = u64;
@@ -82,10 +80,13 @@ impl CostlyPace {
 }
 
 impl Shared {
-    pub(crate) fn resend_as_costly(&self, postponed: Proposal) {
+    pub(crate) fn resend_as_costly(&self, mut postponed: Proposal) {
         let host = self.peers.host();
         host.mark("stack.postponed");
         self.postponed.inc();
+        if postponed.0.terms.may_be_refused() {
+            postponed.0.terms.send_by.get_or_insert(postponed.0.made + Timing::CALL);
+        }
         self.inbox.push_to(Class::Costly, postponed, host.now());
     }
 }
@@ -167,17 +168,15 @@ impl Costly {
             return Err(Wait { limit: Limit::Rest, until: self.rests_until });
         }
         let weight_before = self.lane.weight();
-        let batch = self.lane.take_batch(self.batch_weight, now);
+        let commands = self.lane.take_batch(self.batch_weight, now);
         self.sent_weight = weight_before - self.lane.weight();
-        let (stale, commands) =
-            batch.into_iter().partition(|it| now - it.0.made > POSTPONED_FOR_MAX);
-        Ok(Batch { class: Class::Costly, commands, stale })
+        Ok(Batch { class: Class::Costly, commands })
     }
 
-    /// Who has a large command in the next batch that will be sent, and not refused as stale.
+    /// Who has a large command in the next batch that is still wanted.
     fn next_large_sender(&self, now: Instant) -> Option<String> {
         let mut next = self.lane.next_batch(self.batch_weight);
-        next.find(|it| it.bytes().len() >= LARGE_BYTES_MIN && now - it.0.made <= POSTPONED_FOR_MAX)
+        next.find(|it| it.bytes().len() >= LARGE_BYTES_MIN && it.0.terms.is_wanted(now))
             .map(|it| it.sender().into())
     }
 

@@ -10,7 +10,7 @@ use super::slack::Slack;
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
 /// batch. So batches grow with the load, and nobody outruns their own player.
-const ENTRIES_IN_FLIGHT_MAX: usize = 8;
+pub(super) const ENTRIES_IN_FLIGHT_MAX: usize = 8;
 /// Bulky entries have as many again, but only so few while there are other commands about, since
 /// those wait for all that is ahead of them in the log.
 const BULKY_IN_FLIGHT_AMONG_OTHERS_MAX: usize = 2;

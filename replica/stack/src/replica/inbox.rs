@@ -84,7 +84,7 @@ impl Inbox {
         let mut queues = self.queues.lock();
         let refusal = if queues.closing {
             stopped()
-        } else if queues.scheduler.must_refuse(class, &proposal, now) {
+        } else if !queues.scheduler.lane(class).admits(&proposal, now) {
             overloaded()
         } else {
             let lane = queues.scheduler.lane(class);
@@ -126,6 +126,13 @@ impl Inbox {
         let mut queues = self.queues.lock();
         let step = queues.scheduler.next(now);
         queues.is_wrapping = matches!(step, Step::Send(_));
+        let unwanted = queues.scheduler.take_unwanted(now);
+        drop(queues);
+        for proposal in unwanted {
+            self.host.mark("stack.dropped_unsent");
+            let why = if proposal.0.terms.has_caller_gone() { gone() } else { overloaded() };
+            proposal.into_reply_to().send(Err(why));
+        }
         step
     }
 
@@ -225,8 +232,8 @@ impl Inbox {
     }
 }
 
-pub(super) fn refuse_as_stale(commands: Vec<Proposal>) {
-    commands.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
+fn gone() -> Failure {
+    FailureKind::Unavailable.because("the caller left before the write was sent")
 }
 
 fn overloaded() -> Failure {

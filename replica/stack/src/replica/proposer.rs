@@ -6,18 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::assert_not_control;
+use stratum_host::{Timing, assert_not_control};
 
 use super::Replica;
 use super::credit::{Class, Limit};
-use super::inbox::refuse_as_stale;
 use super::scheduler::{Batch, Step, Wait};
 use crate::proposal::lacks_layer;
 use crate::{Failure, FailureKind, Proposal, Urgency};
 
 /// How long commands wait for the layers of a replica that has just started, and how often they
 /// ask.
-const READY_WAIT_MAX: Duration = Duration::from_secs(3);
+const READY_WAIT_MAX: Duration = Timing::CALL;
 pub(crate) const READY_CHECK: Duration = Duration::from_millis(5);
 /// How soon the congestion window learns that the log has another leader.
 const LEADER_CHECK: Duration = Duration::from_millis(500);
@@ -52,8 +51,7 @@ impl Replica {
                 leader_check_due = now + LEADER_CHECK;
             }
             match inbox.next_step(now) {
-                Step::Send(Batch { class, commands, stale }) => {
-                    refuse_as_stale(stale);
+                Step::Send(Batch { class, commands }) => {
                     self.send_down(commands, self.levels.len(), class);
                     stratum_host::yield_now().await;
                 }

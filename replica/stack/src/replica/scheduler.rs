@@ -28,8 +28,6 @@ pub(super) enum Step {
 pub(super) struct Batch {
     pub class: Class,
     pub commands: Vec<Proposal>,
-    /// These are to be refused, since their callers have probably given up.
-    pub stale: Vec<Proposal>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +59,8 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     pub fn new(host: Host, costly_pace: CostlyPace, share_granted: Arc<Notify>) -> Self {
-        let (credit, common, bulky, costly, pace, share) = Default::default();
+        let (credit, bulky, costly, pace, share) = Default::default();
+        let common = Lane::for_batches_of(batch_size::WEIGHT_MIN);
         let turns = [Class::Bulky, Class::Costly, Class::Common];
         Self { credit, common, bulky, costly, turns, pace, share, host, share_granted, costly_pace }
     }
@@ -79,21 +78,18 @@ impl Scheduler {
         self.common.is_empty() && self.bulky.is_empty() && self.costly.lane.is_empty()
     }
 
-    pub fn must_refuse(&mut self, class: Class, proposal: &Proposal, now: Instant) -> bool {
-        let batch_weight = match class {
-            Class::Common => self.credit.batch_size.weight_max(),
-            _ => batch_size::WEIGHT_MAX,
-        };
-        match self.credit.slack.is_pacing(now) {
-            true => self.lane(class).must_refuse_while_paced(proposal, batch_weight),
-            false => self.lane(class).must_refuse(proposal.0.client, batch_weight, now),
-        }
+    /// The commands whose callers have gone, or are about to give up.
+    pub fn take_unwanted(&mut self, now: Instant) -> Vec<Proposal> {
+        let lanes = [&mut self.common, &mut self.bulky, &mut self.costly.lane];
+        let unwanted = lanes.into_iter().flat_map(|lane| lane.take_unwanted(now)).collect();
+        self.share.take_if(|_| self.bulky.is_empty());
+        unwanted
     }
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Proposal> + use<> {
         self.share = None;
-        let lanes = [&mut self.common, &mut self.bulky, &mut self.costly.lane].map(std::mem::take);
-        lanes.into_iter().flat_map(Lane::into_commands)
+        let lanes = [&mut self.common, &mut self.bulky, &mut self.costly.lane];
+        lanes.map(Lane::take_all).into_iter().flatten()
     }
 
     /// If several classes wait, the limit that is named is that of the common commands.
@@ -133,10 +129,9 @@ impl Scheduler {
         {
             return Err(Wait { limit: Limit::Batching, until });
         }
-        let (stale, commands) =
-            (self.common.take_stale(now), self.common.take_batch(weight_max, now));
+        let commands = self.common.take_batch(weight_max, now);
         self.pace.begin_round(now, commands.len());
-        Ok(Batch { class: Class::Common, commands, stale })
+        Ok(Batch { class: Class::Common, commands })
     }
 
     fn take_bulky(
@@ -155,8 +150,7 @@ impl Scheduler {
             self.share = Some(share);
             return Err(Wait::on(Limit::Node, now));
         }
-        let (stale, mut commands) =
-            (self.bulky.take_stale(now), self.bulky.take_batch(weight_max, now));
+        let mut commands = self.bulky.take_batch(weight_max, now);
         share.note_sent(commands.iter().map(|proposal| proposal.bytes().len()).sum());
         if let Some(last) = commands.last_mut() {
             last.redirect(|proposer| {
@@ -168,7 +162,7 @@ impl Scheduler {
                 })
             });
         }
-        Ok(Batch { class: Class::Bulky, commands, stale })
+        Ok(Batch { class: Class::Bulky, commands })
     }
 }
 

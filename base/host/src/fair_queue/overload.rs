@@ -1,0 +1,103 @@
+//! Tells a queue that stands from one that passes, and says how much it should then hold.
+
+use std::time::Duration;
+
+use crate::{Instant, Timing};
+
+/// A long queue is overloaded once it has not drained in so many periods in a row. A stall, however long,
+/// is one period, since only service ends one.
+const STANDING_PERIODS: u32 = 4;
+const PERIOD: Duration = Timing::BURST_MAX.checked_div(STANDING_PERIODS).unwrap();
+
+/// Compares what one queue is offered with what it serves.
+#[derive(Default)]
+pub(super) struct Detector {
+    /// There is none while the queue keeps running empty.
+    period: Option<Period>,
+    standing_periods: u32,
+    overload: Option<Overload>,
+}
+
+struct Period {
+    began: Instant,
+    offered: usize,
+    served: usize,
+    /// The least that waited.
+    standing: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Overload {
+    /// The queue needs to hold no more.
+    pub cost_max: usize,
+    cost_per_second: f64,
+    since: Instant,
+    until: Instant,
+}
+
+impl Overload {
+    pub fn cost_served_in(&self, time: Duration) -> usize {
+        (self.cost_per_second * time.as_secs_f64()).ceil() as usize
+    }
+}
+
+impl Detector {
+    /// The overload that work met as it arrived.
+    pub fn overload_at(&self, arrived: Instant) -> Option<Overload> {
+        self.overload.filter(|it| (it.since..it.until).contains(&arrived))
+    }
+
+    /// A burst that reaches the queue in parts counts only in the period in which it `arrived`.
+    pub fn note_offered(&mut self, cost: usize, arrived: Instant) {
+        if let Some(period) = self.period.as_mut().filter(|it| arrived + PERIOD >= it.began) {
+            period.offered += cost;
+        }
+    }
+
+    pub fn note_refused(&mut self, cost: usize, arrived: Instant) {
+        self.note_offered(cost, arrived);
+        if let Some(overload) = self.overload.as_mut().filter(|it| arrived < it.until) {
+            overload.until = overload.until.max(arrived + Timing::CALM);
+        }
+    }
+
+    pub fn note_served(&mut self, cost: usize, waiting: usize, now: Instant) {
+        self.overload.take_if(|overload| now >= overload.until);
+        if waiting == 0 && self.overload.is_none() {
+            return *self = Self::default();
+        }
+        if let Some(ended) = self.period.take_if(|period| now - period.began >= PERIOD) {
+            self.judge(&ended, now);
+        }
+        let new = Period { began: now, offered: 0, served: 0, standing: waiting };
+        let period = self.period.get_or_insert(new);
+        period.served += cost;
+        period.standing = period.standing.min(waiting);
+    }
+
+    fn judge(&mut self, period: &Period, now: Instant) {
+        let cost_per_second = period.served as f64 / (now - period.began).as_secs_f64();
+        let is_draining =
+            period.standing == 0 || period.offered < period.served - period.served / 8;
+        self.standing_periods =
+            if is_draining { 0 } else { self.standing_periods.saturating_add(1) };
+        let is_long =
+            period.standing as f64 > cost_per_second * Timing::QUEUE_WAIT_TOLERATED.as_secs_f64();
+        if self.overload.is_none() && self.standing_periods >= STANDING_PERIODS && is_long {
+            let (cost_max, until) = (period.served, now + Timing::CALM);
+            self.overload = Some(Overload { cost_max, cost_per_second, since: now, until });
+        }
+        let Some(overload) = &mut self.overload else { return };
+        overload.cost_per_second += (cost_per_second - overload.cost_per_second) / 4.0;
+        // What never left the queue only added to the wait. The rest is what its server takes at a
+        // time, which is much for one that works in clumps. If it ran empty, it held too little.
+        overload.cost_max = match period.standing {
+            0 => overload.cost_max.saturating_mul(2).min(2 * period.served),
+            standing => {
+                let swing = overload.cost_max.saturating_sub(standing);
+                let needed = swing + overload.cost_served_in(Timing::QUEUE_WAIT_TARGET);
+                overload.cost_max.midpoint(needed)
+            }
+        };
+    }
+}

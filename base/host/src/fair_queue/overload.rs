@@ -16,10 +16,12 @@ pub(super) struct Detector {
     period: Option<Period>,
     standing_periods: u32,
     overload: Option<Overload>,
+    latest_arrival: Instant,
 }
 
 struct Period {
     began: Instant,
+    latest_arrival_before: Instant,
     offered: usize,
     served: usize,
     /// The least that waited.
@@ -31,7 +33,8 @@ pub(super) struct Overload {
     /// The queue needs to hold no more.
     pub cost_max: usize,
     cost_per_second: f64,
-    since: Instant,
+    /// Work that had arrived by then is served.
+    after: Instant,
     until: Instant,
 }
 
@@ -44,12 +47,12 @@ impl Overload {
 impl Detector {
     /// The overload that work met as it arrived.
     pub fn overload_at(&self, arrived: Instant) -> Option<Overload> {
-        self.overload.filter(|it| (it.since..it.until).contains(&arrived))
+        self.overload.filter(|it| it.after < arrived && arrived < it.until)
     }
 
-    /// A burst that reaches the queue in parts counts only in the period in which it `arrived`.
     pub fn note_offered(&mut self, cost: usize, arrived: Instant) {
-        if let Some(period) = self.period.as_mut().filter(|it| arrived + PERIOD >= it.began) {
+        self.latest_arrival = self.latest_arrival.max(arrived);
+        if let Some(period) = &mut self.period {
             period.offered += cost;
         }
     }
@@ -69,7 +72,13 @@ impl Detector {
         if let Some(ended) = self.period.take_if(|period| now - period.began >= PERIOD) {
             self.judge(&ended, now);
         }
-        let new = Period { began: now, offered: 0, served: 0, standing: waiting };
+        let new = Period {
+            began: now,
+            latest_arrival_before: self.latest_arrival,
+            offered: 0,
+            served: 0,
+            standing: waiting,
+        };
         let period = self.period.get_or_insert(new);
         period.served += cost;
         period.standing = period.standing.min(waiting);
@@ -77,15 +86,19 @@ impl Detector {
 
     fn judge(&mut self, period: &Period, now: Instant) {
         let cost_per_second = period.served as f64 / (now - period.began).as_secs_f64();
-        let is_draining =
-            period.standing == 0 || period.offered < period.served - period.served / 8;
+        // One burst may reach the queue in parts, over many periods.
+        let has_arrivals = self.latest_arrival - period.latest_arrival_before >= PERIOD / 4;
+        let is_draining = !has_arrivals
+            || period.standing == 0
+            || period.offered < period.served - period.served / 8;
         self.standing_periods =
             if is_draining { 0 } else { self.standing_periods.saturating_add(1) };
         let is_long =
             period.standing as f64 > cost_per_second * Timing::QUEUE_WAIT_TOLERATED.as_secs_f64();
         if self.overload.is_none() && self.standing_periods >= STANDING_PERIODS && is_long {
             let (cost_max, until) = (period.served, now + Timing::CALM);
-            self.overload = Some(Overload { cost_max, cost_per_second, since: now, until });
+            self.overload =
+                Some(Overload { cost_max, cost_per_second, after: self.latest_arrival, until });
         }
         let Some(overload) = &mut self.overload else { return };
         overload.cost_per_second += (cost_per_second - overload.cost_per_second) / 4.0;
@@ -93,6 +106,7 @@ impl Detector {
         // time, which is much for one that works in clumps. If it ran empty, it held too little.
         overload.cost_max = match period.standing {
             0 => overload.cost_max.saturating_mul(2).min(2 * period.served),
+            standing if standing > overload.cost_max => overload.cost_max,
             standing => {
                 let swing = overload.cost_max.saturating_sub(standing);
                 let needed = swing + overload.cost_served_in(Timing::QUEUE_WAIT_TARGET);

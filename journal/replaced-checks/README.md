@@ -27,3 +27,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A third recovery must ask which history to keep](diverged-histories.md)
 - [A disk was mended before it had failed](disks-that-had-not-failed.md)
 - [Three simulated scenes had relied on winning a race](scenes-that-won-a-race.md)
+- [The simulated operator could not choose between two histories](an-operator-who-chooses.md)

@@ -30,3 +30,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A voter was added in one step, and one old disk lost a write](voter-added-in-one-step.md)
 - [No leader while a crawling disk completed the majority](vote-on-a-crawling-disk.md)
 - [A store of two asked for `recover` when one disk went back](two-members-asked-for-recover.md)
+- [A superseded member never heard that it was](superseded-and-not-woken.md)

@@ -106,6 +106,8 @@ impl Directory {
             tracing::warn!("the MetaStore has been rebuilt, and its history is now {history}");
             let (cluster, history) = (self.peers.owner().cluster(), history.clone());
             self.learn(View { cluster, history, ..View::default() });
+            // The view may have had this history as a hint. A member must hear that it is superseded.
+            self.view.send_modify(|_| ());
         }
         is_own
     }
@@ -192,6 +194,37 @@ impl Directory {
                 view.is_changing = heard.is_changing;
             }
             is_news
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::sim::Sim;
+    use stratum_net::Identity;
+    use stratum_types::{BootId, DiskId, Incarnation, Rebuilding};
+
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn adopting_a_history_is_a_change_even_if_the_view_had_hinted_at_it() {
+        let sim = Sim::new(0);
+        sim.run(async {
+            let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
+            let (cluster, address) = ("test".into(), "test:7000");
+            let identity =
+                Identity { cluster, node: NodeId(1), incarnation, address: address.into() };
+            let peers = Peers::start(sim.host().clone(), identity, address).await.unwrap();
+            let growth = Growth::load(&peers, &Settings::default()).await.unwrap();
+            let directory = Directory::new(peers, growth);
+            assert!(directory.join(ClusterId(1)));
+
+            let history = History::default().followed_by(Rebuilding { id: 1, index: 1 });
+            directory.learn(View { history: history.clone(), ..directory.view() });
+            let changes = directory.changes();
+            assert!(directory.adopt(&history));
+            assert!(changes.has_changed().unwrap());
         });
     }
 }

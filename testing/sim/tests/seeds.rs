@@ -55,23 +55,6 @@ fn a_recovery_loses_only_what_no_running_disk_has() {
 }
 
 /// Any change of timing may take a seed elsewhere. Then search `disasters` for another.
-fn run_disaster(seed: u64) {
-    let report = runner::run(stratum_sim::stack::simulate_disasters, seed..seed + 1, 1, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-#[test]
-#[should_panic = "the MetaStore awaits a majority"] // known issue
-fn a_member_that_missed_a_second_recovery_finds_the_leader() {
-    run_disaster(550_000_604);
-}
-
-#[test]
-#[should_panic = "nothing shows which store is right"] // known issue
-fn recover_chooses_a_store_after_three_recoveries_that_were_cut_short() {
-    run_disaster(550_000_114);
-}
-
 #[test]
 fn a_sequencer_that_wakes_during_a_recovery_acknowledges_no_lost_write() {
     run(

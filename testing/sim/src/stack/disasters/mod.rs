@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stratum_cluster::{AdminError, Node, Recovered};
+use stratum_cluster::{AdminError, Consent, Node, Recovered};
 use stratum_host::Task;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_log::Change;
@@ -69,6 +69,8 @@ struct Run {
     paused: Vec<NodeId>,
     /// These keep their disks, and stay down until the recovery is over.
     absent: Vec<NodeId>,
+    /// The stores that the operator has had to choose.
+    consent: Consent,
 }
 
 /// One `recover`, which ends with its node's process or when this is dropped.
@@ -86,8 +88,8 @@ impl Run {
         let system = Arc::new(StackSystem { workloads, hazard: Hazard::Loss, ..drawn });
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
         system.found(&cluster).await;
-        let (writes, whole, paused, absent) = Default::default();
-        Self { sim: sim.clone(), cluster, stage, seen, writes, whole, paused, absent }
+        let (writes, whole, paused, absent, consent) = Default::default();
+        Self { sim: sim.clone(), cluster, stage, seen, writes, whole, paused, absent, consent }
     }
 
     async fn go_through_disaster(&mut self) {
@@ -211,14 +213,32 @@ impl Run {
         }
         for attempt in 1.. {
             match self.outcome_of(self.begin_attempt().await).await {
-                Ok(()) => return,
-                Err(why) => assert!(attempt < ATTEMPTS_MAX, "Progress: recover fails: {why}"),
+                Ok(()) => break,
+                Err(why) => {
+                    assert!(attempt < ATTEMPTS_MAX, "Progress: recover fails: {why}");
+                    self.choose_between_histories(&why);
+                }
             }
             self.sim.host().mark("disaster.attempt_failed");
             self.absent.clear();
             self.cluster.release_all();
             self.sim.sleep(ms(5000)).await;
         }
+        self.consent = Consent::default();
+    }
+
+    /// An attempt that went on without a paused node may have begun a history that knows nothing of
+    /// that node's. Only then does the operator choose, and takes the one that went on.
+    fn choose_between_histories(&mut self, refusal: &str) -> Option<()> {
+        let (stores, _) = refusal.split_once("Its histories are of different recoveries")?;
+        let shard: LogId = stores.split(':').next()?.parse().ok()?;
+        let named = stores.split("that of ").skip(1);
+        let named = named.filter_map(|it| it.split(' ').next()?.parse::<NodeId>().ok());
+        let (passed_over, others): (Vec<_>, Vec<_>) =
+            named.partition(|it| self.paused.contains(it));
+        let chosen = others.last().filter(|_| !passed_over.is_empty())?;
+        self.consent.from.insert(shard, *chosen);
+        Some(())
     }
 
     /// An empty node may know of no MetaStore, so this prefers one that has kept its disk.
@@ -228,7 +248,8 @@ impl Run {
             if kept.is_empty() { self.any_node().await } else { self.sim.pick(&kept).clone() };
         let ((tell, outcome), id, host) = (oneshot::channel(), node.id(), node.host().clone());
         tracing::info!("disaster: {id} is told to recover");
-        let _task = host.spawn(async move { drop(tell.send(node.recover().await)) });
+        let consent = self.consent.clone();
+        let _task = host.spawn(async move { drop(tell.send(node.recover_with(consent).await)) });
         Attempt { node: id, outcome, _task }
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratum_access::{Admission, Entrance, OverBudget, Permit};
 use stratum_host::{Gauge, Host, Task};
@@ -14,7 +15,9 @@ use crate::grpc::ACCEPT_PAUSE;
 use crate::{FramedSocket, until_evicted};
 
 /// A storm of connections leaves other tasks a turn after this many.
-const ACCEPTS_PER_TURN: u64 = 16;
+const ACCEPTS_PER_TURN: u64 = 128;
+/// If the next turn takes this long to come, callers wait to be accepted, and requests to be read.
+const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// What [`serve_tcp`] does with its connections.
 pub trait Protocol: Send + Sync + 'static {
@@ -27,6 +30,9 @@ pub trait Protocol: Send + Sync + 'static {
     /// Serves one connection, in its client's share of the thread. It must check the caller's
     /// rights, and yield every millisecond or so.
     fn converse(&self, caller: Caller<'_>) -> impl Future<Output = ()> + Send;
+
+    /// The node is too busy to hear its callers promptly.
+    fn note_backlog(&self) {}
 
     /// A connection was turned away, or its `converse` was dropped.
     fn note_closed(&self, why: Closed);
@@ -133,7 +139,11 @@ pub async fn serve_tcp(
             host.mark("frontend.full");
         }
         if number.is_multiple_of(ACCEPTS_PER_TURN) {
+            let yielded = host.now();
             stratum_host::yield_now().await;
+            if host.now() - yielded > TURN_WAIT_MAX {
+                protocol.note_backlog();
+            }
         }
     }
 }

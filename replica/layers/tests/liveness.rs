@@ -563,6 +563,23 @@ fn start_changes_the_timeout_and_a_timer_may_stop_a_watch() {
     });
 }
 
+/// The client is one of those that cannot get in. Whoever keeps up the backlog may be hostile.
+#[test]
+fn a_frontends_backlog_lengthens_timeouts_fourfold_at_most() {
+    with_client(async |sim, shard| {
+        let backlog_for = async |period: Duration| {
+            for _ in 0..period.as_millis() / 100 {
+                frontend(&shard, 3).note_backlog();
+                sim.sleep(SECOND / 10).await;
+            }
+        };
+        backlog_for(TIMEOUT * 3).await;
+        assert_eq!(expiries(&shard, 3), 0);
+        backlog_for(AMPLY * 4 - TIMEOUT * 3).await;
+        assert_eq!(expiries(&shard, 3), 1);
+    });
+}
+
 #[test]
 fn a_crowd_expires_in_bounded_batches_and_each_once() {
     with_client(async |sim, shard| {

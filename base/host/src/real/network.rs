@@ -19,7 +19,7 @@ use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 /// In a storm, the thread sees to its other sockets after this many.
-const ACCEPTS_PER_TURN: u64 = 16;
+const ACCEPTS_PER_TURN: u64 = 128;
 /// A dialled connection that is idle is probed this often, so that no firewall forgets it.
 const PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// What one of a name's addresses gets before the next is tried too. It is the least that RFC 8305

@@ -81,8 +81,9 @@ pub struct Mailbox<P: Protocol> {
     pub(super) number: u64,
     weight_max: usize,
     mail: Mutex<Mail<P>>,
-    /// The hub has promised to call `wake`.
+    /// The hub has promised to wake its subscriber.
     is_in_line: AtomicBool,
+    is_held: AtomicBool,
     has_news: AtomicBool,
     subscriber: AtomicWaker,
 }
@@ -120,6 +121,11 @@ impl<P: Protocol> Mailbox<P> {
     pub fn announce(&self) {
         self.remind();
         self.subscriber.wake();
+    }
+
+    /// Whether the subscriber should take no request for now. The hub wakes it when that is over.
+    pub fn is_held(&self) -> bool {
+        self.is_held.load(SeqCst)
     }
 
     /// Puts back news that was not acted on.
@@ -160,9 +166,9 @@ impl<P: Protocol> Mailbox<P> {
 /// For the hub.
 impl<P: Protocol> Mailbox<P> {
     pub(super) fn new(number: u64, account: &Account, weight_max: usize) -> Self {
-        let (is_in_line, has_news, subscriber) = Default::default();
+        let (is_in_line, is_held, has_news, subscriber) = Default::default();
         let mail = Mutex::new(Mail::new(account));
-        Self { number, weight_max, mail, is_in_line, has_news, subscriber }
+        Self { number, weight_max, mail, is_in_line, is_held, has_news, subscriber }
     }
 
     /// It takes all of the lists, or else none and lapses. A `lapse` that falls among their notices
@@ -199,14 +205,19 @@ impl<P: Protocol> Mailbox<P> {
         self.mail.lock().lapse.get_or_insert((lapse, last_notice));
     }
 
-    /// True once between two calls of [`wake`](Self::wake).
+    /// True once between two calls of [`leave_line`](Self::leave_line).
     pub(super) fn join_line(&self) -> bool {
         !self.is_in_line.swap(true, SeqCst)
     }
 
-    pub(super) fn wake(&self) {
+    /// It must stay in line.
+    pub(super) fn hold(&self) {
+        self.is_held.store(true, SeqCst);
+    }
+
+    pub(super) fn leave_line(&self) {
+        self.is_held.store(false, SeqCst);
         self.is_in_line.store(false, SeqCst);
-        self.announce();
     }
 }
 

@@ -30,9 +30,8 @@ pub use self::subscriptions::{Label, Subscriptions};
 pub use self::topic::Topic;
 
 /// The hub yields after waking this many. Ten thousand tasks that are woken at once would stand
-/// ahead of all other work. With much shorter turns, those who were told first ask again before the
-/// last are told.
-const WAKES_PER_TURN: usize = 1024;
+/// ahead of all other work.
+const WAKES_PER_TURN: usize = 256;
 /// A fan-out of more steps than this, which are about a millisecond, is followed by a rest.
 const UNRESTED_STEPS_MAX: usize = STEPS_MAX / 16;
 /// Twice what a step takes, so that the lock is free for most of the time.
@@ -51,6 +50,10 @@ pub trait Protocol: Send + Sized + 'static {
     /// with others, and [costly fan-outs](FanOut::publish) are cut short. The hub also
     /// [rests](Hub::until_rested) after those.
     const HAS_HISTORY: bool;
+
+    /// Whether clients answer a notice with a request. If so, each of a crowd is [held](Mailbox::is_held)
+    /// once it has been told, so that those requests delay neither the other notices nor bystanders.
+    const READS_AFTER_NOTICE: bool = false;
 
     /// Publishes what one apply batch did.
     fn hear(&mut self, played: &PlayedBy<Self>, fan_out: &mut FanOut<Self>);
@@ -147,7 +150,7 @@ impl<P: Protocol> Hub<P> {
                     () = self.has_chores.notified() => {}
                 }
                 let woken = self.with(|_, subscriptions| subscriptions.take_turn(WAKES_PER_TURN));
-                woken.iter().for_each(|mailbox| mailbox.wake());
+                woken.iter().for_each(|mailbox| mailbox.announce());
                 stratum_host::yield_now().await;
             }
         };

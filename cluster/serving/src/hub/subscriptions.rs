@@ -137,7 +137,17 @@ impl<P: Protocol> Subscriptions<P> {
     /// Frees `count` abandoned subscriptions, and returns as many mailboxes that are to be woken.
     pub(super) fn take_turn(&mut self, count: usize) -> Vec<Arc<Mailbox<P>>> {
         self.free_abandoned(count);
-        self.line.drain(..count.min(self.line.len())).collect()
+        let woken = Vec::from_iter(self.line.drain(..count.min(self.line.len())));
+        let is_crowd = P::READS_AFTER_NOTICE && self.line.len() >= count;
+        for mailbox in &woken {
+            if is_crowd && !mailbox.is_held() {
+                mailbox.hold();
+                self.line.push_back(mailbox.clone());
+            } else {
+                mailbox.leave_line();
+            }
+        }
+        woken
     }
 
     fn free_abandoned(&mut self, count: usize) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stratum_access::Right;
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
-use stratum_stack::FailureKind;
+use stratum_stack::{BriefReader, FailureKind, Fault, View};
 use stratum_types::Principal;
 
 use super::connection::Connection;
@@ -17,7 +17,7 @@ use super::{Frontend, WHOLE};
 use crate::Namespace;
 use crate::machine::{Command, Connect};
 use crate::model::acl::Credentials;
-use crate::model::{Code, ConnectionEpoch, Password, SessionId, Zxid};
+use crate::model::{Code, ConnectionEpoch, Password, Zxid};
 use crate::protocol::handshake::{Hello, Welcome};
 use crate::protocol::jute::Input;
 use crate::tree::{Session, Totals};
@@ -31,6 +31,26 @@ const FAREWELL_WAIT: Duration = Duration::from_secs(5);
 /// how fast a stranger can open sessions, and guess passwords.
 const STRANGER_PAUSE: Duration = Duration::from_secs(2);
 
+/// What one view says of a hello.
+struct Standing {
+    /// Whether the namespace has come as far as what the client has seen.
+    has_passed: bool,
+    /// Of the session to resume, if that is open and the password is right.
+    held_since: Option<Zxid>,
+}
+
+impl Standing {
+    fn of(view: &View, hello: &Hello) -> Result<Self, Fault> {
+        let has_passed = Totals::has_passed(view, hello.last_seen)?;
+        Ok(Self { has_passed, held_since: session_of(view, hello)?.map(|it| it.held_since) })
+    }
+}
+
+fn session_of(view: &View, hello: &Hello) -> Result<Option<Session>, Fault> {
+    let claim = hello.resume.zip(hello.password);
+    claim.map_or(Ok(None), |(session, password)| Session::unlock(view, session, &password))
+}
+
 impl Protocol for Frontend {
     fn connections_max(&self) -> usize {
         self.settings.connections_max
@@ -38,6 +58,10 @@ impl Protocol for Frontend {
 
     fn is_open(&self) -> bool {
         !self.handle.replica().is_leaving()
+    }
+
+    fn note_backlog(&self) {
+        self.liveness.note_backlog();
     }
 
     async fn converse(&self, Caller { mut socket, permit, address, greeted }: Caller<'_>) {
@@ -147,20 +171,22 @@ impl Frontend {
         let password = match (hello.resume, hello.password) {
             (None, _) => self.draw_password(),
             (Some(_), None) => return Ok(None),
-            (Some(session), Some(password)) => {
-                // In a storm the log may be slow, and the session must not expire in the queue.
-                if pinned.read_stale(move |view| Session::admits(view, session, &password)).await? {
-                    self.keep_alive(session);
-                }
-                password
-            }
+            (Some(_), Some(password)) => password,
         };
-        self.reach(hello.last_seen).await?;
+        let is_resume = self.renew_at_once(hello)?;
+        let place = self.joining.enter(pinned.served().account().payer(), is_resume);
+        if self.joining.has_backlog() {
+            self.host().mark("namespace.hello_waited");
+            self.note_backlog();
+        }
+        let (_turn, caller) = (place.until_called().await, stratum_stack::Caller::default());
         loop {
-            let if_held_since = self.held_since(pinned, hello.resume).await?;
+            let held_since = self.held_since(pinned, hello).await?;
+            let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
             let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
-            match pinned.propose(&Command::Connect(connect.clone())).await {
-                Err(failure) if failure.kind == FailureKind::Overloaded => self.back_off().await,
+            let proposing = pinned.propose(&Command::Connect(connect.clone())).waiting(&caller);
+            match if held_since.is_some() { proposing.first() } else { proposing }.await {
+                Err(failure) if failure.kind == FailureKind::Overloaded => self.until_retry().await,
                 // This replica was behind, and now is not. The client still waits here.
                 Ok(Err(rejection)) if rejection.code == Code::SessionMoved => {}
                 Ok(Err(rejection)) if rejection.code == Code::ConnectionLoss => {
@@ -173,29 +199,40 @@ impl Frontend {
         }
     }
 
-    /// As far as this replica knows.
+    /// So that the session does not expire while its hello waits. Says whether there may be one.
+    fn renew_at_once(&self, hello: &Hello) -> Result<bool, Hangup> {
+        let mut reader = BriefReader::new(self.handle.read_stale()?);
+        let found = reader.read_at_once(|view| session_of(view, hello));
+        if let (Ok(Ok(Some(_))), Some(session)) = (&found, hello.resume) {
+            self.keep_alive(session);
+        }
+        Ok(!matches!(found, Ok(Ok(None))))
+    }
+
+    /// Renews the session, if this replica knows it. It fails for a client of another namespace.
     async fn held_since(
         &self,
         pinned: &Pinned<Namespace>,
-        session: Option<SessionId>,
+        hello: &Hello,
     ) -> Result<Option<Zxid>, Hangup> {
-        let Some(session) = session else {
-            return Ok(None);
-        };
-        let known = pinned.read_stale(move |view| Session::load(view, session)).await?;
-        Ok(Some(known.map_or(Zxid::default(), |it| it.held_since)))
+        let mut standing = self.standing(pinned, self.handle.read_stale()?, *hello).await?;
+        hello.resume.zip(standing.held_since).inspect(|&(session, _)| self.keep_alive(session));
+        if !standing.has_passed {
+            standing = self.standing(pinned, self.handle.read().await?, *hello).await?;
+        }
+        standing.has_passed.then_some(standing.held_since).ok_or(Hangup::Foreign)
     }
 
-    /// Makes sure that this namespace has come as far as what the client has seen.
-    async fn reach(&self, seen: Zxid) -> Result<(), Hangup> {
-        let is_behind = || self.pinned.read_stale(move |view| Ok(!Totals::has_passed(view, seen)?));
-        if is_behind().await? {
-            self.handle.read().await?;
-            if is_behind().await? {
-                return Err(Hangup::Foreign);
-            }
-        }
-        Ok(())
+    /// After a restart every session's row is cold, so this outwaits a busy disk.
+    async fn standing(
+        &self,
+        pinned: &Pinned<Namespace>,
+        view: View,
+        hello: Hello,
+    ) -> Result<Standing, Hangup> {
+        let read = move |view: &View| Standing::of(view, &hello);
+        let standing = pinned.read_large(self.handle.hold(view), read, |_| 0).await?;
+        Ok(standing.map_err(|fault| self.handle.report(fault))?)
     }
 
     fn draw_password(&self) -> Password {

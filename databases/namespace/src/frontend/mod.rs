@@ -13,6 +13,7 @@ mod greeting;
 mod hangup;
 mod hub;
 mod isolation_check;
+mod joining;
 mod listings;
 mod mailbox;
 mod missed;
@@ -31,9 +32,11 @@ use stratum_host::{Gauge, Host, Metrics, Turns};
 use stratum_layers::liveness::Liveness;
 use stratum_serving::{Pinned, Served};
 use stratum_stack::{Database, Handle};
+use tokio::sync::Semaphore;
 
 pub use self::browse::{Look, Sight};
 use self::hub::Hub;
+use self::joining::JoinQueue;
 use self::outlines::SharedOutlines;
 pub use self::servers::keep_listing_servers;
 use self::traffic::Traffic;
@@ -47,6 +50,9 @@ const WHOLE: Resource = Resource::all_of(Namespace::NAME);
 /// herd waits aside, so that small calls need not wait behind it.
 const LARGE_REPLIES_MAX: usize = 16;
 const ONE_CLIENT_LARGE_REPLIES_MAX: usize = 4;
+/// So many connections try again in each pause, however many have been refused.
+const RETRIES_PER_PAUSE: usize = 256;
+const DISK_ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -95,6 +101,8 @@ pub async fn serve(
         hub: Hub::new(handle.clone(), settings),
         outlines: SharedOutlines::default(),
         large_replies: Turns::new(LARGE_REPLIES_MAX, ONE_CLIENT_LARGE_REPLIES_MAX),
+        joining: JoinQueue::default(),
+        retries: Arc::new(Semaphore::new(RETRIES_PER_PAUSE)),
         traffic: Traffic::new(metrics_of(&handle)),
         pinned,
         handle,
@@ -124,6 +132,8 @@ struct Frontend {
     hub: Hub,
     outlines: SharedOutlines,
     large_replies: Turns,
+    joining: JoinQueue,
+    retries: Arc<Semaphore>,
     traffic: Traffic,
     settings: Settings,
 }
@@ -147,8 +157,13 @@ impl Frontend {
         self.liveness.keep_alive::<Namespace>(session.number());
     }
 
-    /// A pause before trying again what was refused.
-    fn back_off(&self) -> BoxFuture<'static, ()> {
-        self.host().sleep(self.host().jitter(Duration::from_millis(20)))
+    /// Waits for a turn to send again what was refused as overload. A write waits out any queue, so
+    /// only disks that are nearly full refuse one so.
+    fn until_retry(&self) -> BoxFuture<'static, ()> {
+        let (retries, host) = (self.retries.clone(), self.host().clone());
+        Box::pin(async move {
+            let _turn = retries.acquire().await;
+            host.sleep(host.jitter(DISK_ROOM_PAUSE)).await;
+        })
     }
 }

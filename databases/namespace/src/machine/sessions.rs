@@ -29,7 +29,7 @@ impl Edit<'_> {
         let id = epoch.session;
         if connect.resume.is_none() {
             self.totals.sessions += 1;
-        } else if !Session::admits(self.txn, id, &password)? {
+        } else if Session::unlock(self.txn, id, &password)?.is_none() {
             return Err(Code::SessionExpired.into());
         } else if let Some(since) = connect.if_held_since {
             Session::check(self.txn, ConnectionEpoch { session: id, since })?;

@@ -8,7 +8,7 @@ use crate::model::{Data, Password, SessionId, Zxid};
 const PROTOCOL_VERSION: i32 = 0;
 
 /// What a client opens with.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Hello {
     pub last_seen: Zxid,
     pub timeout: Duration,

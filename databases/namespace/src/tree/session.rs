@@ -38,11 +38,16 @@ impl Session {
         }
     }
 
-    /// Whether the session is open, and has this password.
-    pub fn admits(store: &impl Read, id: SessionId, password: &Password) -> Result<bool, Fault> {
+    /// The session, if it is open and has this password.
+    pub fn unlock(
+        store: &impl Read,
+        id: SessionId,
+        password: &Password,
+    ) -> Result<Option<Self>, Fault> {
         // As one number, so that the time taken does not tell where they differ.
-        let matches = |it: Self| u128::from_le_bytes(it.password) == u128::from_le_bytes(*password);
-        Ok(Self::load(store, id)?.is_some_and(matches))
+        let matches =
+            |it: &Self| u128::from_le_bytes(it.password) == u128::from_le_bytes(*password);
+        Ok(Self::load(store, id)?.filter(matches))
     }
 
     /// Passes if the connection still holds its session.

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use stratum_namespace::model::acl::{Grant, permission};
 use stratum_namespace::model::{Change, Code};
 use stratum_namespace::protocol::opcode::*;
+use stratum_types::NodeId;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, event, refused};
@@ -76,5 +77,56 @@ fn a_shared_listing_is_shown_only_to_those_who_may_read_the_node_as_it_is() {
         owner.ok(call(SET_ACL, ("/d", vec![only_me], ANY_VERSION))).await;
         assert_eq!(owner.ok(list("/d", false)).await.names, after);
         assert_eq!(other.ask(list("/d", false)).await, refused(Code::NoAuth));
+    });
+}
+
+#[test]
+fn a_crowd_that_is_told_of_a_change_is_answered_when_it_reads_again() {
+    simulate(async |cluster| {
+        let mut writer = cluster.client(1).await;
+        let mut crowd = join_all((0..700).map(|_| cluster.client(2))).await;
+        join_all(crowd.iter_mut().map(|it| it.ok(get_and_watch("/")))).await;
+        for version in 1..=2 {
+            writer.send([set("/", "")]).await;
+            let reread = async |client: &mut Client| {
+                assert_eq!(client.next().await, Some(Message::Event(event(Change::Data, "/"))));
+                assert_eq!(client.ok(get_and_watch("/")).await.version(), version);
+            };
+            join_all(crowd.iter_mut().map(reread)).await;
+        }
+    });
+}
+
+#[test]
+fn hellos_beyond_the_bound_wait_and_open_no_session_once_their_clients_have_left() {
+    simulate(async |cluster| {
+        let (log, before) = (&cluster.shard.log, cluster.client(1).await.session.id);
+        log.delay_appends(NodeId(2));
+        let storm = join_all((0..1500).map(|_| cluster.client(2)));
+        assert!(cluster.sim.host().timeout(Duration::from_secs(1), storm).await.is_err());
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        log.land_appends(NodeId(2));
+        let opened_in_vain = cluster.client(2).await.session.id - before - 1;
+        assert!(opened_in_vain <= 1024, "{opened_in_vain}");
+        cluster.assert_ran("namespace.hello_waited");
+
+        assert_eq!(join_all((0..1500).map(|_| cluster.client(2))).await.len(), 1500);
+    });
+}
+
+#[test]
+fn more_writes_than_the_queue_would_take_wait_their_turns_and_none_is_sent_twice() {
+    simulate(async |cluster| {
+        let mut writers = join_all((0..40).map(|_| cluster.client(2))).await;
+        cluster.shard.log.delay_appends(NodeId(2));
+        join_all(writers.iter_mut().map(|it| it.send(vec![set("/", ""); 1000]))).await;
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        cluster.shard.log.land_appends(NodeId(2));
+        for writer in &mut writers {
+            for _ in 0..1000 {
+                writer.reply().await.unwrap().unwrap();
+            }
+        }
+        assert_eq!(cluster.sim.marked("namespace.overloaded"), 0);
     });
 }

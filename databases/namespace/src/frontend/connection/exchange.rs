@@ -101,7 +101,9 @@ impl Connection<'_> {
         self.sasl.check_not_ended(context)?;
         let is_relieved = was_congested && !self.socket.is_congested();
         let is_listening = self.has_room();
-        let has_input = is_listening && self.socket.poll_receive(context)?.is_ready();
+        let has_input = is_listening
+            && !self.mailbox.notices.is_held()
+            && self.socket.poll_receive(context)?.is_ready();
         // A client that hears from us stays here, and it is not its fault if its pings lie unread.
         let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
         if has_input || is_relieved || is_served_unheard {

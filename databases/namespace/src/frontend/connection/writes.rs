@@ -1,8 +1,9 @@
 //! Writes, from their proposal to their reply.
 //!
-//! They are numbered for the sessions layer, which applies one only after all before it. So if the
-//! first is refused as overload, none of the rest took effect, and all can be sent again. So
-//! can those that came too early, because one before them was much work and was postponed.
+//! They are numbered for the sessions layer, which applies one only after all before it. Each waits
+//! its turn in the replica's queue, however long that is, and is dropped there if its client leaves.
+//! Those that came too early, because one before them was much work and was postponed, are sent again
+//! at once. If nearly full disks refuse the first, none of the rest took effect, and all go again later.
 //!
 //! Large writes give way to other clients' small ones, in a lane of their own. A connection's
 //! writes in flight are all in one lane, so that none overtakes another.
@@ -14,7 +15,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_access::SMALL_BYTES_MAX;
 use stratum_layers::sessions::InOrder;
-use stratum_stack::{Answer, Failure, FailureKind};
+use stratum_stack::{Answer, Caller, Failure, FailureKind};
 
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
@@ -31,6 +32,7 @@ const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Default)]
 pub(super) struct Writes {
+    caller: Caller,
     in_flight: VecDeque<Write>,
     bytes: usize,
     /// The number of the first in flight.
@@ -50,6 +52,8 @@ struct Write {
     frame: Box<[u8]>,
     credentials: Credentials,
     outcome: Option<Result<Answer<Namespace>, Failure>>,
+    /// It failed only because one before it had not been applied.
+    was_early: bool,
 }
 
 impl Write {
@@ -121,6 +125,7 @@ impl Writes {
             && !matches!(self.in_flight[index - 1].outcome, Some(Ok(_)))
         {
             *kind = FailureKind::Overloaded;
+            self.in_flight[index].was_early = true;
         }
         self.in_flight[index].outcome = Some(outcome);
     }
@@ -158,7 +163,7 @@ impl Connection<'_> {
         steps: Option<Vec<Step>>,
     ) {
         let credentials = self.credentials.clone();
-        let write = Write { xid, shape, frame, credentials, outcome: None };
+        let write = Write { xid, shape, frame, credentials, outcome: None, was_early: false };
         self.writes.bytes += write.bytes();
         self.writes.in_flight.push_back(write);
         self.propose(self.writes.in_flight.len() - 1, steps);
@@ -170,7 +175,9 @@ impl Connection<'_> {
             (&mut self.writes.in_flight[index], self.writes.first + index as u64);
         let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
         let mailbox = self.mailbox.clone();
-        write.outcome = None;
+        (write.outcome, write.was_early) = (None, false);
+        // A client may leave without waiting for the answer to its close.
+        let lingering = write.is_close().then(|| self.writes.caller.clone());
         let command = if write.is_close() {
             Command::Close(self.epoch)
         } else {
@@ -186,8 +193,12 @@ impl Connection<'_> {
         };
         (self.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
+            .waiting(&self.writes.caller)
             .with(InOrder { session, epoch: since, sequence })
-            .then(move |outcome| mailbox.answer((sequence, outcome)));
+            .then(move |outcome| {
+                mailbox.answer((sequence, outcome));
+                drop(lingering);
+            });
     }
 
     /// Replies to the writes that have their answers, and to the reads that are parked behind those,
@@ -219,7 +230,10 @@ impl Connection<'_> {
             self.writes.in_flight.shrink_to(4);
         } else if self.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
             self.frontend.host().mark("namespace.overloaded");
-            self.writes.pause = Some(self.frontend.back_off());
+            self.writes.pause = Some(match self.writes.in_flight[0].was_early {
+                true => std::future::ready(()).boxed(),
+                false => self.frontend.until_retry(),
+            });
         }
         Ok(())
     }

@@ -61,6 +61,7 @@ impl Protocol for Rules {
     type Lapse = Hangup;
     /// A client that has missed notices connects again, and its watches are compared with the tree.
     const HAS_HISTORY: bool = false;
+    const READS_AFTER_NOTICE: bool = true;
 
     fn hear(&mut self, played: &Played<Event>, fan_out: &mut FanOut<Self>) {
         let mut ancestors = Ancestors::before(played);

@@ -102,15 +102,16 @@ fn hellos_beyond_the_bound_wait_and_open_no_session_once_their_clients_have_left
     simulate(async |cluster| {
         let (log, before) = (&cluster.shard.log, cluster.client(1).await.session.id);
         log.delay_appends(NodeId(2));
-        let storm = join_all((0..1500).map(|_| cluster.client(2)));
-        assert!(cluster.sim.host().timeout(Duration::from_secs(1), storm).await.is_err());
-        cluster.sim.sleep(Duration::from_secs(1)).await;
-        log.land_appends(NodeId(2));
-        let opened_in_vain = cluster.client(2).await.session.id - before - 1;
-        assert!(opened_in_vain <= 1024, "{opened_in_vain}");
+        let leaving = async {
+            cluster.sim.sleep(Duration::from_secs(1)).await;
+            let late = join_all((0..500).map(|_| cluster.client(2)));
+            assert!(cluster.sim.host().timeout(Duration::from_secs(1), late).await.is_err());
+            cluster.sim.sleep(Duration::from_secs(1)).await;
+            log.land_appends(NodeId(2));
+        };
+        futures::join!(join_all((0..1100).map(|_| cluster.client(2))), leaving);
+        assert_eq!(cluster.client(2).await.session.id, before + 1100 + 1);
         cluster.assert_ran("namespace.hello_waited");
-
-        assert_eq!(join_all((0..1500).map(|_| cluster.client(2))).await.len(), 1500);
     });
 }
 

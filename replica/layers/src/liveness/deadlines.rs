@@ -40,9 +40,13 @@ impl Deadlines {
     }
 
     pub fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
-        self.stop(key);
         let deadline = self.clock.read(now) + timeout;
         let watched = Watched { timeout, renewed: now, deadline, restarts: 0, check_at: deadline };
+        // A session that is resumed keeps its place, unless its timeout has become shorter.
+        if let Some(old) = self.watched.get_mut(&key).filter(|old| old.check_at <= deadline) {
+            return *old = Watched { check_at: old.check_at, ..watched };
+        }
+        self.stop(key);
         self.watched.insert(key, watched);
         self.checks.insert((deadline, key));
     }

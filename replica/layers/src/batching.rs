@@ -58,7 +58,7 @@ impl Layer for Batching {
     }
 
     fn roles(roles: &mut Roles<Self>) {
-        roles.switchable();
+        roles.switchable().joins_entries(|header| header.lengths);
     }
 }
 

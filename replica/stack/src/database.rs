@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
-use crate::{Applied, DatasetId, Encoded, Fault, Place, Priority, Txn, View};
+use crate::{Applied, DatasetId, Encoded, Fault, Place, Priority, Txn, Upcoming, View};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -50,6 +50,14 @@ pub trait Database: Send + Sync + 'static {
         Self: Sized,
     {
         command.apply_as(Self::place_of, |txn, command, events| self.apply(txn, command, events))
+    }
+
+    /// Names the keys that a command will probably get. Those that are only on the disk are then read
+    /// side by side, before its turn. It must be quick, and changes only how long apply takes.
+    fn look_ahead(_command: Upcoming<Self>)
+    where
+        Self: Sized,
+    {
     }
 
     /// How long a command is still taken as the disks fill. A database that can be emptied should

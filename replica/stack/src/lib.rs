@@ -66,7 +66,7 @@ pub use space::{
 };
 pub use stack::{Parts, Stack};
 pub use state::{
-    Era, Eras, LayerTxn, Read, ReadAhead, Savepoint, Tally, TokenFloor, Txn, View, Work,
+    Era, Eras, LayerTxn, Read, ReadAhead, Savepoint, Tally, TokenFloor, Txn, Upcoming, View, Work,
     after_prefix,
 };
 pub use stratum_host::Turns;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_host::Instant;
-use stratum_types::Position;
+use stratum_types::{Position, wire};
 
 use crate::{Fault, Layer, LayerTxn, View};
 
@@ -25,6 +25,7 @@ pub struct Roles<'a, T> {
 /// Bottom up, each with the index of its level.
 type List<F> = Vec<(usize, Box<F>)>;
 type Write = dyn Fn(&mut LayerTxn) -> Result<(), Fault> + Send + Sync;
+type Lengths = dyn Fn(&[u8]) -> Option<Vec<usize>> + Send + Sync;
 type Start<T> = dyn Fn() -> BoxFuture<'static, T> + Send + Sync;
 
 /// The roles of all of a stack's layers and services.
@@ -35,6 +36,7 @@ pub(crate) struct Hooks {
     pub run: List<Start<()>>,
     pub take_asks: List<Write>,
     pub on_fork: List<Write>,
+    pub lengths: List<Lengths>,
     pub played: List<dyn Fn(&View) + Send + Sync>,
     pub hold: List<dyn Fn(Position) -> Option<Instant> + Send + Sync>,
     pub is_current: List<dyn Fn() -> bool + Send + Sync>,
@@ -114,6 +116,14 @@ impl<L: Layer> Roles<'_, L> {
     pub fn takes_asks(&mut self, take: fn(&L, &mut LayerTxn) -> Result<(), Fault>) -> &mut Self {
         let owner = self.owner.clone();
         self.hooks.take_asks.push((self.level, Box::new(move |txn| take(&owner, txn))));
+        self
+    }
+
+    /// Puts several entries end to end behind its header, which gives their `lengths`. The stack can
+    /// then [look ahead](crate::Database::look_ahead) at each.
+    pub fn joins_entries(&mut self, lengths: fn(L::Header) -> Vec<usize>) -> &mut Self {
+        let read = move |entry: &[u8]| Some(lengths(wire::decode_prefix(entry).ok()?.0));
+        self.hooks.lengths.push((self.level, Box::new(read)));
         self
     }
 

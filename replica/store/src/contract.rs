@@ -205,6 +205,11 @@ pub trait Snapshot: Send + Sync {
         Ok(self.get_at_once(key)?.lend(read))
     }
 
+    /// Whether a `get` would wait for the disk. It takes no longer for a large row.
+    fn is_cold(&self, key: &[u8]) -> bool {
+        self.get_at_once(key) == Ok(Lookup::Cold)
+    }
+
     /// A hint that these keys, a few dozen at most, are about to be read. Their cache misses then
     /// overlap. It never waits, and reads nothing from the disk.
     fn prefetch(&self, _keys: &[&[u8]]) {}

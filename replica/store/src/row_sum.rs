@@ -6,8 +6,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{Change, StoreError};
 
 pub(crate) fn row_sum((key, value): Change) -> u32 {
-    // A seed makes hashing a long value dear, so only the key gets one.
-    xxh3_64_with_seed(key, value.map_or(0, xxh3_64)) as u32
+    row_sum_by_hash(key, value.map_or(0, xxh3_64))
+}
+
+/// A seed makes hashing a long value dear, so only the key gets one.
+pub(crate) fn row_sum_by_hash(key: &[u8], value_hash: u64) -> u32 {
+    xxh3_64_with_seed(key, value_hash) as u32
 }
 
 pub(crate) fn sum_rows<'a>(rows: impl Iterator<Item = Change<'a>>) -> u32 {

@@ -102,3 +102,22 @@ fn a_key_that_is_written_again_and_again_takes_little_room() {
         assert!(store.footprint().unflushed_bytes < 2 * 9000);
     });
 }
+
+#[test]
+fn the_index_has_room_for_the_keys_of_far_more_rows_than_the_cache_holds() {
+    with_pool(async |host, pool| {
+        let store = Buffered::sharing(host.clone(), cold_store(&host, "a"), &pool);
+        let key = |partition: u32, sort: u8| {
+            let hash = partition.wrapping_mul(0x9e37_79b9).to_be_bytes();
+            [&[1; 7][..], &hash, &[2; 20], &[sort]].concat()
+        };
+        for partition in 0..500 {
+            let keys = Vec::from_iter((0..15).map(|sort| key(partition, sort)));
+            store.write(&mut keys.iter().map(|key| (&key[..], Some(&[0; 300][..])))).unwrap();
+        }
+        store.flush().unwrap();
+        let now = store.snapshot();
+        assert!((0..500).filter(|&partition| now.is_cold(&key(partition, 0))).count() > 200);
+        assert!(!(0..500).any(|partition| now.is_cold(&key(partition, 15))));
+    });
+}

@@ -147,3 +147,30 @@ fn snapshots_agree_with_their_write_through_deleted_runs_forks_flushes_and_compa
         }
     }
 }
+
+/// A brief range gives up at a run of tombstones, so it shows whether a range would pass one.
+#[test]
+fn a_range_passes_no_run_of_tombstones_though_the_index_knew_nothing_of_those_rows() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let (_entered, folder) = (runtime.enter(), tempfile::tempdir().unwrap());
+    let host = stratum_host::real::host(folder.path(), None).unwrap();
+    let write = |store: &dyn Store, numbers: std::ops::Range<u16>, value| {
+        let keys = Vec::from_iter(numbers.map(key));
+        store.write(&mut keys.iter().map(|key| (&key[..], value))).and(store.flush()).unwrap();
+    };
+    for (index, direction) in [Direction::Forward, Direction::Backward].into_iter().enumerate() {
+        let path = folder.path().join(index.to_string());
+        let below = RocksStore::open(&RocksEngine::new(1 << 20), &path).unwrap();
+        write(&below, 0..30_000, Some(&b"value"[..]));
+        let store = Buffered::sharing(host.clone(), below, &BufferPool::new(64 << 20, 1 << 20));
+        write(&store, 100..10_000, None);
+        write(&store, 10_100..29_900, None);
+        let now = store.snapshot();
+        let rows = now.range_briefly(&key(0), &key(30_000), direction, ColdRows::Fetch);
+        let mut keys = Vec::from_iter(rows.map(|row| row.unwrap().0));
+        if direction == Direction::Backward {
+            keys.reverse();
+        }
+        assert!(keys.into_iter().eq((0..100).chain(10_000..10_100).chain(29_900..30_000).map(key)));
+    }
+}

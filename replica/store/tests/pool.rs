@@ -58,12 +58,12 @@ fn a_write_of_many_buffers_worth_is_passed_on_though_no_other_follows() {
 }
 
 #[test]
-fn a_buffer_drains_early_for_deletions_that_clients_may_range_over_and_for_no_others() {
+fn a_buffer_drains_early_once_it_has_many_deletions() {
     let sim = Sim::new(0);
     sim.clone().run(async move {
-        let (host, pool) = (sim.machine("n1").boot(), BufferPool::new(256 << 20, 0));
+        let host = sim.machine("n1").boot();
         let below = MemoryStore::open(host.disk(), "store").unwrap();
-        let store = Buffered::draining_deletions_in(vec![vec![1]], host, below.clone(), &pool);
+        let store = Buffered::new(host, below.clone(), 256 << 20);
         store.write(&mut [(&b"first"[..], Some(&b""[..]))].into_iter()).unwrap();
         for prefix in [0, 1] {
             let key = |number: u32| [&[prefix][..], &number.to_be_bytes()].concat();

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use stratum_cluster::Stores;
 use stratum_host::Host;
-use stratum_kv::Kv;
 use stratum_store::{BufferPool, Buffered, RocksEngine, RocksStore, Store, StoreError};
 use stratum_types::LogId;
 
@@ -51,8 +50,7 @@ impl Stores for RocksStores {
     fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
         let _opening = self.removal.read();
         let disk = RocksStore::open(&self.engine, &self.path(shard))?;
-        let (ranged, host) = (Kv::ranged_prefixes(), self.host.clone());
-        Ok(Arc::new(Buffered::draining_deletions_in(ranged, host, disk, &self.buffers)))
+        Ok(Arc::new(Buffered::sharing(self.host.clone(), disk, &self.buffers)))
     }
 
     fn stamp_path(&self, shard: LogId) -> PathBuf {

@@ -46,8 +46,6 @@ const CURRENT: u8 = b'k';
 const PAST: u8 = b'p';
 const CHANGE: u8 = b'c';
 const VALUE: u8 = b'v';
-/// The kinds of row among which a client chooses what a command ranges over.
-pub const RANGED: [u8; 3] = [CURRENT, PAST, lease::ATTACHED];
 
 /// What a row counts for in memory, given the bytes in it.
 pub fn weight(bytes: usize) -> usize {

@@ -19,14 +19,14 @@ use bytes::Bytes;
 use prost::Message;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Tag, Txn};
+use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn};
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
 pub use self::import::Record;
 pub(crate) use self::large_deletion::may_be_stuck;
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::{KnownCount, Page, first_keys, is_page, next_page, range};
-use crate::history::{Change, Lease, RANGED, Revision, Stamp, Totals, Version};
+use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
 use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
@@ -37,13 +37,6 @@ const STEP_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kv;
-
-impl Kv {
-    /// Where in a store one command may pass any number of deleted rows, which no meter can count.
-    pub fn ranged_prefixes() -> Vec<Vec<u8>> {
-        RANGED.map(|kind| [&Tag::of(Self::NAME).bytes()[..], &[kind]].concat()).into()
-    }
-}
 
 impl Database for Kv {
     const NAME: &'static str = "kv";

@@ -1,12 +1,13 @@
 //! Applying a write.
 
+use std::cell::LazyCell;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use stratum_layers::time::Time;
 use stratum_stack::{
     Abort, Applied, Configurable, Database, DatasetId, Encoded, Fault, Freed, Layer, Place,
-    Priority, Read, Txn, View, WallTime,
+    Priority, Read, Txn, Upcoming, View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::pb::{Value, value::Kind};
@@ -14,7 +15,8 @@ use stratum_table_api::pb::{Value, value::Kind};
 use super::cells::{Cells, Malformed};
 use super::command::Borrowed;
 use super::features::{self, Followers};
-use super::head::Head;
+use super::head::{Head, Mode};
+use super::keys::Space;
 use super::{
     Change, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow, Written, chores,
     expiry,
@@ -44,6 +46,22 @@ impl Database for Table {
 
     fn decode_and_apply(&self, command: Encoded<Self>) -> Applied {
         command.apply_as(Borrowed::place, |txn, command, _| apply(txn, command))
+    }
+
+    fn look_ahead(mut command: Upcoming<Self>) {
+        let Some(Borrowed::Write { table, partition, mutations }) = command.decode() else {
+            return;
+        };
+        let head = command.peek::<Head>(&Space::Head.of(table));
+        let is_followed = head.is_some_and(|head| head.mode == Mode::Followed);
+        let partition = LazyCell::new(|| Partition::new(table, partition));
+        for Mutation { sort, if_version, change } in mutations.as_ref() {
+            let is_blind = matches!(change, None | Some(Change::Put(_) | Change::Delete));
+            let reads_row = is_followed || if_version.is_some() || !is_blind;
+            if reads_row && !command.will_get(&partition.key(sort)) {
+                return;
+            }
+        }
     }
 
     /// New settings are taken even if they ask for an index. That is built once there is room.

@@ -14,6 +14,7 @@ use super::sweep::Finding;
 use crate::entry::unreadable;
 use crate::roles::Hooks;
 use crate::rules::{Declared, Kind};
+use crate::state::WantedRows;
 use crate::{
     Applied, DatasetId, Entry, Fault, Layer, LayerTxn, Ownership, Proposal, Roles, Service, Tag,
     View,
@@ -130,6 +131,10 @@ impl Level {
 pub(crate) trait Machine: Any + Send + Sync {
     fn apply(&self, txn: &mut LayerTxn, entry: Entry) -> Applied;
     fn load(&self, view: &View) -> Result<(), Fault>;
+    /// A layer gives what follows its header, and a database names what its command will read.
+    fn look_ahead<'a>(&self, entry: &'a [u8], wanted: &mut WantedRows) -> Option<&'a [u8]> {
+        None
+    }
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
     /// While muted it drops its events.
@@ -159,6 +164,9 @@ impl<L: Layer> Machine for L {
     fn load(&self, view: &View) -> Result<(), Fault> {
         wire::declare_stored::<L::Header>();
         Layer::load(self, view)
+    }
+    fn look_ahead<'a>(&self, entry: &'a [u8], _: &mut WantedRows) -> Option<&'a [u8]> {
+        wire::decode_prefix::<L::Header>(entry).ok().map(|(_, rest)| rest)
     }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         Layer::wrap(self, proposals);

@@ -4,6 +4,7 @@ mod barriers;
 mod batch_size;
 mod costly;
 mod credit;
+mod fetch_ahead;
 mod fork;
 mod format;
 mod inbox;

@@ -15,6 +15,7 @@ use stratum_types::{Mark, Position, SegmentId};
 use tokio::sync::Notify;
 
 use super::Replica;
+use super::fetch_ahead::FetchAhead;
 use super::inbox::Ticket;
 use super::lag::Lag;
 use super::stuck::Failed;
@@ -47,6 +48,7 @@ impl From<Fault> for Stop {
 struct Unplayed {
     segment: SegmentId,
     payloads: VecDeque<Bytes>,
+    are_fetched_ahead: bool,
 }
 
 /// An apply batch that has been applied, and is not in the store yet.
@@ -102,6 +104,7 @@ impl Replica {
         audit_passed: &Notify,
     ) -> Result<Infallible, Stop> {
         let (mut entries, mut skips) = (Unplayed::default(), Vec::new());
+        let mut fetch_ahead = FetchAhead::new(self);
         // A snapshot may have caught it up, and an idle log gives no later occasion to say so.
         self.note_lag(view.position());
         loop {
@@ -118,6 +121,9 @@ impl Replica {
                 }
             }
             self.note_lag(view.position());
+            if !std::mem::replace(&mut entries.are_fetched_ahead, true) {
+                fetch_ahead.fetch(&view, entries.payloads.iter()).await;
+            }
             let known = self.shared.log.skips();
             if known != skips {
                 let view = view.clone();
@@ -185,7 +191,8 @@ impl Replica {
             if read.start != mark {
                 return Err(Stop::Mismatched(mark));
             }
-            *entries = Unplayed { segment: read.segment, payloads: read.payloads.into() };
+            let (segment, payloads) = (read.segment, read.payloads.into());
+            *entries = Unplayed { segment, payloads, are_fetched_ahead: false };
         }
         tokio::select! {
             biased;
@@ -215,7 +222,7 @@ impl Replica {
     fn apply(
         &self,
         base: View,
-        Unplayed { segment, payloads: entries }: &mut Unplayed,
+        Unplayed { segment, payloads: entries, .. }: &mut Unplayed,
         skips: &[Skip],
     ) -> Result<Unstored, Fault> {
         let mut txn = LayerTxn::new(base, self.levels.iter().map(|level| level.name));

@@ -15,11 +15,11 @@ use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::review::Review;
-use crate::state::{Overrun, work};
+use crate::state::{Overrun, WantedRows, work};
 use crate::testing::{Observed, Observer};
 use crate::{
     Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, LayerTxn, Ownership,
-    Place, Read, Tag, Txn, View, Work,
+    Place, Read, Tag, Txn, Upcoming, View, Work,
 };
 
 /// Short answers take turns in one buffer of this size, since most are dropped at once.
@@ -160,6 +160,11 @@ impl<D: Database> Machine for Served<D> {
         *self.output.lock() = Output::default();
         self.announce_gap(view);
         Ok(())
+    }
+
+    fn look_ahead<'a>(&self, command: &'a [u8], wanted: &mut WantedRows) -> Option<&'a [u8]> {
+        D::look_ahead(Upcoming::new(command, wanted));
+        None
     }
 
     fn is_database(&self) -> bool {

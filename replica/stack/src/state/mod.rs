@@ -9,6 +9,7 @@ mod read;
 mod read_meter;
 mod token_floor;
 mod txn;
+mod upcoming;
 mod view;
 pub(crate) mod work;
 
@@ -20,6 +21,8 @@ pub(crate) use read_meter::{DiskUse, Length, ReadMeter};
 pub use token_floor::TokenFloor;
 pub(crate) use txn::Leftovers;
 pub use txn::{LayerTxn, ReadAhead, Savepoint, Tally, Txn};
+pub use upcoming::Upcoming;
+pub(crate) use upcoming::WantedRows;
 pub use view::View;
 pub use work::Work;
 

@@ -4,14 +4,14 @@ mod for_layers;
 mod writes;
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_host::WallTime;
-use stratum_store::{Change, Direction, Snapshot, StoreError, merge};
+use stratum_store::{Change, Direction, Lookup, Snapshot, StoreError, merge};
 use stratum_types::{Mark, Position, wire};
 
 pub use self::for_layers::{LayerTxn, Tally};
@@ -39,6 +39,8 @@ pub struct Txn {
     deletions: usize,
     pub(crate) meter: Meter,
     range_cache: RefCell<RangeCache>,
+    /// How many its gets have waited for the disk for.
+    cold_rows: Cell<u64>,
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     /// Those that the current command has put in a change log.
     pub(crate) logged_keys: Vec<Bytes>,
@@ -54,6 +56,14 @@ pub(crate) struct Leftovers {
     range_cache: RangeCache,
     /// None, but with their memory.
     writes: Writes,
+    cold_rows: u64,
+}
+
+impl Leftovers {
+    /// How many rows apply has waited for the disk for, since the last call.
+    pub fn take_cold_rows(&mut self) -> u64 {
+        std::mem::take(&mut self.cold_rows)
+    }
 }
 
 /// A point in a transaction, within one entry.
@@ -208,6 +218,7 @@ impl Txn {
             deletions: 0,
             meter: Meter::default(),
             range_cache: RefCell::default(),
+            cold_rows: Cell::new(0),
             asks: Vec::new(),
             logged_keys: Vec::new(),
             now: WallTime::default(),
@@ -283,11 +294,12 @@ impl Txn {
     pub(crate) fn into_leftovers(self) -> Leftovers {
         let mut range_cache = self.range_cache.into_inner();
         range_cache.follow(self.writes.latest());
-        Leftovers { range_cache, writes: self.writes.emptied() }
+        Leftovers { range_cache, writes: self.writes.emptied(), cold_rows: self.cold_rows.get() }
     }
 
     /// Takes on what the last transaction left. It must not have been used yet.
-    pub(crate) fn reuse(&mut self, Leftovers { range_cache, writes }: Leftovers) {
+    pub(crate) fn reuse(&mut self, Leftovers { range_cache, writes, cold_rows }: Leftovers) {
+        self.cold_rows.set(cold_rows);
         (self.range_cache, self.writes) = (range_cache.into(), writes);
     }
 
@@ -360,7 +372,16 @@ impl Txn {
     fn stored(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let store = &*self.base.snapshot;
         let read_ahead = store.is_slow_to_seek().then(|| self.range_cache.borrow().get(key));
-        read_ahead.flatten().map_or_else(|| store.get(key), Ok)
+        match read_ahead
+            .flatten()
+            .map_or_else(|| store.get_at_once(key), |it| Ok(Lookup::Known(it)))?
+        {
+            Lookup::Known(value) => Ok(value),
+            Lookup::Cold => {
+                self.cold_rows.update(|rows| rows + 1);
+                store.get(key)
+            }
+        }
     }
 
     fn metered_rows(

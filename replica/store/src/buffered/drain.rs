@@ -88,6 +88,10 @@ impl Sorted<'_> {
         })
     }
 
+    pub fn deleted_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.keys.iter().filter(|change| !change.exists).map(|change| change.key)
+    }
+
     /// *Slow.*
     pub fn write_to(&self, store: &dyn Store) -> Result<(), StoreError> {
         // Checked last, since the write may take seconds, and gives whatever it finds a checksum.

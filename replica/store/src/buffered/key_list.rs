@@ -32,13 +32,6 @@ impl KeyList {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
-
-    /// Moves the keys to a list with no room to spare.
-    pub fn take(&mut self) -> Self {
-        let taken = self.clone();
-        self.0.clear();
-        taken
-    }
 }
 
 /// The first key after `key`.

@@ -17,6 +17,7 @@ mod handover;
 mod key_index;
 mod key_list;
 mod older;
+mod packed_keys;
 mod page;
 mod pins;
 mod pool;
@@ -49,8 +50,9 @@ use crate::{
     Change, Checkpoint, Direction, END_OF_KEYS, Footprint, Incoming, Snapshot, Store, StoreError,
 };
 
-/// See [`Buffered::draining_deletions_in`].
-const RANGED_DELETIONS_MAX: usize = 1 << 16;
+/// A range passes each deletion that is still in a buffer, also in apply, where no meter can count
+/// them. So a buffer drains once it has this many.
+const DELETIONS_MAX: usize = 1 << 17;
 /// How full a buffer may be as the one before it begins to drain, and once all of that one's keys
 /// are passed on. The rest is for the time that their file takes to be checked and taken in.
 const FULLNESS_IN_DRAIN: (f64, f64) = (0.5, 0.9);
@@ -69,7 +71,6 @@ struct Inner {
     below_size: Arc<KnownSize>,
     share: Share,
     deletions: AtomicU64,
-    ranged: Vec<Vec<u8>>,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
     writing_below: Mutex<()>,
@@ -77,8 +78,8 @@ struct Inner {
 
 struct State {
     now: Arc<Strata>,
-    /// How many the filling buffer has taken within the `ranged` prefixes.
-    ranged_deletions: usize,
+    /// How many the filling buffer has taken.
+    deletions: usize,
     /// The last fork from this store or into it. It must be finished before `below` changes.
     handover: Option<Arc<Handover>>,
 }
@@ -90,18 +91,6 @@ impl Buffered {
     }
 
     pub fn sharing(host: Host, below: impl Store + 'static, pool: &BufferPool) -> Self {
-        Self::draining_deletions_in(Vec::new(), host, below, pool)
-    }
-
-    /// A range passes each deleted key until the store below has compacted it away, which that does
-    /// after so many batches. So for keys that clients may range over in apply, those with a
-    /// `ranged` prefix, a buffer also drains once it has some tens of thousands of deletions.
-    pub fn draining_deletions_in(
-        ranged: Vec<Vec<u8>>,
-        host: Host,
-        below: impl Store + 'static,
-        pool: &BufferPool,
-    ) -> Self {
         let below: Arc<dyn Store> = Arc::new(below);
         let state = Mutex::new(State::over(&host, pool, &*below));
         let below_size = Arc::<KnownSize>::default();
@@ -112,7 +101,6 @@ impl Buffered {
             host,
             share: pool.join(),
             deletions: AtomicU64::new(0),
-            ranged,
             state,
             writing_below: Mutex::new(()),
         }))
@@ -156,11 +144,17 @@ impl Buffered {
             if !self.is_ahead_of_drain() || self.0.writing_below.try_lock_for(PAUSE).is_some() {
                 return;
             }
+            self.note_wait(PAUSE);
         }
     }
 
+    fn note_wait(&self, wait: Duration) {
+        let help = "How long apply has waited for write buffers to reach the disk";
+        self.0.host.metrics().total_seconds("drain_wait_seconds", help).inc_by(wait.as_secs_f64());
+    }
+
     fn begin_to_drain_if_due(&self, state: &mut State) {
-        let is_due = self.is_full(state) || state.ranged_deletions >= RANGED_DELETIONS_MAX;
+        let is_due = self.is_full(state) || state.deletions >= DELETIONS_MAX;
         if is_due && state.turn_over(&self.0.host) {
             // If this fails the buffer stays, and the next drain meets the error again.
             let store = self.clone();
@@ -175,10 +169,15 @@ impl Buffered {
         let Some(draining) = self.0.state.lock().now.draining.clone() else { return Ok(()) };
         self.finish_handover()?;
         let Base { table, index, .. } = &**draining.base;
-        let index = draining
-            .with_sorted(|rows| rows.write_to(&**self.0.below).map(|()| rows.applied_to(index)))?;
-        let index = index.unwrap_or_else(|| KeyIndex::new(&table.pool));
-        let base = Base { table: table.clone(), below: self.0.below.snapshot(), index };
+        let base = draining.with_sorted(|rows| {
+            rows.write_to(&**self.0.below)?;
+            let below = self.0.below.snapshot();
+            let index = rows.applied_to(index).unwrap_or_else(|| KeyIndex::new(&table.pool));
+            if !below.is_slow_to_seek() {
+                index.add_runs(&*below, rows.deleted_keys());
+            }
+            Ok::<_, StoreError>(Base { table: table.clone(), below, index })
+        })?;
         self.measure_below();
         let mut state = self.0.state.lock();
         let now = Arc::make_mut(&mut state.now);
@@ -223,7 +222,7 @@ impl Buffered {
 
 impl State {
     fn new(now: Strata) -> Self {
-        Self { now: Arc::new(now), ranged_deletions: 0, handover: None }
+        Self { now: Arc::new(now), deletions: 0, handover: None }
     }
 
     /// *Slow.*
@@ -249,7 +248,7 @@ impl State {
         let now = Arc::make_mut(&mut self.now);
         now.filling = Buffer::new(host, &now.base.table.pool, now.pin.moment.serial);
         now.draining = Some(full);
-        self.ranged_deletions = 0;
+        self.deletions = 0;
         true
     }
 }
@@ -262,19 +261,20 @@ impl Store for Buffered {
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
         if self.is_congested() {
             self.0.host.mark("store.writer_waited_for_room");
+            let began = self.0.host.now();
             self.drain()?;
+            self.note_wait(self.0.host.now() - began);
         }
         let changes = Vec::from_iter(changes);
-        let deleted = changes.iter().filter(|(_, value)| value.is_none());
-        let is_ranged = |(key, _): &&Change| self.0.ranged.iter().any(|it| key.starts_with(it));
-        self.0.deletions.fetch_add(deleted.clone().count() as u64, Relaxed);
+        let deletions = changes.iter().filter(|(_, value)| value.is_none()).count();
+        self.0.deletions.fetch_add(deletions as u64, Relaxed);
 
         let mut state = self.0.state.lock();
         self.begin_to_drain_if_due(&mut state);
         let buffered_before = state.now.filling.bytes;
         let added_bytes = Arc::make_mut(&mut state.now).write(&changes);
         let newly_buffered = state.now.filling.bytes.saturating_sub(buffered_before);
-        state.ranged_deletions += deleted.filter(is_ranged).count();
+        state.deletions += deletions;
         self.count(&state);
         // One write may be many buffers' worth, and there may be no next one.
         self.begin_to_drain_if_due(&mut state);

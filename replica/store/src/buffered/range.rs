@@ -9,11 +9,14 @@ use super::snapshot::Strata;
 use super::table::PREFETCHED_TOGETHER;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::merge::{Entry, interleave, live_rows};
-use crate::{ColdRows, Direction, END_OF_KEYS, Key, Rows};
+use crate::{ColdRows, Direction, END_OF_KEYS, Key, Lookup, Rows, Snapshot, StoreError};
 
 /// A range caches no more than this of what it reads below, so that a long one evicts little.
 const CACHED_ROWS_MAX: usize = 64;
 const CACHED_BYTES_MAX: usize = 64 << 10;
+/// Among so many first keys that the index gives, a range gets each missing row by itself. That reads
+/// only the file that has it, where a range of the store below reads a block of every file.
+const KEYS_GOT_MAX: usize = 32;
 
 impl Strata {
     /// The range is brief if it says what to do at cold rows.
@@ -30,12 +33,11 @@ impl Strata {
         let [first, end] = [from, until].map(Key::from_slice);
         let range = Range { strata: self, from: first, until: end, direction, cold };
         // A sweep is to check the disk. Among long keys, callers count on the order of their seeks.
-        let mut entries: Box<dyn Iterator<Item = Entry>> = match until == END_OF_KEYS
-            || self.base.below.is_slow_to_seek()
-        {
-            true => Box::new(FromBelow::open(range, None)),
-            false => Box::new(FromIndex { rest: range, keys: Vec::new(), taken: 0, below: None }),
-        };
+        let mut entries: Box<dyn Iterator<Item = Entry>> =
+            match until == END_OF_KEYS || self.base.below.is_slow_to_seek() {
+                true => Box::new(FromBelow::open(range, None)),
+                false => Box::new(FromIndex::open(range)),
+            };
         for keys in self.buffers().filter_map(|it| it.created_keys((from, until), direction)) {
             let created = keys.filter_map(|key| {
                 let value = self.in_buffers(&key).transpose()?;
@@ -56,28 +58,38 @@ struct Range<'a> {
     cold: Option<ColdRows>,
 }
 
-/// The keys of the store below, with their values now. They come from memory up to the first key or
-/// row that is not there, and then from that store.
+/// The keys of the store below, with their values now. They come from memory as far as they are there,
+/// and then from that store, up to the next run of tombstones that the index knows of.
 struct FromIndex<'a> {
-    /// What lies beyond `keys`.
+    /// What lies beyond `keys` and `below`.
     rest: Range<'a>,
     /// What is left of a page. The next key is the last.
     keys: Vec<Key>,
-    /// How many were taken from that page.
+    /// How many of the next keys have been prefetched.
+    prefetched: usize,
     taken: usize,
     below: Option<Box<FromBelow<'a>>>,
+    has_been_below: bool,
 }
 
-impl FromIndex<'_> {
+impl<'a> FromIndex<'a> {
+    fn open(rest: Range<'a>) -> Self {
+        Self { rest, keys: Vec::new(), prefetched: 0, taken: 0, below: None, has_been_below: false }
+    }
+
     /// Says whether the index has it.
     fn take_next_page(&mut self) -> bool {
         let Range { strata, from, until, direction, .. } = &mut self.rest;
         let edge = if *direction == Direction::Forward { &from } else { &until };
         let Some(page) = strata.base.index.page_at(edge, *direction) else { return false };
-        let keys = page.keys().skip_while(|key| **key < **from).take_while(|key| **key < **until);
+        let mut keys = page.keys();
+        keys.seek(from);
         self.keys.reserve(PREFETCHED_TOGETHER);
-        self.keys.extend(keys.map(Key::from_slice));
-        self.taken = 0;
+        while let Some(key) = keys.key().filter(|key| **key < **until) {
+            self.keys.push(Key::from_slice(key));
+            keys.advance();
+        }
+        self.prefetched = 0;
         match direction {
             Direction::Forward => {
                 self.keys.reverse();
@@ -88,9 +100,30 @@ impl FromIndex<'_> {
         true
     }
 
-    fn go_on_below(&mut self) -> Option<Entry> {
-        let below = FromBelow::open(self.rest.clone(), Some(Vec::new()));
-        self.below.insert(Box::new(below)).next()
+    fn go_below(&mut self) {
+        let (mut part, Range { strata, from, until, direction, .. }) =
+            (self.rest.clone(), &mut self.rest);
+        match (strata.base.index.next_run((from, until), *direction), direction) {
+            (None, _) => until.clear(),
+            (Some(run), Direction::Forward) => (part.until, *from) = (run.clone(), run),
+            (Some(run), Direction::Backward) => (part.from, *until) = (run.clone(), run),
+        }
+        let cached = (!std::mem::replace(&mut self.has_been_below, true)).then(Vec::new);
+        self.keys.clear();
+        self.below = Some(Box::new(FromBelow::open(part, cached)));
+    }
+
+    /// `None` if the store below is to give this row and those after it.
+    fn value_of(&self, key: &[u8]) -> Result<Option<Option<Bytes>>, StoreError> {
+        let Range { strata, cold, .. } = self.rest;
+        match cold {
+            _ if self.taken > KEYS_GOT_MAX => strata.in_table(key),
+            Some(ColdRows::GiveUp) => match strata.get_at_once(key)? {
+                Lookup::Known(value) => Ok(Some(value)),
+                Lookup::Cold => Err(StoreError::Cold),
+            },
+            Some(ColdRows::Fetch) | None => strata.get(key).map(Some),
+        }
     }
 }
 
@@ -98,29 +131,36 @@ impl Iterator for FromIndex<'_> {
     type Item = Entry;
 
     fn next(&mut self) -> Option<Entry> {
-        if let Some(below) = &mut self.below {
-            return below.next();
-        }
-        while self.keys.is_empty() && self.rest.from[..] < self.rest.until[..] {
-            if !self.take_next_page() {
-                return self.go_on_below();
+        loop {
+            if let Some(below) = &mut self.below {
+                match below.next() {
+                    Some(entry) => return Some(entry),
+                    None => self.below = None,
+                }
             }
+            if self.prefetched == 0 && !self.keys.is_empty() {
+                let next = self.keys.iter().rev().take(PREFETCHED_TOGETHER);
+                self.rest.strata.base.table.prefetch(next.map(|key| &key[..]));
+                self.prefetched = PREFETCHED_TOGETHER;
+            }
+            let Some(key) = self.keys.pop() else {
+                if self.rest.from >= self.rest.until {
+                    return None;
+                } else if !self.take_next_page() {
+                    self.go_below();
+                }
+                continue;
+            };
+            (self.prefetched, self.taken) = (self.prefetched - 1, self.taken + 1);
+            if let Some(value) = self.value_of(&key).transpose() {
+                return Some(value.map(|value| (Bytes::copy_from_slice(&key), value)));
+            }
+            match self.rest.direction {
+                Direction::Forward => self.rest.from = key,
+                Direction::Backward => self.rest.until = successor(&key),
+            }
+            self.go_below();
         }
-        let strata = self.rest.strata;
-        if self.taken.is_multiple_of(PREFETCHED_TOGETHER) {
-            let next = self.keys.iter().rev().take(PREFETCHED_TOGETHER);
-            strata.base.table.prefetch(next.map(|key| &key[..]));
-        }
-        let key = self.keys.pop()?;
-        self.taken += 1;
-        if let Some(value) = strata.in_table(&key).transpose() {
-            return Some(value.map(|value| (Bytes::copy_from_slice(&key), value)));
-        }
-        match self.rest.direction {
-            Direction::Forward => self.rest.from = key,
-            Direction::Backward => self.rest.until = successor(&key),
-        }
-        self.go_on_below()
     }
 }
 

@@ -127,6 +127,13 @@ impl Snapshot for Strata {
         }
     }
 
+    fn is_cold(&self, key: &[u8]) -> bool {
+        let Base { table, index, below } = &**self.base;
+        table.read(key, 0..=self.pin.moment.serial, |_, _| ()).is_none()
+            && !index.lacks(key)
+            && below.is_cold(key)
+    }
+
     fn prefetch(&self, keys: &[&[u8]]) {
         self.base.table.prefetch(keys.iter().copied());
     }

@@ -18,7 +18,7 @@ const BLOCK_BYTES: usize = 16 << 10;
 /// A file's index and filter are read in parts of this size. Every read needs the list of those
 /// parts, which has a key for each. So a store of long keys has larger parts, or else its lists would
 /// take megabytes, and soon not fit in the cache.
-const INDEX_PART_BYTES: usize = 128 << 10;
+const INDEX_PART_BYTES: usize = 4 << 10;
 const INDEX_PART_BYTES_FOR_LONG_KEYS: usize = 1 << 20;
 /// So many tombstones among twice as many entries make a run.
 const RUN_TOMBSTONES: usize = 16 << 10;

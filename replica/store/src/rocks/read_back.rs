@@ -9,7 +9,7 @@
 //! ```
 
 use super::draft::Draft;
-use super::trailer::{self, Tag};
+use super::trailer::Tag;
 use crate::StoreError;
 use crate::row_sum::{changed_in_memory, row_sum};
 
@@ -71,12 +71,13 @@ impl ReadBack {
             key.clear();
             for _ in 0..block.rows {
                 let value = take_row(&mut rest, &mut key).ok_or_else(changed_in_memory)?;
-                let row = match key.split_last_chunk() {
-                    Some((key, &VALUE)) => (key, Some(trailer::strip(self.tag, key, value)?)),
-                    Some((key, &DELETION)) if value.is_empty() => (key, None),
+                let sum = match (key.split_last_chunk(), self.tag) {
+                    (Some((key, &VALUE)), Some(tag)) => tag.row_sum(key, value)?,
+                    (Some((key, &VALUE)), None) => row_sum((key, Some(value))),
+                    (Some((key, &DELETION)), _) if value.is_empty() => row_sum((key, None)),
                     _ => return Err(changed_in_memory()),
                 };
-                self.sum = self.sum.wrapping_add(row_sum(row));
+                self.sum = self.sum.wrapping_add(sum);
             }
         }
         self.unread.drain(..count);

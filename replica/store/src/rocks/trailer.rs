@@ -16,7 +16,7 @@ use rocksdb::DB;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::StoreError;
-use crate::row_sum::changed_in_memory;
+use crate::row_sum::{changed_in_memory, row_sum_by_hash};
 
 pub(super) const TRAILER_BYTES: usize = 16;
 
@@ -38,7 +38,7 @@ impl Tag {
     pub fn load(db: &DB) -> Result<Option<Self>, StoreError> {
         let Some(row) = db.get_pinned(Self::KEY)? else { return Ok(None) };
         let tag = row.first_chunk().map(|&bytes| Self(u64::from_le_bytes(bytes)));
-        let is_intact = |tag: &Self| tag.trailer(Self::KEY, &[]).as_flattened() == &*row;
+        let is_intact = |tag: &Self| tag.trailer(Self::KEY, xxh3_64(&[])).as_flattened() == &*row;
         tag.filter(is_intact).map(Some).ok_or_else(changed_in_memory)
     }
 
@@ -46,13 +46,22 @@ impl Tag {
     pub fn append<'a>(self, key: &[u8], value: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
         buffer.extend_from_slice(value);
-        buffer.extend_from_slice(self.trailer(key, value).as_flattened());
+        buffer.extend_from_slice(self.trailer(key, xxh3_64(value)).as_flattened());
         buffer
     }
 
-    fn trailer(self, key: &[u8], value: &[u8]) -> [[u8; 8]; 2] {
+    /// The checksum that a row has in memory. It must have a sound trailer.
+    pub fn row_sum(self, key: &[u8], stored: &[u8]) -> Result<u32, StoreError> {
+        let (value, found) =
+            stored.split_last_chunk::<TRAILER_BYTES>().ok_or_else(changed_in_memory)?;
+        let hash = xxh3_64(value);
+        let is_sound = self.trailer(key, hash).as_flattened() == found;
+        is_sound.then(|| row_sum_by_hash(key, hash)).ok_or_else(changed_in_memory)
+    }
+
+    fn trailer(self, key: &[u8], value_hash: u64) -> [[u8; 8]; 2] {
         // Hashing a long value with a seed is slow, so only the key gets one.
-        [self.0, xxh3_64_with_seed(key, xxh3_64(value) ^ self.0)].map(u64::to_le_bytes)
+        [self.0, xxh3_64_with_seed(key, value_hash ^ self.0)].map(u64::to_le_bytes)
     }
 }
 
@@ -68,7 +77,7 @@ pub(super) fn strip<'a>(
     let Some((tag, (value, found))) = tag.zip(stored.split_last_chunk::<TRAILER_BYTES>()) else {
         return Ok(stored);
     };
-    let [tag, checksum] = tag.trailer(key, value);
+    let [tag, checksum] = tag.trailer(key, xxh3_64(value));
     match (found.starts_with(&tag), found.ends_with(&checksum)) {
         (true, true) => Ok(value),
         (false, false) => Ok(stored),

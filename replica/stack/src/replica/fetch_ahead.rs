@@ -1,0 +1,104 @@
+//! Brings the cold rows that entries will read into memory before they are applied.
+//!
+//! Apply would wait for each in turn, and hold up its thread meanwhile. Here they are read side by
+//! side, on other threads. To find them decodes each command once more, so a replica does that only
+//! while its writes meet cold rows. Nothing here changes what an entry does.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use stratum_host::{Counter, Instant};
+
+use super::{Levels, Replica};
+use crate::state::WantedRows;
+use crate::{Tag, View};
+
+/// After the last cold row.
+const KEPT_UP_FOR: Duration = Duration::from_secs(30);
+/// Apply then goes on, and meets a disk that hangs by itself.
+const WAIT_MAX: Duration = Duration::from_millis(100);
+const THREADS_MAX: usize = 16;
+/// Fewer would wait less for each other, and cost more hand-offs.
+const ROWS_A_THREAD_MIN: usize = 8;
+
+pub(super) struct FetchAhead {
+    replica: Replica,
+    kept_up_until: Instant,
+    /// It gives the number of cold rows. No other is begun until it has ended.
+    fetching: Option<BoxFuture<'static, usize>>,
+    fetched_ahead: Counter,
+    fetched_in_apply: Counter,
+}
+
+impl FetchAhead {
+    pub fn new(replica: &Replica) -> Self {
+        let help = "Rows that writes needed from the disk, by when they were read";
+        let [fetched_ahead, fetched_in_apply] = ["ahead", "in_apply"]
+            .map(|when| replica.shared.metrics.labelled("when", when).counter("cold_rows", help));
+        let (replica, kept_up_until) = (replica.clone(), Instant::default());
+        Self { replica, kept_up_until, fetching: None, fetched_ahead, fetched_in_apply }
+    }
+
+    /// `entries` are the next after `view`.
+    pub async fn fetch(&mut self, view: &View, entries: impl Iterator<Item = &Bytes>) {
+        let shared = &self.replica.shared;
+        let (host, missed) = (shared.peers.host(), shared.leftovers.lock().take_cold_rows());
+        if missed > 0 {
+            self.fetched_in_apply.inc_by(missed);
+            self.kept_up_until = host.now() + KEPT_UP_FOR;
+        }
+        self.fetching.take_if(|late| late.now_or_never().is_some());
+        if self.fetching.is_some() || host.now() >= self.kept_up_until {
+            return;
+        }
+        let fetching = fetch_all(self.replica.clone(), view.clone(), entries.cloned().collect());
+        let fetching = self.fetching.insert(fetching.boxed());
+        let Ok(rows) = host.timeout(WAIT_MAX, fetching).await else { return };
+        self.fetching = None;
+        if rows > 0 {
+            host.mark("stack.fetched_ahead");
+            self.fetched_ahead.inc_by(rows as u64);
+            self.kept_up_until = host.now() + KEPT_UP_FOR;
+        }
+    }
+}
+
+async fn fetch_all(replica: Replica, view: View, entries: Vec<Bytes>) -> usize {
+    let host = replica.shared.peers.host().clone();
+    let finding = host.isolate_if_slow(move || {
+        let mut wanted = WantedRows::of(view);
+        let find = || entries.iter().for_each(|it| replica.levels.look_into(it, &mut wanted));
+        let _apply_meets_it_again = replica.shared.peers.host().contain_panic(find);
+        wanted.into_cold()
+    });
+    let cold = finding.await;
+    let rows = cold.len();
+    let parts = cold.split(rows.div_ceil(THREADS_MAX).max(ROWS_A_THREAD_MIN));
+    join_all(parts.into_iter().map(|part| host.isolate(|| part.fetch()))).await;
+    rows
+}
+
+impl Levels {
+    fn look_into(&self, entry: &[u8], wanted: &mut WantedRows) {
+        if let Ok((_, rest)) = stratum_types::wire::decode_prefix::<super::inbox::Ticket>(entry) {
+            self.look_from(0, rest, wanted);
+        }
+    }
+
+    /// It gives up at what it cannot read, such as what a layer has rewritten.
+    fn look_from(&self, lowest: usize, bytes: &[u8], wanted: &mut WantedRows) -> Option<()> {
+        let (&tag, own) = bytes.split_first_chunk().filter(|_| !wanted.is_full())?;
+        let index = (lowest..self.len()).find(|&index| self[index].tag == Tag(tag))?;
+        let mut rest = self[index].machine.look_ahead(own, wanted)?;
+        let Some((_, lengths)) = self.hooks.lengths.iter().find(|(level, _)| *level == index)
+        else {
+            return self.look_from(index + 1, rest, wanted);
+        };
+        for length in lengths(own)? {
+            self.look_from(index + 1, rest.split_off(..length)?, wanted);
+        }
+        Some(())
+    }
+}

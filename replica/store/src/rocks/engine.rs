@@ -189,6 +189,20 @@ mod tests {
     }
 
     #[test]
+    fn a_get_reads_little_more_than_a_block_though_the_filters_outgrow_the_cache() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(128 << 10));
+        let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        let keys = Vec::from_iter((0..400_000_u32).map(u32::to_be_bytes));
+        store.write(&mut keys.iter().map(|key| (&key[..], Some(&[0; 20][..])))).unwrap();
+        let (snapshot, before) = (store.snapshot(), bytes_read());
+        for number in 0..1000 {
+            assert!(snapshot.get(&keys[number * 247_213 % keys.len()]).unwrap().is_some());
+        }
+        let each = (bytes_read() - before) / 1000;
+        assert!(each < 2 * BLOCK_BYTES, "each get read {each} bytes");
+    }
+
+    #[test]
     fn a_seek_among_long_keys_does_not_read_megabytes() {
         let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(16 << 20));
         let open = || RocksStore::open(&engine, &folder.path().join("s1")).unwrap();

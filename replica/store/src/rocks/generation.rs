@@ -175,6 +175,9 @@ self_cell::self_cell! {
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let generation = self.borrow_owner();
+        if generation.merging.note_get() {
+            self.begin_merging();
+        }
         let stored = generation.reads.watch(|| self.borrow_dependent().get_pinned(key))?;
         let Some(stored) = stored else { return Ok(None) };
         Ok(Some(Bytes::copy_from_slice(trailer::strip(generation.tag(), key, &stored)?)))
@@ -213,6 +216,12 @@ impl Snapshot for Frozen {
 }
 
 impl Frozen {
+    /// If there is no thread to be had, the next write sees to it.
+    fn begin_merging(&self) {
+        let it = self.borrow_owner().clone();
+        drop(std::thread::Builder::new().spawn(move || it.merging.stop_waiting(it.db())));
+    }
+
     fn range_with(
         &self,
         mut options: ReadOptions,
@@ -226,9 +235,7 @@ impl Frozen {
         options.set_iterate_range(from..until);
         options.fill_cache(until != END_OF_KEYS);
         if until != END_OF_KEYS && self.borrow_owner().merging.note_range() {
-            // If there is no thread to be had, the next write sees to it.
-            let it = self.borrow_owner().clone();
-            drop(std::thread::Builder::new().spawn(move || it.merging.stop_waiting(it.db())));
+            self.begin_merging();
         }
         let mut rows = self.borrow_dependent().raw_iterator_opt(options);
         match direction {

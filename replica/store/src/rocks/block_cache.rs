@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use rocksdb::{Cache, LruCacheOptions};
+use rocksdb::Cache;
 
-/// The cache has few shards, since each must hold several of the largest blocks.
-const SHARD_BITS_MAX: u32 = 3;
-const SHARD_BYTES_MIN: usize = 16 << 20;
-/// RocksDB favours indexes and filters in half of its cache.
+/// Each of the cache's shards must hold several of the largest blocks.
+const BYTES_MIN: usize = 128 << 20;
+/// Indexes and filters stay if the blocks of rows that pass have as much room again.
 const BYTES_AN_INDEX_BYTE: usize = 2;
 
 pub(super) struct BlockCache {
@@ -26,18 +25,16 @@ pub(super) struct BlockCache {
 
 impl BlockCache {
     pub fn new(bytes_max: usize) -> Arc<Self> {
-        let mut options = LruCacheOptions::default();
-        let shards = (bytes_max / SHARD_BYTES_MIN).max(1);
-        options.set_num_shard_bits(shards.ilog2().min(SHARD_BITS_MAX) as i32);
-        let (cache, (spare_bytes, index_bytes)) =
-            (Cache::new_lru_cache_opts(&options), Default::default());
+        // A cold get makes two lookups for each file. In this kind of cache they take no lock.
+        let cache = Cache::new_hyper_clock_cache(bytes_max, 0);
+        let (spare_bytes, index_bytes) = Default::default();
         let blocks = Self { cache, bytes_max, spare_bytes, index_bytes };
         blocks.resize_for(0);
         Arc::new(blocks)
     }
 
     fn resize_for(&self, index_bytes: usize) {
-        let bytes_min = (self.bytes_max / 4).max(SHARD_BYTES_MIN << SHARD_BITS_MAX);
+        let bytes_min = (self.bytes_max / 4).max(BYTES_MIN);
         let bytes = (bytes_min + BYTES_AN_INDEX_BYTE * index_bytes).min(self.bytes_max);
         self.spare_bytes.store(self.bytes_max - bytes, Relaxed);
         self.cache.clone().set_capacity(bytes);

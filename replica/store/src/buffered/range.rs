@@ -17,6 +17,8 @@ const CACHED_BYTES_MAX: usize = 64 << 10;
 /// Among so many first keys that the index gives, a range gets each missing row by itself. That reads
 /// only the file that has it, where a range of the store below reads a block of every file.
 const KEYS_GOT_MAX: usize = 32;
+/// After such a row, a range that is there to fetch rows gets the next few together.
+const SMALL_ROW_BYTES_MAX: usize = 4 << 10;
 
 impl Strata {
     /// The range is brief if it says what to do at cold rows.
@@ -122,8 +124,25 @@ impl<'a> FromIndex<'a> {
                 Lookup::Known(value) => Ok(Some(value)),
                 Lookup::Cold => Err(StoreError::Cold),
             },
+            Some(ColdRows::Fetch) if !strata.is_in_table(key) => {
+                let value = strata.get(key)?;
+                if value.as_ref().is_some_and(|value| value.len() <= SMALL_ROW_BYTES_MAX) {
+                    self.fetch_next_rows()?;
+                }
+                Ok(Some(value))
+            }
             Some(ColdRows::Fetch) | None => strata.get(key).map(Some),
         }
+    }
+
+    fn fetch_next_rows(&self) -> Result<(), StoreError> {
+        let (strata, next) = (self.rest.strata, self.keys.iter().rev().take(PREFETCHED_TOGETHER));
+        let keys = Vec::from_iter(next.map(|key| &key[..]).filter(|key| !strata.is_in_table(key)));
+        if !keys.is_empty() {
+            let rows = keys.iter().zip(strata.base.below.get_all(&keys)?);
+            rows.for_each(|(key, value)| strata.cache((key, value.as_deref())));
+        }
+        Ok(())
     }
 }
 

@@ -63,6 +63,11 @@ impl Strata {
         self.version_since(0, key)
     }
 
+    /// It does not check the row.
+    pub fn is_in_table(&self, key: &[u8]) -> bool {
+        self.base.table.read(key, 0..=self.pin.moment.serial, |_, _| ()).is_some()
+    }
+
     /// It passes over cached rows.
     pub fn in_buffers(&self, key: &[u8]) -> Found {
         self.version_since(self.pin.moment.drained + 1, key)
@@ -128,10 +133,7 @@ impl Snapshot for Strata {
     }
 
     fn is_cold(&self, key: &[u8]) -> bool {
-        let Base { table, index, below } = &**self.base;
-        table.read(key, 0..=self.pin.moment.serial, |_, _| ()).is_none()
-            && !index.lacks(key)
-            && below.is_cold(key)
+        !self.is_in_table(key) && !self.base.index.lacks(key) && self.base.below.is_cold(key)
     }
 
     fn prefetch(&self, keys: &[&[u8]]) {

@@ -179,8 +179,16 @@ impl Snapshot for Frozen {
             self.begin_merging();
         }
         let stored = generation.reads.watch(|| self.borrow_dependent().get_pinned(key))?;
-        let Some(stored) = stored else { return Ok(None) };
-        Ok(Some(Bytes::copy_from_slice(trailer::strip(generation.tag(), key, &stored)?)))
+        self.checked_value(key, stored.as_deref())
+    }
+
+    fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let generation = self.borrow_owner();
+        let all = generation.reads.watch(|| self.borrow_dependent().multi_get(keys));
+        keys.iter()
+            .zip(all)
+            .map(|(key, stored)| self.checked_value(key, stored?.as_deref()))
+            .collect()
     }
 
     /// Its cache of blocks is not asked, since that costs nearly as much as the whole read.
@@ -216,6 +224,15 @@ impl Snapshot for Frozen {
 }
 
 impl Frozen {
+    fn checked_value(
+        &self,
+        key: &[u8],
+        stored: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let strip = |stored| trailer::strip(self.borrow_owner().tag(), key, stored);
+        Ok(stored.map(strip).transpose()?.map(Bytes::copy_from_slice))
+    }
+
     /// If there is no thread to be had, the next write sees to it.
     fn begin_merging(&self) {
         let it = self.borrow_owner().clone();

@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use stratum_host::{Host, Instant};
 use stratum_net::Peers;
@@ -155,6 +156,15 @@ impl<S: Service> Context<S> {
         Ok(())
     }
 
+    /// Has every layer that is on [examine](crate::Roles::examines_writes) this replica's writes.
+    pub async fn examine_writes(&self) -> Result<(), String> {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
+        for examine in levels.switched_on(&levels.hooks.examine_writes) {
+            examine().await?;
+        }
+        Ok(())
+    }
+
     /// Whether any layer that is on has a part in [`examine`](Self::examine).
     pub fn has_examiner(&self) -> bool {
         let levels = self.shared.levels.get().and_then(Weak::upgrade);
@@ -168,6 +178,16 @@ impl<S: Service> Context<S> {
         let installing =
             move || checkpoint.install().map(|()| shared.is_unaudited.store(false, SeqCst));
         self.shared.rescue(installing).await
+    }
+
+    /// Has a replica that plays go on from what `checkpoint` has absorbed, if that is further on.
+    pub async fn skip_ahead(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
+        self.shared.offer_shortcut(checkpoint).await
+    }
+
+    /// See [`Replica::lag`](crate::Replica::lag).
+    pub fn lag(&self) -> Duration {
+        self.shared.lag.lock().at(self.host().now())
     }
 
     /// Says that no other replica has a store to give. One that [needs a

@@ -41,6 +41,7 @@ pub(crate) struct Hooks {
     pub barrier: List<Start<Option<Position>>>,
     pub check_ready: List<dyn Fn() -> Result<(), String> + Send + Sync>,
     pub examine: List<Start<Result<(), String>>>,
+    pub examine_writes: List<Start<Result<(), String>>>,
 }
 
 /// For layers and services. None of these can change what an entry does.
@@ -154,6 +155,16 @@ impl<L: Layer> Roles<'_, L> {
         examine: fn(Arc<L>) -> F,
     ) -> &mut Self {
         self.hooks.examine.push((self.level, self.starter(examine)));
+        self
+    }
+
+    /// Like [`examines`](Self::examines), for only what this replica has written since that passed. It
+    /// should be quick.
+    pub fn examines_writes<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &mut self,
+        examine: fn(Arc<L>) -> F,
+    ) -> &mut Self {
+        self.hooks.examine_writes.push((self.level, self.starter(examine)));
         self
     }
 }

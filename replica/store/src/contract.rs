@@ -244,10 +244,19 @@ pub trait Checkpoint: Send + Sync {
     /// *Slow.*
     fn read(&self, file: &str, offset: u64, length: usize) -> Result<Bytes, StoreError>;
 
+    /// Files with all that the store has flushed since this was made, in the order in which to take
+    /// them. It may be asked once. It fails if the store has had other contents since, or could not
+    /// afford to keep them. *Slow.*
+    fn increment(&self) -> Result<Box<dyn Checkpoint>, StoreError>;
+
     /// Where its files are, if they are real ones that can be linked to.
     fn folder(&self) -> Option<&Path> {
         None
     }
+}
+
+pub(crate) fn no_increment() -> StoreError {
+    StoreError::Disk("it has not kept the changes since that checkpoint".into())
 }
 
 /// A checkpoint on its way in. The store keeps its own contents meanwhile, and dropping this
@@ -263,7 +272,15 @@ pub trait Incoming: Send + Sync {
         })
     }
 
-    /// Checks what was received, and durably makes it the store's contents. A failure or a crash
-    /// leaves the old contents or the new. Nobody may write to the store meanwhile. *Slow.*
+    /// Checks the files that have come since the last call, and takes them in: first those of a
+    /// checkpoint, and then those of each [increment](Checkpoint::increment). After a failure this
+    /// must be dropped. *Slow.*
+    fn absorb(&mut self) -> Result<(), StoreError>;
+
+    /// What has been absorbed, if anything. *Slow.*
+    fn absorbed(&self) -> Option<Arc<dyn Snapshot>>;
+
+    /// Durably makes what was absorbed the store's contents. If nothing was, it absorbs first. A failure
+    /// or a crash leaves the old contents or the new. Nobody may write to the store meanwhile. *Slow.*
     fn install(self: Box<Self>) -> Result<(), StoreError>;
 }

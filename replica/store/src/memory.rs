@@ -4,16 +4,16 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use stratum_host::Disk;
-use stratum_types::wire;
+use stratum_types::wire::{self, Wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::contract::retry_if_damaged;
+use crate::contract::{Changes, no_increment, retry_if_damaged};
 use crate::{
     Change, Checkpoint, CheckpointFile, ColdRows, Direction, Footprint, Incoming, Lookup, Rows,
     Snapshot, Store, StoreError,
@@ -80,18 +80,24 @@ impl MemoryStore {
 }
 
 fn to_image(rows: &Map) -> Vec<u8> {
-    let mut image = Vec::new();
-    wire::encode_into(&rows.iter().collect::<Vec<_>>(), &mut image);
-    image.extend(xxh3_64(&image).to_le_bytes());
-    image
+    with_checksum(&Vec::from_iter(rows.clone()))
 }
 
 fn from_image(image: &[u8]) -> Result<Map, StoreError> {
-    image
-        .split_last_chunk()
-        .filter(|(rows, checksum)| xxh3_64(rows).to_le_bytes() == **checksum)
-        .and_then(|(rows, _)| wire::decode::<Vec<(Bytes, Bytes)>>(rows).ok())
-        .map(Map::from_iter)
+    checked::<Vec<(Bytes, Bytes)>>(image).map(Map::from_iter)
+}
+
+fn with_checksum(contents: &impl Wire) -> Vec<u8> {
+    let mut file = Vec::new();
+    wire::encode_into(contents, &mut file);
+    file.extend(xxh3_64(&file).to_le_bytes());
+    file
+}
+
+fn checked<T: Wire>(file: &[u8]) -> Result<T, StoreError> {
+    file.split_last_chunk()
+        .filter(|(contents, checksum)| xxh3_64(contents).to_le_bytes() == **checksum)
+        .and_then(|(contents, _)| wire::decode(contents).ok())
         .ok_or_else(|| StoreError::Damaged("its file failed its checksum".into()))
 }
 
@@ -126,7 +132,8 @@ impl Store for MemoryStore {
     }
 
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
-        Ok(Box::new(Image(to_image(&self.rows.lock()).into())))
+        let (rows, latest) = (self.rows.lock().clone(), Arc::downgrade(&self.rows));
+        Ok(Box::new(Image { file: to_image(&rows).into(), rows, latest }))
     }
 
     fn size(&self) -> u64 {
@@ -141,7 +148,7 @@ impl Store for MemoryStore {
     }
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
-        Ok(Box::new(IncomingImage { store: self.clone(), image: Vec::new() }))
+        Ok(Box::new(IncomingImage { store: self.clone(), file: Vec::new(), rows: None }))
     }
 }
 
@@ -200,32 +207,67 @@ impl Snapshot for Frozen {
     }
 }
 
-struct Image(Bytes);
+struct Image {
+    file: Bytes,
+    /// What the file brings its receiver to.
+    rows: Map,
+    latest: Weak<Mutex<Map>>,
+}
 
 impl Checkpoint for Image {
     fn files(&self) -> Vec<CheckpointFile> {
-        vec![CheckpointFile { name: "image".into(), size: self.0.len() as u64 }]
+        vec![CheckpointFile { name: "image".into(), size: self.file.len() as u64 }]
     }
 
     fn read(&self, _: &str, offset: u64, length: usize) -> Result<Bytes, StoreError> {
-        let wanted = self.0.get(offset as usize..).and_then(|rest| rest.get(..length));
+        let wanted = self.file.get(offset as usize..).and_then(|rest| rest.get(..length));
         let wanted = wanted.ok_or_else(|| StoreError::Disk("read past a file's end".into()))?;
-        Ok(self.0.slice_ref(wanted))
+        Ok(self.file.slice_ref(wanted))
+    }
+
+    fn increment(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        let rows = self.latest.upgrade().ok_or_else(no_increment)?.lock().clone();
+        let written = rows.iter().filter(|&(key, value)| self.rows.get(key) != Some(value));
+        let deleted = self.rows.keys().filter(|&key| !rows.contains_key(key));
+        let changed = written.map(|(key, _)| key).chain(deleted);
+        let changes = Changes::from_iter(changed.map(|key| (key.clone(), rows.get(key).cloned())));
+        let file = with_checksum(&changes).into();
+        Ok(Box::new(Self { file, rows, latest: self.latest.clone() }))
     }
 }
 
 struct IncomingImage {
     store: MemoryStore,
-    image: Vec<u8>,
+    file: Vec<u8>,
+    rows: Option<Map>,
 }
 
 impl Incoming for IncomingImage {
     fn append(&mut self, _: &str, bytes: &[u8]) -> Result<(), StoreError> {
-        self.image.extend(bytes);
+        self.file.extend(bytes);
         Ok(())
     }
 
+    fn absorb(&mut self) -> Result<(), StoreError> {
+        let file = std::mem::take(&mut self.file);
+        let Some(rows) = &mut self.rows else {
+            self.rows = Some(from_image(&file)?);
+            return Ok(());
+        };
+        for (key, value) in checked::<Changes>(&file)? {
+            match value {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+        }
+        Ok(())
+    }
+
+    fn absorbed(&self) -> Option<Arc<dyn Snapshot>> {
+        Some(Arc::new(Frozen { rows: self.rows.clone()?, is_cold: false, sought: None }))
+    }
+
     fn install(self: Box<Self>) -> Result<(), StoreError> {
-        self.store.replace(from_image(&self.image)?)
+        self.store.replace(self.rows.map_or_else(|| from_image(&self.file), Ok)?)
     }
 }

@@ -1,6 +1,8 @@
 //! For a store that wraps another, and must know when that one's contents are replaced.
 
-use crate::{Checkpoint, Incoming, StoreError};
+use std::sync::Arc;
+
+use crate::{Checkpoint, Incoming, Snapshot, StoreError};
 
 /// Receives into `files`, and leaves installing them to `install`.
 pub(crate) fn relay(
@@ -25,6 +27,14 @@ where
 
     fn take_all(&mut self, checkpoint: &dyn Checkpoint) -> Result<(), StoreError> {
         self.files.take_all(checkpoint)
+    }
+
+    fn absorb(&mut self) -> Result<(), StoreError> {
+        self.files.absorb()
+    }
+
+    fn absorbed(&self) -> Option<Arc<dyn Snapshot>> {
+        self.files.absorbed()
     }
 
     fn install(self: Box<Self>) -> Result<(), StoreError> {

@@ -8,12 +8,13 @@ mod log;
 mod stores;
 mod watchdog;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_host::{DiskRetry, Task};
 use stratum_log::VirtualLog;
+use stratum_services::snapshot::Snapshot;
 use stratum_stack::{DiskQuota, Parts, Replica};
 use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
@@ -116,8 +117,17 @@ impl Node {
         while self.meta().catch_up(CHAINS).await.is_err() {}
         let mut changes = self.map_changes();
         let (mut running, mut approvers) = (BTreeMap::new(), BTreeMap::new());
+        let (started, mut started_changes) = watch::channel(BTreeSet::new());
         loop {
-            let wanted = self.wanted_shards();
+            let mut wanted = self.wanted_shards();
+            // A replica that has been moved away keeps its log open until it has finished its transfers.
+            let started_now = started_changes.borrow_and_update().clone();
+            for shard in started_now {
+                let may_stay = self.map().shards.get(&shard).is_some_and(|it| !it.is_recovering);
+                if may_stay && !self.is_quarantined(shard) {
+                    wanted.entry(shard).or_insert_with(|| self.placed_replicas(shard));
+                }
+            }
             running.retain(|shard, _| wanted.contains_key(shard));
             self.hosted()
                 .send_modify(|hosted| hosted.retain(|shard, _| wanted.contains_key(shard)));
@@ -130,7 +140,14 @@ impl Node {
                 }
                 let (told, _) = running.entry(shard).or_insert_with(|| {
                     let (told, replicas) = watch::channel(Vec::new());
-                    (told, self.host().spawn(self.clone().host_shard(shard, replicas)))
+                    (
+                        told,
+                        self.host().spawn(self.clone().host_shard(
+                            shard,
+                            replicas,
+                            started.clone(),
+                        )),
+                    )
                 });
                 told.send_replace(replicas);
             }
@@ -138,6 +155,7 @@ impl Node {
                 biased;
                 _ = changes.changed() => {}
                 _ = losses.changed() => {}
+                _ = started_changes.changed() => {}
             }
         }
     }
@@ -160,7 +178,13 @@ impl Node {
         .collect()
     }
 
-    async fn host_shard(self, shard: LogId, mut replicas: watch::Receiver<Vec<NodeId>>) {
+    /// `started` has the shard for as long as its replica runs.
+    async fn host_shard(
+        self,
+        shard: LogId,
+        mut replicas: watch::Receiver<Vec<NodeId>>,
+        started: watch::Sender<BTreeSet<LogId>>,
+    ) {
         let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
         let resume_after = self.settings().meta.resume_after;
         let settings = stratum_log::Settings { resume_after, ..Default::default() };
@@ -199,7 +223,10 @@ impl Node {
             let (replica, _running) = self.host().isolate(move || stack(parts).start()).await;
             let _suspension = self.suspend_lease_until_chosen(&replica);
             let _withholding = self.withhold_missing_databases(&replica);
-            show(Ok(Some(replica.clone())));
+            started.send_modify(|all| _ = all.insert(shard));
+            let started = started.clone();
+            let _listed =
+                Task::stopped_by(move || started.send_modify(|all| _ = all.remove(&shard)));
             let healing = async {
                 replica.until_disk_failed().await;
                 retry.until_writable(self.host()).await;
@@ -208,11 +235,34 @@ impl Node {
             };
             tokio::select! {
                 biased;
-                _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = self.show_until_moved_away(&replica, &mut replicas, show) => {}
                 () = healing => {}
-                () = self.attend_splits(&replica) => {}
             }
             show(Ok(None));
+        }
+    }
+
+    /// A replica that is moved away serves nobody from then on, but finishes its transfers.
+    async fn show_until_moved_away(
+        &self,
+        replica: &Replica,
+        replicas: &mut watch::Receiver<Vec<NodeId>>,
+        show: impl Fn(Result<Option<Replica>, String>),
+    ) {
+        loop {
+            show(Ok(Some(replica.clone())));
+            tokio::select! {
+                biased;
+                _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = self.attend_splits(replica) => return,
+            }
+            show(Ok(None));
+            let Some(snapshots) = replica.service::<Snapshot>() else { return };
+            tokio::select! {
+                biased;
+                () = snapshots.finish_transfers() => return,
+                Ok(_) = replicas.wait_for(|replicas| replicas.contains(&self.id())) => {}
+            }
         }
     }
 

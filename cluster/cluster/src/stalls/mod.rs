@@ -149,7 +149,7 @@ impl Node {
     }
 
     /// A bare log has none.
-    fn placed_replicas(&self, shard: LogId) -> Vec<NodeId> {
+    pub(crate) fn placed_replicas(&self, shard: LogId) -> Vec<NodeId> {
         let record = self.map().shards.get(&shard).map(|record| record.replicas.clone());
         record.filter(|_| self.runs_stack(shard)).unwrap_or_default()
     }

@@ -326,7 +326,8 @@ impl Layer for Checksum {
     }
 
     fn roles(roles: &mut Roles<Self>) {
-        roles.switchable().follows_apply(Self::played).examines(Self::examine).runs(Self::run);
+        roles.switchable().follows_apply(Self::played).runs(Self::run);
+        roles.examines(Self::examine).examines_writes(Self::examine_writes);
     }
 }
 
@@ -368,6 +369,13 @@ impl Checksum {
             }
             context.host().mark("checksum.audit_repeated");
         }
+    }
+
+    async fn examine_writes(self: Arc<Self>) -> Result<(), String> {
+        let latest = self.digests.state.lock().history.back().copied();
+        let Some((position, mine)) = latest else { return Ok(()) };
+        let question = Question::Rolling(position);
+        comparison::seek_second_opinion(&self.digests.context, question, mine.into()).await
     }
 
     async fn run(self: Arc<Self>) {

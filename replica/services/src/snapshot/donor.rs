@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Instant, Task};
 use stratum_net::Responder;
-use stratum_stack::{Condition, Context, Headroom};
+use stratum_stack::{Condition, Context, Headroom, Position};
 use stratum_store::Checkpoint;
 use stratum_types::NodeId;
 use tokio::sync::Notify;
 
 use super::messages::{
-    Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, NO_STORE, ReadChunk,
+    Borrow, BorrowIncrement, CheckpointHandleId, DonorLoad, IsSound, Manifest, NO_ROOM, NO_STORE,
+    Probe, ReadChunk, Release,
 };
 use super::receiver::OWN_STORE_PAUSE;
 use super::{Settings, Snapshot};
@@ -29,11 +31,14 @@ pub(super) struct Donor {
     lent: Notify,
     /// Held while a checkpoint is made, which flushes the store.
     lending: tokio::sync::Mutex<()>,
+    reading_time: Arc<Mutex<Duration>>,
 }
 
 struct CheckpointHandle {
     id: CheckpointHandleId,
     checkpoint: Arc<dyn Checkpoint>,
+    /// How many have been lent. `None` while the next is being cut, or if that has failed.
+    increments: Option<u32>,
     last_used: Instant,
     last_read: Instant,
     /// About how much the receiver has yet to ask for.
@@ -45,8 +50,12 @@ struct CheckpointHandle {
 
 impl Donor {
     pub fn new(context: Context<Snapshot>, settings: Settings) -> Arc<Self> {
-        let (checkpoint_handles, lent, lending) = Default::default();
-        Arc::new(Self { context, settings, checkpoint_handles, lent, lending })
+        let (checkpoint_handles, lent, lending, reading_time) = Default::default();
+        Arc::new(Self { context, settings, checkpoint_handles, lent, lending, reading_time })
+    }
+
+    pub fn is_lending(&self) -> bool {
+        !self.checkpoint_handles.lock().is_empty()
     }
 
     pub async fn serve(self: Arc<Self>) {
@@ -74,6 +83,24 @@ impl Donor {
                 });
                 responder.reply(&finding.and_then(Option::transpose).map(|found| found.is_some()));
             });
+        let donor = self.clone();
+        let _continuing = self.context.peers().serve(move |receiver, borrow, responder| {
+            let lending = donor.clone();
+            let reply =
+                async move { responder.reply(&lending.lend_increment(receiver, borrow).await) };
+            donor.context.host().spawn(reply).detach();
+        });
+        let donor = self.clone();
+        let _releasing = self.context.peers().on(move |_, Release(id)| {
+            donor.checkpoint_handles.lock().retain(|_, it| it.id != id);
+        });
+        let donor = self.clone();
+        let _answering_probes = self.context.peers().serve(move |_, Probe, responder| {
+            let (bytes_played, reading_time) =
+                (donor.context.bytes_played(), *donor.reading_time.lock());
+            let reply = async move { responder.reply(&DonorLoad { bytes_played, reading_time }) };
+            donor.context.host().for_clients().spawn(reply).detach();
+        });
         self.recall_unused_checkpoint_handles().await;
     }
 
@@ -117,15 +144,16 @@ impl Donor {
         // The store may be an apply batch ahead of what this replica shows, or have been found
         // damaged.
         self.context.barrier().await.map_err(|why| why.message)?;
-        let files = Vec::from_iter(checkpoint.files().into_iter().map(|it| (it.name, it.size)));
         let id = CheckpointHandleId(host.random());
+        let manifest = manifest_of(&*checkpoint, id, position);
         let finding = Arc::new(OnceLock::new());
         let (context, found) = (self.context.clone(), finding.clone());
         let _examining = host.spawn(async move { _ = found.set(context.examine().await) });
-        let (now, bytes_left) = (host.now(), files.iter().map(|(_, size)| size).sum());
+        let (now, bytes_left) = (host.now(), manifest.bytes());
         let checkpoint_handle = CheckpointHandle {
             id,
             checkpoint,
+            increments: Some(0),
             last_used: now,
             last_read: now,
             bytes_left,
@@ -134,7 +162,31 @@ impl Donor {
         };
         self.checkpoint_handles.lock().insert(receiver, checkpoint_handle);
         self.lent.notify_one();
-        Ok(Manifest { checkpoint_handle: id, position, files })
+        Ok(manifest)
+    }
+
+    async fn lend_increment(
+        &self,
+        receiver: NodeId,
+        BorrowIncrement { checkpoint_handle: id, absorbed }: BorrowIncrement,
+    ) -> Result<Manifest, String> {
+        let earlier = self.using(receiver, id, |it| {
+            it.increments.take_if(|lent| *lent == absorbed).map(|_| it.checkpoint.clone())
+        })?;
+        let earlier = earlier.ok_or("that increment was asked for before")?;
+        let position = self.context.view().map_err(|why| why.message)?.position();
+        let store = self.context.store();
+        let cutting = move || store.flush().and_then(|()| earlier.increment());
+        let increment = self.context.host().unblock(cutting).await;
+        let increment: Arc<dyn Checkpoint> = increment.map_err(|error| error.to_string())?.into();
+        self.context.barrier().await.map_err(|why| why.message)?;
+        self.context.examine_writes().await?;
+        let manifest = manifest_of(&*increment, id, position);
+        self.using(receiver, id, |it| {
+            (it.checkpoint, it.bytes_left) = (increment, manifest.bytes());
+            it.increments = Some(absorbed + 1);
+        })?;
+        Ok(manifest)
     }
 
     /// A receiver that has stopped reading may keep its checkpoint, but holds nobody up.
@@ -178,8 +230,13 @@ impl Donor {
             Err(why) => return responder.reply(&Err(why)),
         };
         host.mark("snapshot.chunk_lent");
-        let reading =
-            host.unblock(move || checkpoint.read(&chunk.file, chunk.offset, chunk.length as usize));
+        let (clock, reading_time) = (host.clone(), self.reading_time.clone());
+        let reading = host.unblock(move || {
+            let began = clock.now();
+            let read = checkpoint.read(&chunk.file, chunk.offset, chunk.length as usize);
+            *reading_time.lock() += clock.now() - began;
+            read
+        });
         host.for_clients()
             .spawn(
                 async move { responder.reply(&reading.await.map_err(|error| error.to_string())) },
@@ -200,4 +257,13 @@ impl Donor {
                 .retain(|_, checkpoint_handle| host.now() - checkpoint_handle.last_used < patience);
         }
     }
+}
+
+fn manifest_of(
+    checkpoint: &dyn Checkpoint,
+    id: CheckpointHandleId,
+    position: Position,
+) -> Manifest {
+    let files = checkpoint.files().into_iter().map(|it| (it.name, it.size)).collect();
+    Manifest { checkpoint_handle: id, position, files }
 }

@@ -1,5 +1,7 @@
 //! What a receiver asks of a donor. A refusal is a sentence for the receiver's log.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_net::{Lane, Message, Request};
@@ -24,6 +26,12 @@ pub(super) struct Manifest {
     pub position: Position,
     /// Names and sizes.
     pub files: Vec<(String, u64)>,
+}
+
+impl Manifest {
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|(_, size)| size).sum()
+    }
 }
 
 impl Message for Borrow {
@@ -61,4 +69,49 @@ impl Message for IsSound {
 
 impl Request for IsSound {
     type Reply = Result<bool, String>;
+}
+
+/// The receiver has all of this checkpoint's files. It asks for what the donor has written since, which
+/// then takes their place under the same handle.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BorrowIncrement {
+    pub checkpoint_handle: CheckpointHandleId,
+    /// How many increments the receiver has. Each is cut once, so that none can be missed.
+    pub absorbed: u32,
+}
+
+impl Message for BorrowIncrement {
+    const NAME: &'static str = "snapshot.borrow_increment";
+}
+
+impl Request for BorrowIncrement {
+    type Reply = Result<Manifest, String>;
+}
+
+/// The receiver wants no more. If this is lost, the handle lapses.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Release(pub CheckpointHandleId);
+
+impl Message for Release {
+    const NAME: &'static str = "snapshot.release";
+}
+
+/// It waits its turn among clients' work on both nodes, so it takes as long as a client's call would.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Probe;
+
+/// Both are totals since the donor's replica started.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct DonorLoad {
+    pub bytes_played: u64,
+    /// Spent in reading chunks, for any receiver.
+    pub reading_time: Duration,
+}
+
+impl Message for Probe {
+    const NAME: &'static str = "snapshot.probe";
+}
+
+impl Request for Probe {
+    type Reply = DonorLoad;
 }

@@ -1,28 +1,32 @@
-//! Fetches and installs a checkpoint.
+//! Decides when this replica fetches a snapshot, and from whom.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::StreamExt;
-use stratum_net::{Health, Request};
-use stratum_stack::{Claim, Condition, Position};
-use stratum_store::Incoming;
+use stratum_stack::{Condition, Position};
 use stratum_types::NodeId;
 
 use super::Snapshot;
-use super::messages::{
-    Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, NO_STORE, ReadChunk,
-};
+use super::messages::{Borrow, NO_ROOM, NO_STORE};
+use super::transfer::Reason;
 
-/// Enough to keep each connection of the bulk lane busy.
-const CHUNKS_IN_FLIGHT: usize = 12;
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const FINDING_PAUSE: Duration = Duration::from_millis(20);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Every replica of a split's new shard needs a snapshot for a moment, which is no cause for alarm.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
 const BORROW_WAIT: Duration = Duration::from_secs(60);
 /// How long a replica that has met damage looks for a donor before each new try of its own store.
 pub(super) const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
+
+const LAG_CHECK: Duration = Duration::from_secs(1);
+/// A replica that plays fetches a snapshot if it lags by more than this at so many checks in a row, and
+/// would by that trend need this much longer to catch up than the snapshot takes at best.
+const LAG_TOLERATED: Duration = Duration::from_millis(500);
+const LAG_CHECKS: u32 = 5;
+const REPLAY_TIME_MAX: Duration = Duration::from_secs(30);
+/// One that is slow for good is soon behind again. So after fetching for T, it waits 4T.
+const REST_PER_FETCH: u32 = 4;
+const REST_MIN: Duration = Duration::from_secs(30);
 
 struct NoSnapshot {
     why: String,
@@ -35,12 +39,78 @@ impl Snapshot {
     pub(super) async fn fetch_whenever_needed(&self) {
         let mut condition = self.context.condition();
         let needs_snapshot = |now: &Condition| matches!(now, Condition::NeedsSnapshot(_));
-        while condition.wait_for(needs_snapshot).await.is_ok() {
-            tokio::select! {
+        let (host, mut rest) = (self.context.host(), Duration::ZERO);
+        loop {
+            let outrun_to = tokio::select! {
                 biased;
-                () = self.rescue_at_last() => {}
-                _ = condition.wait_for(|now| !needs_snapshot(now)) => {}
+                _ = condition.wait_for(needs_snapshot) => None,
+                position = self.until_outrun(rest) => Some(position),
+            };
+            let began = host.now();
+            match outrun_to {
+                None => tokio::select! {
+                    biased;
+                    () = self.rescue_at_last() => {}
+                    _ = condition.wait_for(|now| !needs_snapshot(now)) => {}
+                },
+                Some(position) => {
+                    self.overtake(position).await;
+                    rest = REST_MIN.max((host.now() - began) * REST_PER_FETCH);
+                }
             }
+        }
+    }
+
+    /// Waits until this replica plays, but does not gain on the log. Returns a position that a donor
+    /// has passed unless it lags too.
+    async fn until_outrun(&self, rest: Duration) -> Position {
+        let (host, mut trend) = (self.context.host(), VecDeque::new());
+        host.sleep(rest).await;
+        loop {
+            host.sleep(LAG_CHECK).await;
+            let Some(applied) = self.applied().filter(|_| self.context.lag() > LAG_TOLERATED)
+            else {
+                trend.clear();
+                continue;
+            };
+            let committed = self.context.log().committed().max(applied);
+            let committed_lately = trend.back().map_or(committed, |&(_, committed)| committed);
+            trend.push_back((applied, committed));
+            if trend.len() > LAG_CHECKS as usize
+                && let Some((applied_before, committed_before)) = trend.pop_front()
+                && applied_before < applied
+            {
+                let behind = committed - applied;
+                let gain = (committed_before - applied_before).saturating_sub(behind);
+                let copy_seconds = self.context.store().size() / self.settings.bytes_per_second_max;
+                let trends = (REPLAY_TIME_MAX + Duration::from_secs(copy_seconds))
+                    .div_duration_f64(LAG_CHECKS * LAG_CHECK);
+                if gain as f64 * trends < behind as f64 {
+                    return committed_lately.max(applied + 1);
+                }
+            }
+        }
+    }
+
+    fn applied(&self) -> Option<Position> {
+        self.context.view().ok().map(|view| view.position())
+    }
+
+    /// It plays on meanwhile, so nothing is lost if no donor is ahead of it.
+    async fn overtake(&self, at_least: Position) {
+        let shard = self.context.shard();
+        tracing::info!(%shard, "the replica does not gain on its log, and looks for a snapshot");
+        let catching_up = async {
+            while self.applied().is_none() || self.context.lag() > LAG_TOLERATED / 2 {
+                self.context.host().sleep(LAG_CHECK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            fetched = self.fetch_from_any(Reason::Outrun, at_least) => if let Err(NoSnapshot { why, .. }) = fetched {
+                tracing::info!(%shard, "no snapshot: {why}");
+            },
+            () = catching_up => {}
         }
     }
 
@@ -48,7 +118,9 @@ impl Snapshot {
         let (host, mut complaint) = (self.context.host(), String::new());
         let (began, mut _needs_no_log) = (host.now(), None);
         let mut own_store_due = began + OWN_STORE_PAUSE;
-        while let Err(NoSnapshot { why, may_have_donor }) = self.rescue().await {
+        while let Err(NoSnapshot { why, may_have_donor }) =
+            self.fetch_from_any(Reason::NoStore, Position::ZERO).await
+        {
             // A node that is cut off from its log could not serve anyway.
             if !may_have_donor && host.now() >= own_store_due && self.context.log().check().is_ok()
             {
@@ -63,24 +135,22 @@ impl Snapshot {
             }
             host.sleep(host.jitter(RETRY_PAUSE)).await;
         }
-        host.mark("snapshot.installed");
-        self.context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
     }
 
-    async fn rescue(&self) -> Result<(), NoSnapshot> {
+    async fn fetch_from_any(&self, reason: Reason, at_least: Position) -> Result<(), NoSnapshot> {
         let (log, mut refusals, mut has_donor) = (self.context.log(), Vec::new(), false);
         let mut awaited = log.members().replicas;
         let replicas = awaited.len();
         awaited.retain(|&node| node != self.context.me() && !log.is_given_up(node));
         for donor in self.donors() {
-            let borrow = Borrow(self.context.log().trimmed(), self.room_at_best());
+            let borrow = Borrow(log.trimmed().max(at_least), self.room_at_best(reason));
             let answer = self.context.peers().call(donor, &borrow, BORROW_WAIT).await;
             match &answer {
                 Ok(Err(why)) if why.starts_with(NO_STORE) => awaited.retain(|&it| it != donor),
                 answer => has_donor |= answer.is_ok(),
             }
             let result = match answer.unwrap_or_else(|error| Err(error.to_string())) {
-                Ok(manifest) => self.fetch(donor, manifest).await.inspect_err(|_| {
+                Ok(manifest) => self.fetch(donor, manifest, reason).await.inspect_err(|_| {
                     self.context.host().mark("snapshot.transfer_failed");
                 }),
                 Err(why) => Err(why),
@@ -95,114 +165,16 @@ impl Snapshot {
         Err(NoSnapshot { why, may_have_donor: has_donor || awaited.len() * 2 >= replicas })
     }
 
-    /// In random order, but with the leader, which is the busiest, last.
+    /// In random order, but with the leader, which is the busiest, last. A replica that a move has
+    /// dropped has none.
     fn donors(&self) -> Vec<NodeId> {
         let (context, members) = (&self.context, self.context.log().members());
+        if !members.replicas.contains(&context.me()) {
+            return Vec::new();
+        }
         let mut donors = members.replicas;
         donors.retain(|&node| node != context.me() && !context.peers().health(node).is_down());
         donors.sort_by_cached_key(|&node| (node == members.leader, context.host().random()));
         donors
     }
-
-    async fn fetch(&self, donor: NodeId, manifest: Manifest) -> Result<(), String> {
-        // Until now the log was kept where it is. What the checkpoint covers may go, and then this
-        // node need not backfill it either.
-        let (_pin, checkpoint_handle) =
-            (self.context.pin(manifest.position), manifest.checkpoint_handle);
-        let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
-        let mut room = self.make_room(size, self.until_sound(donor, checkpoint_handle)).await?;
-        tracing::info!("fetching a snapshot of {size} bytes from {donor}");
-        self.context.host().mark("snapshot.transfer_begun");
-        let incoming = tokio::select! {
-            biased;
-            fetched = self.fetch_files(donor, manifest, &mut room) => fetched?,
-            why = self.keep_checkpoint_handle(donor, checkpoint_handle) => return Err(why),
-        };
-        self.until_sound(donor, checkpoint_handle).await?;
-        self.context.install(incoming).await.map_err(text)
-    }
-
-    async fn until_sound(&self, donor: NodeId, handle: CheckpointHandleId) -> Result<(), String> {
-        while !self.ask(donor, &IsSound(handle)).await? {
-            self.context.host().sleep(FINDING_PAUSE).await;
-        }
-        Ok(())
-    }
-
-    /// A handle that goes unused lapses, and one chunk may take long to write. Ends if it is
-    /// refused.
-    async fn keep_checkpoint_handle(
-        &self,
-        donor: NodeId,
-        checkpoint_handle: CheckpointHandleId,
-    ) -> String {
-        loop {
-            self.context.host().sleep(self.settings.patience / 3).await;
-            if let Err(why) = self.ask(donor, &IsSound(checkpoint_handle)).await {
-                return why;
-            }
-        }
-    }
-
-    async fn fetch_files(
-        &self,
-        donor: NodeId,
-        manifest: Manifest,
-        room: &mut Claim,
-    ) -> Result<Box<dyn Incoming>, String> {
-        let (host, store) = (self.context.host(), self.context.store());
-        let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
-        let mut chunks = futures::stream::iter(self.chunks_of(manifest))
-            .map(async |chunk| self.ask(donor, &chunk).await.map(|bytes| (chunk.file, bytes)))
-            .buffered(CHUNKS_IN_FLIGHT);
-        let mut due = host.now();
-        while let Some(fetched) = chunks.next().await {
-            let (file, bytes) = fetched?;
-            host.mark("snapshot.chunk_received");
-            let share = bytes.len() as f64 / self.settings.bytes_per_second_max as f64;
-            due = (due + Duration::from_secs_f64(share)).max(host.now());
-            room.release(bytes.len() as u64);
-            let appending = move || incoming.append(&file, &bytes).map(|()| incoming);
-            incoming = host.unblock(appending).await.map_err(text)?;
-            host.sleep_until(due).await;
-        }
-        Ok(incoming)
-    }
-
-    /// An empty file is one empty chunk.
-    fn chunks_of(&self, Manifest { checkpoint_handle, files, .. }: Manifest) -> Vec<ReadChunk> {
-        let step = self.settings.chunk_bytes;
-        let chunks_of_file = |(file, size): (String, u64)| {
-            (0..size.max(1)).step_by(step).map(move |offset| {
-                let length = (size - offset).min(step as u64) as u32;
-                ReadChunk { checkpoint_handle, file: file.clone(), offset, length }
-            })
-        };
-        files.into_iter().flat_map(chunks_of_file).collect()
-    }
-
-    /// Rides out a broken connection or a short pause, so that the transfer resumes where it was.
-    async fn ask<T>(
-        &self,
-        donor: NodeId,
-        request: &impl Request<Reply = Result<T, String>>,
-    ) -> Result<T, String> {
-        let (host, peers, patience) =
-            (self.context.host(), self.context.peers(), self.settings.patience);
-        let deadline = host.now() + patience;
-        loop {
-            match peers.call(donor, request, patience / 2).await {
-                Ok(reply) => return reply,
-                Err(error) if host.now() > deadline || peers.health(donor) == Health::Gone => {
-                    return Err(text(error));
-                }
-                Err(_) => host.mark("snapshot.resumed"),
-            }
-            host.sleep(RETRY_PAUSE).await;
-        }
-    }
-}
-
-fn text(error: impl ToString) -> String {
-    error.to_string()
 }

@@ -23,6 +23,7 @@ mod salvage;
 mod scheduler;
 mod served;
 mod shared;
+mod shortcut;
 mod slack;
 mod step_down;
 mod stuck;

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use bytes::Bytes;
 use futures::FutureExt;
 use stratum_host::{Instant, assert_not_control};
+use stratum_store::Incoming;
 use stratum_types::{Mark, Position, SegmentId};
 use tokio::sync::Notify;
 
@@ -33,6 +34,8 @@ pub(super) enum Stop {
     Mismatched(Mark),
     /// It cannot go on with these skips, and begins again from its store once there are others.
     AwaitsSkip(Vec<Skip>),
+    /// This copy of another store is further on.
+    Overtaken(Box<dyn Incoming>),
     Fault(Fault),
 }
 
@@ -111,6 +114,9 @@ impl Replica {
                 () = audit_passed.notified() => {
                     self.trust_store(&view).await?;
                     continue;
+                }
+                copy = self.shared.until_shortcut_from(view.position()) => {
+                    return Err(Stop::Overtaken(copy));
                 }
                 ready = self.until_playable(view.mark(), &mut entries) => ready?,
                 () = self.shared.log.until_mark_differs(view.mark()) => {

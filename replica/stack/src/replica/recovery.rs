@@ -64,6 +64,7 @@ impl Replica {
                 Ok(())
             }
             Stop::Mismatched(mark) => self.settle_mismatch(mark).await,
+            Stop::Overtaken(copy) => self.take_shortcut(copy).await,
             Stop::Trimmed => {
                 self.until_rescued(TRIMMED_PAST.into()).await;
                 Ok(())

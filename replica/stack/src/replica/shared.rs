@@ -18,6 +18,7 @@ use super::format::{Format, Formats};
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
+use super::shortcut::Shortcut;
 use super::stuck::Stuck;
 use crate::held_view::HeldViews;
 use crate::query::ReadTurns;
@@ -90,6 +91,7 @@ pub(crate) struct Shared {
     pub held_views: HeldViews,
     pub(super) leftovers: Mutex<Leftovers>,
     pub(super) stuck: Mutex<Stuck>,
+    pub(super) shortcut: Shortcut,
     pub pins: Mutex<Vec<Position>>,
     pub is_leaving: AtomicBool,
     pub left: Notify,
@@ -135,6 +137,7 @@ impl Shared {
             nudged: Notify::new(),
             lag: Mutex::default(),
             stuck: Mutex::default(),
+            shortcut: Shortcut::default(),
             pins: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             left: Notify::new(),

@@ -13,6 +13,8 @@ use rocksdb::{DB, DBRawIterator, ErrorKind, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
 use super::engine::index_part_bytes;
+use super::increments::Increments;
+use super::ingest::move_in;
 use super::merging::Merging;
 use super::read_watch::ReadWatch;
 use super::trailer::{self, Tag};
@@ -44,6 +46,7 @@ pub(super) struct Generation {
     tag: OnceLock<Tag>,
     pub reads: ReadWatch,
     pub merging: Merging,
+    pub increments: Increments,
 }
 
 impl Generation {
@@ -125,6 +128,7 @@ impl Generation {
     /// Has the files removed once the last reader is gone.
     pub fn retire(&self) {
         self.retired.store(true, Relaxed);
+        self.increments.end();
     }
 
     /// Reads every block and row, so that their checksums are checked. It opens the files apart from the
@@ -132,21 +136,37 @@ impl Generation {
     pub fn verify(folder: &Path) -> Result<(), StoreError> {
         let own_cache = RocksEngine::new(VERIFY_CACHE_BYTES);
         let db = DB::open_for_read_only(&own_cache.options(), folder, false)?;
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut rows = db.raw_iterator_opt(options);
-        rows.seek_to_first();
-        let tag = Tag::load(&db)?;
-        while let Some((key, stored)) = rows.item() {
-            trailer::strip(tag, key, stored)?;
-            rows.next();
+        read_every_row(&db, Tag::load(&db)?)
+    }
+
+    /// The same for files that it is about to ingest. They are read as a database in `scratch`.
+    pub fn verify_increment(&self, files: &[PathBuf], scratch: &Path) -> Result<(), StoreError> {
+        let mut options = RocksEngine::new(VERIFY_CACHE_BYTES).options();
+        options.create_if_missing(true);
+        options.set_disable_auto_compactions(true);
+        let (db, link) = (DB::open(&options, scratch)?, scratch.join("link"));
+        for file in files {
+            fs::hard_link(file, &link)?;
+            move_in(&db, &link)?;
         }
-        Ok(rows.status()?)
+        read_every_row(&db, Tag::load(&db)?.or(self.tag()))
     }
 
     pub fn snapshot(self: Arc<Self>) -> Arc<dyn Snapshot> {
         Arc::new(Frozen::new(self, |generation| generation.db().snapshot()))
     }
+}
+
+fn read_every_row(db: &DB, tag: Option<Tag>) -> Result<(), StoreError> {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    let mut rows = db.raw_iterator_opt(options);
+    rows.seek_to_first();
+    while let Some((key, stored)) = rows.item() {
+        trailer::strip(tag, key, stored)?;
+        rows.next();
+    }
+    Ok(rows.status()?)
 }
 
 impl Drop for Generation {

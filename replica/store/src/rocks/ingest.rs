@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
-use rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
+use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
 use stratum_host::DiskSpace;
 
 use super::draft::{Draft, STEP_BYTES};
@@ -36,13 +36,17 @@ pub(super) fn write(
     wait_for_compaction(engine, generation)?;
     let written = write_file(options, draft, tag, changes).and_then(|sum| {
         check(sum)?;
-        let mut moving = IngestExternalFileOptions::default();
-        moving.set_move_files(true);
-        Ok(db.ingest_external_file_opts(&moving, vec![draft])?)
+        generation.increments.record(draft, || move_in(db, draft))
     });
     let _ = fs::remove_file(draft);
     engine.paced_deleter.hold_files_in(db.path());
     written
+}
+
+pub(super) fn move_in(db: &DB, file: &Path) -> Result<(), StoreError> {
+    let mut moving = IngestExternalFileOptions::default();
+    moving.set_move_files(true);
+    Ok(db.ingest_external_file_opts(&moving, vec![file])?)
 }
 
 /// Returns the sum of the checksums of the rows that it then finds in the file.
@@ -79,7 +83,10 @@ fn write_file<'a>(
     read_back.finish(&draft)
 }
 
-fn wait_for_compaction(engine: &RocksEngine, generation: &Generation) -> Result<(), StoreError> {
+pub(super) fn wait_for_compaction(
+    engine: &RocksEngine,
+    generation: &Generation,
+) -> Result<(), StoreError> {
     let db = generation.db();
     let count = || db.property_int_value(num_files_at_level(0)).map(Option::unwrap_or_default);
     let due = generation.merging.review(db, count()?);

@@ -10,6 +10,7 @@ mod engine;
 #[cfg(test)]
 mod flipped_bit;
 mod generation;
+mod increments;
 mod ingest;
 mod merging;
 mod paced_deleter;
@@ -168,7 +169,7 @@ impl Store for RocksStore {
 
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
         let folder = self.root().join(format!("checkpoint-{}", self.next_number()));
-        Ok(Box::new(LinkedFiles::of(self.current().db(), folder)?))
+        Ok(Box::new(LinkedFiles::of(&self.current(), folder)?))
     }
 
     fn size(&self) -> u64 {

@@ -165,6 +165,57 @@ fn a_snapshot_does_not_copy_damage_that_no_audit_has_found() {
     assert!(refusals > 0, "the damaged replica was never asked");
 }
 
+/// n5 is emptied, and fetches a snapshot in several rounds. `strike` gets its donor after the first.
+fn strike_between_rounds(strike: fn(&TestShard, u32, &AtomicU32)) {
+    for sim in (0..5).map(Sim::new) {
+        let victim = Arc::new(AtomicU32::new(0));
+        let chosen = victim.clone();
+        let stack = move |parts: Parts| {
+            let flaky = Flaky { node: parts.peers.me(), victim: chosen.clone() };
+            let slow = snapshot::Settings { bytes_per_second_max: 1000, ..Default::default() };
+            // So no replica finds out by itself that it has diverged.
+            let seldom = Settings { compare_every: VERIFY_EVERY, verify_every: VERIFY_EVERY };
+            let stack = Stack::over(parts).service(Snapshot::with(slow));
+            stack.layer(Checksum::with(seldom)).serve(flaky)
+        };
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, 5, stack).await;
+            write(&shard, 1, 2000).await;
+            sim.sleep(SECOND).await;
+            shard.log.trim(shard.log.tail());
+            shard.machine(5).wipe();
+            shard.restart(5).await;
+            let striking = async {
+                let donor: NodeId =
+                    sim.next_mark("snapshot.chunk_lent").await.name().parse().unwrap();
+                sim.next_mark("snapshot.increment_absorbed").await;
+                strike(&shard, donor.0, &victim);
+            };
+            let writing = async {
+                for counter in 0..1200 {
+                    let add = Add { counter, amount: 1 };
+                    shard.database::<Flaky>(1).propose(&add).await.unwrap().unwrap();
+                    sim.sleep(SECOND / 20).await;
+                }
+            };
+            futures::join!(striking, writing);
+            assert_eq!(shard.contents(5).await, shard.contents(1).await);
+        });
+        assert_eq!(sim.marked("snapshot.transfer_begun"), 1);
+        assert_eq!(sim.marked("snapshot.increments_ended_early"), 1);
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_copy_what_its_donor_applies_wrongly_after_the_audit() {
+    strike_between_rounds(|_, donor, victim| victim.store(donor, SeqCst));
+}
+
+#[test]
+fn the_rounds_of_a_snapshot_that_have_come_outlive_their_donor() {
+    strike_between_rounds(|shard, donor, _| shard.machine(donor).kill());
+}
+
 #[test]
 fn damage_is_found_unasked_in_the_end() {
     with_replicas(3, async |sim, shard, _| {

@@ -243,6 +243,12 @@ pub struct TrimPin {
     position: Position,
 }
 
+impl TrimPin {
+    pub fn position(&self) -> Position {
+        self.position
+    }
+}
+
 impl Drop for TrimPin {
     fn drop(&mut self) {
         let mut pins = self.shared.pins.lock();

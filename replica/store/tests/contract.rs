@@ -10,8 +10,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use stratum_store::{
-    BufferPool, Buffered, ColdRows, Direction, MemoryStore, RocksEngine, RocksStore, Snapshot,
-    Store, StoreError,
+    BufferPool, Buffered, Checkpoint, ColdRows, Direction, Incoming, MemoryStore, RocksEngine,
+    RocksStore, Snapshot, Store, StoreError,
 };
 
 /// Runs `test` with a way to open a store by name, once for each kind of store.
@@ -50,6 +50,15 @@ fn all(store: &dyn Store) -> String {
 fn transfer(from: &dyn Store, to: &dyn Store, spoil: fn(&mut [u8])) -> Result<(), StoreError> {
     let (checkpoint, mut incoming) = (from.checkpoint()?, to.receive()?);
     write(from, &[("y", Some("too late"))]);
+    copy_files(&*checkpoint, &mut *incoming, spoil)?;
+    incoming.install()
+}
+
+fn copy_files(
+    checkpoint: &dyn Checkpoint,
+    incoming: &mut dyn Incoming,
+    spoil: fn(&mut [u8]),
+) -> Result<(), StoreError> {
     for file in checkpoint.files() {
         let mut bytes = checkpoint.read(&file.name, 0, file.size as usize)?.to_vec();
         if file.name == "image" || file.name.ends_with(".sst") {
@@ -57,7 +66,7 @@ fn transfer(from: &dyn Store, to: &dyn Store, spoil: fn(&mut [u8])) -> Result<()
         }
         incoming.append(&file.name, &bytes)?;
     }
-    incoming.install()
+    Ok(())
 }
 
 #[test]
@@ -102,6 +111,63 @@ fn a_spoilt_checkpoint_is_refused_and_the_old_contents_stay() {
         assert!(matches!(refused, Err(StoreError::Damaged(_))), "{refused:?}");
         assert_eq!(all(&*receiver), "b2");
     });
+}
+
+#[test]
+fn increments_bring_a_checkpoint_up_to_date_and_one_that_is_not_absorbed_is_left_out() {
+    with_each_store(|open| {
+        let (donor, receiver) = (open("donor"), open("receiver"));
+        let flush = |changes: &[(&str, Option<&'static str>)]| {
+            write(&*donor, changes);
+            donor.flush().unwrap();
+        };
+        flush(&[("a", Some("1")), ("b", Some("1"))]);
+        let (mut files, mut incoming) = (donor.checkpoint().unwrap(), receiver.receive().unwrap());
+        let mut next_round = || {
+            copy_files(&*files, &mut *incoming, |_| {}).unwrap();
+            incoming.absorb().unwrap();
+            files = files.increment().unwrap();
+            list(&*incoming.absorbed().unwrap(), "a", "z", Direction::Forward)
+        };
+        donor.enable_row_checksums();
+        // More files than may go unmerged, and of which only the order tells the last.
+        (0..30).for_each(|_| flush(&[("a", None), ("c", Some("2"))]));
+        flush(&[("c", Some("3"))]);
+        donor.reclaim().unwrap();
+        assert_eq!(next_round(), "a1b1");
+        assert_eq!(next_round(), "b1c3");
+        flush(&[("d", Some("4"))]);
+        assert_eq!(next_round(), "b1c3");
+        copy_files(&*files, &mut *incoming, |_| {}).unwrap();
+        incoming.install().unwrap();
+        write(&*receiver, &[("e", Some("5"))]);
+        receiver.flush().unwrap();
+        drop(receiver);
+        assert_eq!(all(&*open("receiver")), "b1c3e5");
+    });
+}
+
+#[test]
+fn a_spoilt_increment_is_refused() {
+    with_each_store(|open| {
+        let (donor, receiver) = (open("donor"), open("receiver"));
+        let (checkpoint, mut incoming) = (donor.checkpoint().unwrap(), receiver.receive().unwrap());
+        copy_files(&*checkpoint, &mut *incoming, |_| {}).and_then(|()| incoming.absorb()).unwrap();
+        write(&*donor, &[("a", Some("1"))]);
+        donor.flush().unwrap();
+        copy_files(&*checkpoint.increment().unwrap(), &mut *incoming, |it| it[3] ^= 1).unwrap();
+        let refused = incoming.absorb();
+        assert!(matches!(refused, Err(StoreError::Damaged(_))), "{refused:?}");
+    });
+}
+
+#[test]
+fn a_rocks_store_that_has_had_other_contents_gives_no_increment() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+    let checkpoint = store.checkpoint().unwrap();
+    store.clear().unwrap();
+    assert!(checkpoint.increment().is_err());
 }
 
 #[test]
@@ -230,10 +296,13 @@ fn snapshots_and_checkpoints_on_other_threads_have_every_earlier_write_and_no_la
                     let before = written.load(SeqCst);
                     let (checkpoint, mut incoming) =
                         (store.checkpoint().unwrap(), copy.receive().unwrap());
-                    for file in checkpoint.files() {
-                        let bytes = checkpoint.read(&file.name, 0, file.size as usize).unwrap();
-                        incoming.append(&file.name, &bytes).unwrap();
-                    }
+                    copy_files(&*checkpoint, &mut *incoming, |_| {}).unwrap();
+                    incoming.absorb().unwrap();
+                    assert!(ring_cursor(&*incoming.absorbed().unwrap()) >= before);
+                    let before = written.load(SeqCst);
+                    store.flush().unwrap();
+                    copy_files(&*checkpoint.increment().unwrap(), &mut *incoming, |_| {}).unwrap();
+                    incoming.absorb().unwrap();
                     incoming.install().unwrap();
                     assert!(ring_cursor(&*copy.snapshot()) >= before);
                 }

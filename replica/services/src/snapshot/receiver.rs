@@ -21,7 +21,7 @@ pub(super) const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
 const LAG_CHECK: Duration = Duration::from_secs(1);
 /// A replica that plays fetches a snapshot if it lags by more than this at so many checks in a row, and
 /// would by that trend need this much longer to catch up than the snapshot takes at best.
-const LAG_TOLERATED: Duration = Duration::from_millis(500);
+const LAG_TOLERATED: Duration = Duration::from_millis(700);
 const LAG_CHECKS: u32 = 5;
 const REPLAY_TIME_MAX: Duration = Duration::from_secs(30);
 /// One that is slow for good is soon behind again. So after fetching for T, it waits 4T.
@@ -101,15 +101,15 @@ impl Snapshot {
         let shard = self.context.shard();
         tracing::info!(%shard, "the replica does not gain on its log, and looks for a snapshot");
         let catching_up = async {
-            while self.applied().is_none() || self.context.lag() > LAG_TOLERATED / 2 {
+            while self.applied().is_some() && self.context.lag() > LAG_TOLERATED / 2 {
                 self.context.host().sleep(LAG_CHECK).await;
             }
         };
         tokio::select! {
             biased;
-            fetched = self.fetch_from_any(Reason::Outrun, at_least) => if let Err(NoSnapshot { why, .. }) = fetched {
-                tracing::info!(%shard, "no snapshot: {why}");
-            },
+            fetched = self.fetch_from_any(Reason::Outrun, at_least) => {
+                fetched.unwrap_or_else(|it| tracing::info!(%shard, "no snapshot: {}", it.why));
+            }
             () = catching_up => {}
         }
     }

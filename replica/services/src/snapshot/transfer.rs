@@ -9,7 +9,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_net::{Health, Request};
-use stratum_stack::{Claim, Condition, TrimPin};
+use stratum_stack::{Claim, TrimPin};
 use stratum_store::{Incoming, StoreError};
 use stratum_types::NodeId;
 use tokio::sync::OnceCell;
@@ -24,6 +24,8 @@ const CHUNKS_IN_FLIGHT: usize = 12;
 const FINDING_PAUSE: Duration = Duration::from_millis(20);
 /// After a round that took no longer, the replica is near enough to serve.
 const LAST_ROUND_MAX: Duration = Duration::from_millis(300);
+/// A replica that has not proved too slow for its log plays so many entries sooner than a round ends.
+const ENTRIES_LEFT_MAX: u64 = 100;
 /// Rounds also end once so many have not been shorter, by a tenth, than all before them. One may have
 /// waited for a compaction.
 const SETBACKS_MAX: u32 = 3;
@@ -61,7 +63,7 @@ struct Received {
     /// `None` once the store has failed to take some.
     files: Option<Box<dyn Incoming>>,
     /// Keeps the log from where the files end.
-    _pin: TrimPin,
+    pin: TrimPin,
     bytes: u64,
     fetching_time: Duration,
 }
@@ -84,10 +86,9 @@ impl Snapshot {
         };
         drop(transfer);
         let files = received.files.take().ok_or("its later files could not be stored")?;
-        let needs_store = matches!(*self.context.condition().borrow(), Condition::NeedsSnapshot(_));
-        match needs_store {
-            true => self.context.install(files).await.map_err(text)?,
-            false => self.context.skip_ahead(files).await.map_err(text)?,
+        match reason {
+            Reason::NoStore => self.context.install(files).await.map_err(text)?,
+            Reason::Outrun => self.context.skip_ahead(files).await.map_err(text)?,
         }
         host.mark("snapshot.installed");
         self.context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
@@ -101,12 +102,12 @@ impl Transfer<'_> {
         let (host, store, began) = (context.host(), context.store(), context.host().now());
         // Until now the log was kept where it is. What the checkpoint covers may go, and then this
         // node need not backfill it either.
-        let _pin = context.pin(manifest.position);
+        let pin = context.pin(manifest.position);
         let mut room = self.service.make_room(size, self.reason, self.until_sound()).await?;
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         host.mark("snapshot.transfer_begun");
         let files = Some(host.unblock(move || store.receive()).await.map_err(text)?);
-        let mut received = Received { files, _pin, bytes: 0, fetching_time: Duration::ZERO };
+        let mut received = Received { files, pin, bytes: 0, fetching_time: Duration::ZERO };
         self.fetch_round(manifest, &mut received, &mut room).await?;
         if let Err(why) = self.fetch_increments(&mut received, began).await {
             tracing::info!("the rest comes from the log, and not from {donor}: {why}");
@@ -128,7 +129,9 @@ impl Transfer<'_> {
             let covered = now - std::mem::replace(&mut cut, now);
             setbacks += u32::from(covered > shortest - shortest / 10);
             shortest = shortest.min(covered);
-            if covered <= LAST_ROUND_MAX || setbacks == SETBACKS_MAX {
+            let is_near = self.reason == Reason::NoStore
+                && context.log().committed() <= received.pin.position() + ENTRIES_LEFT_MAX;
+            if is_near || covered <= LAST_ROUND_MAX || setbacks == SETBACKS_MAX {
                 break;
             }
             let borrow = BorrowIncrement { checkpoint_handle, absorbed };
@@ -144,7 +147,7 @@ impl Transfer<'_> {
             tracing::info!("fetching {bytes} bytes more, which were written in {covered:.1?}");
             let mut room = context.quota().budget().claim_store(bytes).await.map_err(text)?;
             self.fetch_round(manifest, received, &mut room).await?;
-            received._pin = context.pin(position);
+            received.pin = context.pin(position);
             context.host().mark("snapshot.increment_absorbed");
         }
         Ok(())

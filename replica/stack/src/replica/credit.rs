@@ -1,4 +1,4 @@
-//! How much a proposer may send now: the least that the log, its player and a lagging replica allow.
+//! How much a proposer may send now: the least that the log and its player allow.
 
 use std::time::Duration;
 
@@ -6,7 +6,6 @@ use stratum_host::{CongestionWindow, Flight, Instant};
 use stratum_types::NodeId;
 
 use super::batch_size::{self, BatchSize};
-use super::slack::Slack;
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
 /// batch. So batches grow with the load, and nobody outruns their own player.
@@ -39,22 +38,19 @@ pub(super) enum Limit {
     Log,
     /// For a share of the bulk that the whole node may have in flight.
     Node,
-    /// To leave [slack](super::slack) for a replica that is behind.
-    Slack,
     /// To leave others a turn after a [costly](super::costly) entry.
     Rest,
 }
 
 impl Limit {
     /// In the order of the variants.
-    pub const NAMES: [&str; 6] = ["batching", "in_flight", "log", "node", "slack", "rest"];
+    pub const NAMES: [&str; 5] = ["batching", "in_flight", "log", "node", "rest"];
 }
 
 /// Each class is counted by itself, so that a large command leaves room for small ones.
 #[derive(Default)]
 pub(super) struct Credit {
     pub batch_size: BatchSize,
-    pub slack: Slack,
     window: CongestionWindow,
     /// Where the window was measured to.
     leader: Option<NodeId>,
@@ -77,12 +73,7 @@ impl Credit {
             Class::Costly => (1, batch_size::WEIGHT_MAX),
         };
         let (entries, bytes) = (self.entries_in_flight(class), self.bytes_in_flight(class));
-        // Costly entries leave slack by their rests.
-        if class != Class::Costly
-            && !self.slack.may_send(class, self.bytes_in_flight.iter().sum(), now)
-        {
-            Err(Limit::Slack)
-        } else if entries >= entries_max || bytes >= ENTRIES_IN_FLIGHT_MAX * playable {
+        if entries >= entries_max || bytes >= ENTRIES_IN_FLIGHT_MAX * playable {
             Err(Limit::InFlight)
         } else if bytes >= window {
             Err(Limit::Log)
@@ -106,7 +97,6 @@ impl Credit {
         }
         self.entries_in_flight[class as usize] += 1;
         self.bytes_in_flight[class as usize] += bytes;
-        self.slack.note_sent(class, bytes, now);
         self.window.begin(bytes, self.bytes_in_flight(class), now)
     }
 
@@ -123,9 +113,8 @@ impl Credit {
     }
 
     /// For each apply batch, whoever proposed its entries.
-    pub fn note_applied(&mut self, commands: usize, bytes: usize, took: Duration, now: Instant) {
+    pub fn note_applied(&mut self, commands: usize, bytes: usize, took: Duration) {
         self.batch_size.note_applied(batch_size::weight(commands, bytes), took);
-        self.slack.note_applied(bytes, now);
     }
 
     pub fn note_leader(&mut self, leader: NodeId) {

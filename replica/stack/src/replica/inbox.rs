@@ -150,7 +150,7 @@ impl Inbox {
     }
 
     pub(super) fn note_applied(&self, commands: usize, bytes: usize, took: Duration) {
-        self.with_credit(|credit| credit.note_applied(commands, bytes, took, self.host.now()));
+        self.with_credit(|credit| credit.note_applied(commands, bytes, took));
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {

@@ -25,7 +25,7 @@ impl Lag {
         }
     }
 
-    pub(super) fn at(&self, now: Instant) -> Duration {
+    pub fn at(&self, now: Instant) -> Duration {
         self.goal.map_or(Duration::ZERO, |(_, set)| self.last.max(now - set))
     }
 }

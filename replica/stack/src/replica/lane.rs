@@ -8,7 +8,7 @@ use std::time::Duration;
 use stratum_host::{Congestion, Instant, Wait};
 
 use super::batch_size;
-use crate::{ClientId, Priority, Proposal};
+use crate::{ClientId, Proposal};
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(20);
 /// A batch that began so promptly found no queue. Behind a slow disk or network some batches are
@@ -79,12 +79,6 @@ impl Lane {
             self.shedding_until = now + SHEDDING_LASTS;
         }
         self.refuses(client, must_shed)
-    }
-
-    /// The queue is then no sign of overload. Only data is shed for it, and before it fills the lane.
-    pub fn must_refuse_while_paced(&self, proposal: &Proposal, batch_weight: usize) -> bool {
-        let must_shed = proposal.0.priority == Priority::Data && self.is_long(batch_weight);
-        self.refuses(proposal.0.client, must_shed)
     }
 
     fn is_long(&self, batch_weight: usize) -> bool {

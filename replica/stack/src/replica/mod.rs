@@ -24,7 +24,6 @@ mod scheduler;
 mod served;
 mod shared;
 mod shortcut;
-mod slack;
 mod step_down;
 mod stuck;
 mod sweep;
@@ -82,13 +81,12 @@ impl Replica {
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
-            host.spawn(replica.clone().ask_for_slack_when_behind()),
         ];
         tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {
             let levels = replica.levels.clone();
             host.spawn(async move { levels.run(index).await })
         }));
-        let serving = (replica.serve_layer_checks(), replica.leave_slack_when_asked());
+        let serving = replica.serve_layer_checks();
         let shared = replica.shared.clone();
         let running = Task::stopped_by(move || {
             drop((tasks, serving));

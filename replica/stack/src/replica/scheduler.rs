@@ -16,7 +16,6 @@ use crate::{Proposal, ReplyTo};
 
 /// No wait is longer, so that commands soon learn of an outage.
 const WAIT_MAX: Duration = Duration::from_millis(50);
-const SLACK_WAIT: Duration = Duration::from_millis(2);
 
 pub(super) enum Step {
     Send(Batch),
@@ -40,7 +39,7 @@ pub(super) struct Wait {
 
 impl Wait {
     fn on(limit: Limit, now: Instant) -> Self {
-        Self { limit, until: now + if limit == Limit::Slack { SLACK_WAIT } else { WAIT_MAX } }
+        Self { limit, until: now + WAIT_MAX }
     }
 }
 
@@ -84,10 +83,7 @@ impl Scheduler {
             Class::Common => self.credit.batch_size.weight_max(),
             _ => batch_size::WEIGHT_MAX,
         };
-        match self.credit.slack.is_pacing(now) {
-            true => self.lane(class).must_refuse_while_paced(proposal, batch_weight),
-            false => self.lane(class).must_refuse(proposal.0.client, batch_weight, now),
-        }
+        self.lane(class).must_refuse(proposal.0.client, batch_weight, now)
     }
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Proposal> + use<> {

@@ -61,15 +61,12 @@ fn move_during_a_copy(moves: impl AsyncFn(&Node, &Node, NodeId)) {
     });
 }
 
-/// See `journal/bugs/cluster/move-wastes-a-snapshot.md`.
 #[test]
-#[should_panic = "the copy started over"] // known issue
 fn a_replica_whose_donor_is_moved_away_copies_once() {
     move_during_a_copy(async |node, _, donor| node.drain(donor).await.unwrap());
 }
 
 #[test]
-#[should_panic = "the copy started over"] // known issue
 fn a_replica_that_is_moved_away_and_straight_back_copies_once() {
     move_during_a_copy(async |node, receiver, _| {
         move_off(node, RECEIVER).await;

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_host::Host;
 use stratum_host::sim::Sim;
+use stratum_services::snapshot::{Settings, Snapshot};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
     Abort, ClientId, Database, Entries, Failure, Log, Mark, Members, Parts, Position, Priority,
@@ -20,8 +21,11 @@ const SECOND: Duration = Duration::from_secs(1);
 const COMMAND_BYTES: usize = 16 << 10;
 /// What a sound replica plays in a second. Twice as many are offered.
 const COMMANDS_MAX: u64 = 250;
+/// So a copy takes seconds, in which the log gets too far ahead again.
+const COPY_BYTES_PER_SECOND: u64 = 2 * COMMANDS_MAX * COMMAND_BYTES as u64;
+const COMMANDS_KEPT: u64 = 4 * COMMANDS_MAX;
 
-/// Counts its commands.
+/// Counts its commands, and keeps the last ones.
 struct Sink;
 
 impl Database for Sink {
@@ -31,9 +35,15 @@ impl Database for Sink {
     type Rejection = ();
     type Event = ();
 
-    fn apply(&self, txn: &mut Txn, _: Self::Command, _: &mut Vec<()>) -> Result<u64, Abort<()>> {
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        (_, body): Self::Command,
+        _: &mut Vec<()>,
+    ) -> Result<u64, Abort<()>> {
         let count = txn.get_value(b"count")?.unwrap_or(0) + 1;
         txn.put_value(b"count", &count);
+        txn.put(&(count % COMMANDS_KEPT).to_be_bytes(), body);
         Ok(count)
     }
 
@@ -162,7 +172,9 @@ fn after_an_absence(nodes: &[u32], speed: u64, test: impl AsyncFnOnce(&mut Flood
     let stack = move |mut parts: Parts| {
         let speed = if parts.peers.me() == NodeId(3) { speed } else { 100 };
         parts.log = Arc::new(SlowLog(parts.log, parts.peers.host().clone(), speed));
-        Stack::over(parts).serve(Sink)
+        let settings =
+            Settings { bytes_per_second_max: COPY_BYTES_PER_SECOND, ..Settings::default() };
+        Stack::over(parts).service(Snapshot::with(settings)).serve(Sink)
     };
     sim.run(async {
         let (shard, (taken, sent, slowest)) =
@@ -180,7 +192,7 @@ fn a_replica_that_plays_no_faster_than_the_others_catches_up_while_the_flood_las
     for nodes in [&[1][..], &[1, 2]] {
         after_an_absence(nodes, 100, async |flood| {
             for round in 0.. {
-                assert!(flood.go_on_for(2).await >= 40);
+                assert!(flood.go_on_for(2).await >= 95);
                 if !flood.is_n3_behind() {
                     break;
                 }
@@ -202,8 +214,10 @@ fn a_replica_that_plays_no_faster_than_the_others_catches_up_while_the_flood_las
 fn a_replica_that_dies_or_hangs_while_it_catches_up_holds_nobody_back() {
     for dies in [true, false] {
         after_an_absence(&[1], 100, async |flood| {
-            flood.go_on_for(10).await;
-            assert!(flood.go_on_for(3).await <= 60, "it was given no slack");
+            while flood.sim.marked("snapshot.transfer_begun") == 0 {
+                assert!(flood.sim.elapsed() < 30 * SECOND, "it fetches no snapshot");
+                flood.go_on_for(1).await;
+            }
             match dies {
                 true => flood.shard.machine(3).kill(),
                 false => flood.shard.machine(3).set_isolated_work_hung(true),

@@ -180,7 +180,7 @@ fn strike_between_rounds(strike: fn(&TestShard, u32, &AtomicU32)) {
         };
         sim.run(async {
             let mut shard = TestShard::start(&sim, 5, stack).await;
-            write(&shard, 1, 2000).await;
+            write(&shard, 1, 6000).await;
             sim.sleep(SECOND).await;
             shard.log.trim(shard.log.tail());
             shard.machine(5).wipe();
@@ -192,7 +192,7 @@ fn strike_between_rounds(strike: fn(&TestShard, u32, &AtomicU32)) {
                 strike(&shard, donor.0, &victim);
             };
             let writing = async {
-                for counter in 0..1200 {
+                for counter in 0..3600 {
                     let add = Add { counter, amount: 1 };
                     shard.database::<Flaky>(1).propose(&add).await.unwrap().unwrap();
                     sim.sleep(SECOND / 20).await;

@@ -13,6 +13,8 @@ use rocksdb::{DB, DBRawIterator, ErrorKind, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
 use super::engine::index_part_bytes;
+use super::increments::Increments;
+use super::ingest::move_in;
 use super::merging::Merging;
 use super::read_watch::ReadWatch;
 use super::trailer::{self, Tag};
@@ -44,6 +46,7 @@ pub(super) struct Generation {
     tag: OnceLock<Tag>,
     pub reads: ReadWatch,
     pub merging: Merging,
+    pub increments: Increments,
 }
 
 impl Generation {
@@ -125,6 +128,7 @@ impl Generation {
     /// Has the files removed once the last reader is gone.
     pub fn retire(&self) {
         self.retired.store(true, Relaxed);
+        self.increments.end();
     }
 
     /// Reads every block and row, so that their checksums are checked. It opens the files apart from the
@@ -132,21 +136,37 @@ impl Generation {
     pub fn verify(folder: &Path) -> Result<(), StoreError> {
         let own_cache = RocksEngine::new(VERIFY_CACHE_BYTES);
         let db = DB::open_for_read_only(&own_cache.options(), folder, false)?;
-        let mut options = ReadOptions::default();
-        options.fill_cache(false);
-        let mut rows = db.raw_iterator_opt(options);
-        rows.seek_to_first();
-        let tag = Tag::load(&db)?;
-        while let Some((key, stored)) = rows.item() {
-            trailer::strip(tag, key, stored)?;
-            rows.next();
+        read_every_row(&db, Tag::load(&db)?)
+    }
+
+    /// The same for files that it is about to ingest. They are read as a database in `scratch`.
+    pub fn verify_increment(&self, files: &[PathBuf], scratch: &Path) -> Result<(), StoreError> {
+        let mut options = RocksEngine::new(VERIFY_CACHE_BYTES).options();
+        options.create_if_missing(true);
+        options.set_disable_auto_compactions(true);
+        let (db, link) = (DB::open(&options, scratch)?, scratch.join("link"));
+        for file in files {
+            fs::hard_link(file, &link)?;
+            move_in(&db, &link)?;
         }
-        Ok(rows.status()?)
+        read_every_row(&db, Tag::load(&db)?.or(self.tag()))
     }
 
     pub fn snapshot(self: Arc<Self>) -> Arc<dyn Snapshot> {
         Arc::new(Frozen::new(self, |generation| generation.db().snapshot()))
     }
+}
+
+fn read_every_row(db: &DB, tag: Option<Tag>) -> Result<(), StoreError> {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    let mut rows = db.raw_iterator_opt(options);
+    rows.seek_to_first();
+    while let Some((key, stored)) = rows.item() {
+        trailer::strip(tag, key, stored)?;
+        rows.next();
+    }
+    Ok(rows.status()?)
 }
 
 impl Drop for Generation {
@@ -175,9 +195,20 @@ self_cell::self_cell! {
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let generation = self.borrow_owner();
+        if generation.merging.note_get() {
+            self.begin_merging();
+        }
         let stored = generation.reads.watch(|| self.borrow_dependent().get_pinned(key))?;
-        let Some(stored) = stored else { return Ok(None) };
-        Ok(Some(Bytes::copy_from_slice(trailer::strip(generation.tag(), key, &stored)?)))
+        self.checked_value(key, stored.as_deref())
+    }
+
+    fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let generation = self.borrow_owner();
+        let all = generation.reads.watch(|| self.borrow_dependent().multi_get(keys));
+        keys.iter()
+            .zip(all)
+            .map(|(key, stored)| self.checked_value(key, stored?.as_deref()))
+            .collect()
     }
 
     /// Its cache of blocks is not asked, since that costs nearly as much as the whole read.
@@ -213,6 +244,21 @@ impl Snapshot for Frozen {
 }
 
 impl Frozen {
+    fn checked_value(
+        &self,
+        key: &[u8],
+        stored: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let strip = |stored| trailer::strip(self.borrow_owner().tag(), key, stored);
+        Ok(stored.map(strip).transpose()?.map(Bytes::copy_from_slice))
+    }
+
+    /// If there is no thread to be had, the next write sees to it.
+    fn begin_merging(&self) {
+        let it = self.borrow_owner().clone();
+        drop(std::thread::Builder::new().spawn(move || it.merging.stop_waiting(it.db())));
+    }
+
     fn range_with(
         &self,
         mut options: ReadOptions,
@@ -226,9 +272,7 @@ impl Frozen {
         options.set_iterate_range(from..until);
         options.fill_cache(until != END_OF_KEYS);
         if until != END_OF_KEYS && self.borrow_owner().merging.note_range() {
-            // If there is no thread to be had, the next write sees to it.
-            let it = self.borrow_owner().clone();
-            drop(std::thread::Builder::new().spawn(move || it.merging.stop_waiting(it.db())));
+            self.begin_merging();
         }
         let mut rows = self.borrow_dependent().raw_iterator_opt(options);
         match direction {

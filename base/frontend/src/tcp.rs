@@ -1,7 +1,8 @@
 //! A protocol of its own on a listener: takes connections, and keeps their number bounded.
 //!
 //! At the limit, a newcomer takes the place of the oldest stranger: a connection that has not yet
-//! said who it is. So a flood of silent connections cannot lock real clients out.
+//! said who it is. So a flood of silent connections cannot lock real clients out. If there is no
+//! stranger, the newcomer is heard briefly before it is turned away, so that it can renew a session.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use crate::{FramedSocket, until_evicted};
 const ACCEPTS_PER_TURN: u64 = 128;
 /// If the next turn takes this long to come, callers wait to be accepted, and requests to be read.
 const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
+/// For each so many connections that a port may have, it hears one more that it has no room for.
+const CONNECTIONS_PER_SURPLUS: usize = 128;
 
 /// What [`serve_tcp`] does with its connections.
 pub trait Protocol: Send + Sync + 'static {
@@ -42,6 +45,8 @@ pub struct Caller<'a> {
     pub socket: FramedSocket,
     pub permit: &'a Permit,
     pub address: String,
+    /// The port is full. Hear who the caller is, and then hang up.
+    pub is_surplus: bool,
     /// Call it once the caller has said who it is, so that it no longer gives way to newcomers.
     pub greeted: &'a (dyn Fn() + Sync),
 }
@@ -79,6 +84,7 @@ enum Progress {
 struct Connections {
     strangers: BTreeMap<u64, Task>,
     known: BTreeMap<u64, Task>,
+    surplus: BTreeMap<u64, Task>,
 }
 
 impl Connections {
@@ -92,6 +98,7 @@ impl Connections {
             Progress::Ended(number) => {
                 self.strangers.remove(&number);
                 self.known.remove(&number);
+                self.surplus.remove(&number);
             }
         }
     }
@@ -131,12 +138,26 @@ pub async fn serve_tcp(
             continue;
         }
         number += 1;
-        if connections.len() < protocol.connections_max() || connections.evict_stranger() {
-            let attending =
-                attend(host.clone(), protocol.clone(), admission, address, number, report.clone());
-            connections.strangers.insert(number, host.spawn(attending));
-        } else {
+        let connections_max = protocol.connections_max();
+        let is_surplus = connections.len() >= connections_max && !connections.evict_stranger();
+        let attending = attend(
+            host.clone(),
+            protocol.clone(),
+            admission,
+            address,
+            is_surplus,
+            number,
+            report.clone(),
+        );
+        if is_surplus {
             host.mark("frontend.full");
+            if connections.surplus.len() > connections_max / CONNECTIONS_PER_SURPLUS {
+                connections.surplus.pop_first();
+                protocol.note_backlog();
+            }
+            connections.surplus.insert(number, host.spawn(attending));
+        } else {
+            connections.strangers.insert(number, host.spawn(attending));
         }
         if number.is_multiple_of(ACCEPTS_PER_TURN) {
             let yielded = host.now();
@@ -154,6 +175,7 @@ async fn attend(
     protocol: Arc<impl Protocol>,
     admission: Admission,
     address: String,
+    is_surplus: bool,
     number: u64,
     report: mpsc::UnboundedSender<Progress>,
 ) {
@@ -163,7 +185,9 @@ async fn attend(
             let conversing = async move {
                 let greeted = &|| drop(report.send(Progress::Greeted(number)));
                 let socket = FramedSocket::new(stream, same.account());
-                protocol.converse(Caller { socket, permit: &same, address, greeted }).await;
+                protocol
+                    .converse(Caller { socket, permit: &same, address, is_surplus, greeted })
+                    .await;
             };
             tokio::select! {
                 biased;

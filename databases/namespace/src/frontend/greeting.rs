@@ -64,13 +64,18 @@ impl Protocol for Frontend {
         self.liveness.note_backlog();
     }
 
-    async fn converse(&self, Caller { mut socket, permit, address, greeted }: Caller<'_>) {
+    async fn converse(&self, caller: Caller<'_>) {
+        let Caller { mut socket, permit, address, is_surplus, greeted } = caller;
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
         let Err(why) = async {
             (is_stranger || permit.allows(Right::Read, WHOLE))
                 .then_some(())
                 .ok_or(Hangup::Denied)?;
             let hello = self.hear_hello(&mut socket, is_stranger).await?;
+            if is_surplus {
+                self.renew_at_once(&hello)?;
+                return Err(Hangup::Full);
+            }
             if !is_stranger {
                 greeted();
             }

@@ -24,6 +24,8 @@ pub(super) enum Hangup {
     TooManyWatches,
     /// Its client or the node holds too much memory, and this connection more than its share.
     NoRoom,
+    /// The node has as many connections as it may.
+    Full,
     /// This replica skipped changes that the client's watches may have been waiting for.
     Gap,
     /// This node cannot keep the session alive. Another may.
@@ -47,6 +49,7 @@ impl Hangup {
             Self::TooSlow => "namespace.too_slow",
             Self::TooManyWatches => "namespace.too_many_watches",
             Self::NoRoom => "namespace.no_room",
+            Self::Full => "namespace.full",
             Self::Gap => "namespace.gap",
             Self::CutOff => "namespace.cut_off",
             Self::Unavailable => "namespace.unavailable",

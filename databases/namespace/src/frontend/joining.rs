@@ -1,7 +1,8 @@
 //! Bounds how many clients are opening or resuming sessions at once, and says who is next.
 //!
-//! The newest goes first. A client gives a server a second or two to answer its hello. In order of
-//! arrival, a long line would bring each to the front just as it gives up, and nobody would get in.
+//! They go in order of arrival, until one gives up. From then until the line is empty, the newest goes
+//! first. A client gives a server a second or two to answer its hello, so a longer line would bring
+//! each to the front just as it leaves, and nobody would get in.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,8 @@ pub(super) struct JoinQueue(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    arrivals: u64,
+    arrivals: i64,
+    is_newest_first: bool,
     under_way: usize,
     waiting: BTreeMap<Rank, oneshot::Sender<()>>,
     /// How many places each client has, waiting or under way.
@@ -31,7 +33,7 @@ struct State {
 struct Rank {
     is_modest: bool,
     is_resume: bool,
-    arrival: u64,
+    by_arrival: i64,
 }
 
 /// A place in the line, and then a turn. Dropping it gives up either.
@@ -47,7 +49,9 @@ impl JoinQueue {
         let (state, (call, called)) = (&mut *self.0.lock(), oneshot::channel());
         let places = state.places.entry(client).or_default();
         (*places, state.arrivals) = (*places + 1, state.arrivals + 1);
-        let rank = Rank { is_modest: *places <= MODEST_MAX, is_resume, arrival: state.arrivals };
+        state.is_newest_first &= !state.waiting.is_empty();
+        let by_arrival = if state.is_newest_first { state.arrivals } else { -state.arrivals };
+        let rank = Rank { is_modest: *places <= MODEST_MAX, is_resume, by_arrival };
         state.waiting.insert(rank, call);
         state.call_next();
         Place { queue: self, client, rank, called }
@@ -82,6 +86,8 @@ impl Drop for Place<'_> {
         if state.waiting.remove(&self.rank).is_none() {
             state.under_way -= 1;
             state.call_next();
+        } else {
+            state.is_newest_first = true;
         }
         match state.places.get_mut(&self.client) {
             Some(places @ 2..) => *places -= 1,
@@ -97,14 +103,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn modest_clients_go_first_then_resumes_then_the_newest_and_none_that_has_left() {
-        let (queue, greedy) = (JoinQueue::default(), ClientId(0));
-        let mut under_way = Vec::from_iter((0..UNDER_WAY_MAX).map(|_| queue.enter(greedy, true)));
-        let [older, newer, left, fresh, flood] =
-            [(1, true), (2, true), (3, true), (4, false), (0, true)]
-                .map(|(client, is_resume)| queue.enter(ClientId(client), is_resume));
-        drop((left, under_way.pop()));
-        for (behind, next) in (0..4).rev().zip([newer, older, fresh, flood]) {
+    fn modest_clients_go_first_then_resumes_and_the_newest_once_one_has_left() {
+        let queue = JoinQueue::default();
+        let enter = |(client, is_resume)| queue.enter(ClientId(client), is_resume);
+        let mut under_way = Vec::from_iter([(0, true); UNDER_WAY_MAX].map(enter));
+        let [flood, opening, first, second, left] =
+            [(0, true), (1, false), (2, true), (3, true), (4, true)].map(enter);
+        drop(left);
+        let [newer, newest] = [(5, true), (6, true)].map(enter);
+        under_way.pop();
+        for (behind, next) in (0..6).rev().zip([newest, newer, first, second, opening, flood]) {
             assert_eq!(queue.0.lock().waiting.len(), behind);
             assert!(next.until_called().now_or_never().is_some());
         }

@@ -20,12 +20,13 @@ mod missed;
 mod outlines;
 mod queries;
 mod servers;
+mod spreading;
 mod traffic;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join3};
+use futures::future::{BoxFuture, join4};
 use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::serve_tcp;
 use stratum_host::{Gauge, Host, Metrics, Turns};
@@ -39,6 +40,7 @@ use self::hub::Hub;
 use self::joining::JoinQueue;
 use self::outlines::SharedOutlines;
 pub use self::servers::keep_listing_servers;
+use self::spreading::Moves;
 use self::traffic::Traffic;
 use crate::Namespace;
 use crate::model::SessionId;
@@ -65,6 +67,8 @@ pub struct Settings {
     pub notification_bytes_max: usize,
     /// Each takes some of every replica's memory. One client may have a quarter of them.
     pub ttl_nodes_max: u64,
+    /// Whether to hang up on idle clients while this node has more than its share of the sessions.
+    pub spreads_sessions: bool,
     /// Only for the word `conf` to tell.
     pub port: u16,
 }
@@ -77,6 +81,7 @@ impl Default for Settings {
             connections_max: usize::MAX,
             notification_bytes_max: 4 << 20,
             ttl_nodes_max: 1_000_000,
+            spreads_sessions: false,
             port: 0,
         }
     }
@@ -103,6 +108,7 @@ pub async fn serve(
         large_replies: Turns::new(LARGE_REPLIES_MAX, ONE_CLIENT_LARGE_REPLIES_MAX),
         joining: JoinQueue::default(),
         retries: Arc::new(Semaphore::new(RETRIES_PER_PAUSE)),
+        moves: Moves::default(),
         traffic: Traffic::new(metrics_of(&handle)),
         pinned,
         handle,
@@ -134,6 +140,7 @@ struct Frontend {
     large_replies: Turns,
     joining: JoinQueue,
     retries: Arc<Semaphore>,
+    moves: Moves,
     traffic: Traffic,
     settings: Settings,
 }
@@ -145,10 +152,11 @@ impl Frontend {
 
     /// In one task, so that a node without clients starts one thread for it.
     async fn keep_up(self: Arc<Self>) {
-        join3(
+        join4(
             self.hub.keep_notifying(self.host()),
             self.keep_checking_isolation(),
             self.wake_all_when_leaving(),
+            self.keep_spreading_sessions(),
         )
         .await;
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::{Change, Code, Zxid};
 use stratum_namespace::protocol::jute::frame;
 use stratum_namespace::protocol::opcode::*;
@@ -12,7 +13,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, Refusal, Session, event, refused};
-use crate::support::cluster::{Cluster, NODES, address, simulate};
+use crate::support::cluster::{Cluster, NODES, address, simulate, simulate_with};
 
 const SHORTEST: Duration = Duration::from_secs(4);
 
@@ -275,6 +276,42 @@ fn a_storm_of_reconnections_behind_a_slow_log_expires_nobody() {
         };
         let (resumed, ()) = futures::future::join(join_all(resuming), landing).await;
         assert!(resumed.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_client_that_finds_no_room_keeps_its_session_while_it_tries_with_the_right_password() {
+    simulate_with(Settings { connections_max: 1, ..Settings::default() }, async |cluster| {
+        let (session, mut rival) = (lock_holder(cluster, 2).await.session, cluster.client(3).await);
+        let guess = Session { password: Some([7; 16].to_vec().into()), ..session.clone() };
+        for (hello, is_kept) in [(session, true), (guess, false)] {
+            for _ in 0..8 {
+                assert_eq!(cluster.connect(3, &hello).await.err(), Some(Refusal::Closed));
+                cluster.sim.sleep(SHORTEST / 4).await;
+            }
+            assert_eq!(rival.ask(exists("/lock")).await.is_ok(), is_kept);
+        }
+    });
+}
+
+#[test]
+fn sessions_spread_over_the_nodes_that_are_up_and_then_stay() {
+    simulate_with(Settings { spreads_sessions: true, ..Settings::default() }, async |cluster| {
+        cluster.shard.machine(3).kill();
+        let settle = async |_| {
+            let (mut node, end) = (2, cluster.sim.elapsed() + SHORTEST * 10);
+            let mut client = cluster.connect(node, &Session::new(SHORTEST)).await.unwrap();
+            while cluster.sim.elapsed() < end {
+                if !stay(cluster, &mut client, SHORTEST).await {
+                    node = 3 - node;
+                    client = cluster.connect(node, &client.session).await.unwrap();
+                }
+            }
+            assert!(stay(cluster, &mut client, SHORTEST).await);
+            node
+        };
+        let nodes = join_all((0..200).map(settle)).await;
+        assert_eq!(nodes.iter().filter(|&&node| node == 2).count(), 100 + 10 + 16);
     });
 }
 

@@ -179,6 +179,13 @@ impl Replica {
         self.shared.peers.me()
     }
 
+    /// How many of the shard's replicas are on nodes that answer, this one included.
+    pub fn replicas_up(&self) -> usize {
+        let peers = &self.shared.peers;
+        let is_up = |node: &NodeId| *node != peers.me() && !peers.health(*node).is_down();
+        1 + self.members().replicas.into_iter().filter(is_up).count()
+    }
+
     pub fn members(&self) -> Members {
         self.shared.log.members()
     }

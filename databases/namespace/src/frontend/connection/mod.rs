@@ -199,9 +199,10 @@ impl<'a> Connection<'a> {
         self.writes.is_empty() && self.parked.is_empty()
     }
 
-    /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.
+    /// The node is stopping or crowded, and the client is owed nothing, so it can move now.
     fn should_move(&self) -> bool {
-        self.answered == self.received && self.frontend.handle.replica().is_leaving()
+        self.answered == self.received
+            && (self.frontend.handle.replica().is_leaving() || self.frontend.moves.take_one())
     }
 
     /// Credentials go into the log with each write, where a build without the third format could not

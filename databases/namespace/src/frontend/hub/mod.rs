@@ -127,6 +127,10 @@ impl Hub {
         });
     }
 
+    pub fn session_count(&self) -> usize {
+        self.hub.with(|rules, _| rules.by_session.len())
+    }
+
     pub fn wake_all(&self) {
         self.hub.with(|rules, subscriptions| {
             rules.by_session.values().for_each(|(_, notices)| subscriptions.wake(notices));

@@ -47,6 +47,8 @@ enum Command {
     Status(commands::status::Args),
     /// Create a table, and put, get, scan or delete its rows
     Table(commands::table::Args),
+    /// Make, list, restore or drop further namespaces and key-value stores
+    Instance(commands::instance::Args),
     /// Append to, follow, trim, seal or switch a log, and show its chain
     Log(commands::log::Args),
     /// Offer load at a fixed rate, check every answer, and report latency and CPU
@@ -84,6 +86,7 @@ impl Command {
             Self::Access(args) => args.run()?,
             Self::Status(args) => return args.run(),
             Self::Table(args) => args.run()?,
+            Self::Instance(args) => args.run()?,
             Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,
             Self::Shard(args) => args.run()?,

@@ -31,6 +31,8 @@ pub struct Entrance {
     pub capacity: Option<usize>,
     pub needs: Needs,
     pub has_tls: bool,
+    /// For a named instance, such as `kv/staging`. Only the grants on that give rights to its database.
+    pub instance: Option<Arc<str>>,
     pub budget: Budget,
     pub connection_memory: ConnectionMemory,
     /// Gets each connection before the port's server does, and may serve it instead.
@@ -57,7 +59,7 @@ impl Entrance {
         assert_not_control("accept a client");
         let (handshake, from) = self.listener.accept().await?;
         let (gate, budget) = (self.gate.clone(), self.budget.clone());
-        let memory = self.connection_memory.clone();
+        let (memory, instance) = (self.connection_memory.clone(), self.instance.clone());
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
@@ -69,7 +71,7 @@ impl Entrance {
                 Some((host, gate)) => host.timeout(GRANTS_WAIT, gate.permit(&principal)).await.ok(),
                 None => None,
             };
-            let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
+            let permit = permit.ok_or(ErrorKind::PermissionDenied)?.within(instance);
             // Without TLS everyone has every right, and so nobody is known for an administrator.
             let is_administrator =
                 principal != Principal::Anyone && permit.allows(Right::Admin, Resource::CLUSTER);
@@ -118,6 +120,7 @@ impl From<Box<dyn Listener>> for Entrance {
             capacity: None,
             needs: |_| None,
             has_tls: false,
+            instance: None,
             budget: Budget::default(),
             connection_memory: ConnectionMemory::default(),
             detour: None,

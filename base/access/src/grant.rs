@@ -21,7 +21,7 @@ pub enum Right {
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     pub right: Right,
-    /// A database's name, or [`CLUSTER`].
+    /// A database's name, one of its named instances as in `kv/staging`, or [`CLUSTER`].
     pub on: String,
     /// One table or log, or else all of them.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -15,6 +15,8 @@ pub struct Permit {
     limits: Option<Limits>,
     account: Account,
     connection: Option<Arc<Counted>>,
+    /// As in [`Entrance`](crate::Entrance).
+    instance: Option<Arc<str>>,
 }
 
 #[derive(Clone)]
@@ -25,9 +27,11 @@ struct Limits {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{caller} lacks the right `{lacking}` for this; `stratum access grant` gives rights")]
+#[error(
+    "client {caller:?} lacks the right `{lacking}` for this; `stratum access grant` gives rights"
+)]
 pub struct Denied {
-    caller: Principal,
+    caller: Arc<str>,
     lacking: Grant,
 }
 
@@ -47,7 +51,7 @@ pub type Needs = fn(path: &str) -> Option<Need>;
 
 impl Permit {
     pub const UNLIMITED: Self =
-        Self { limits: None, account: Account::UNLIMITED, connection: None };
+        Self { limits: None, account: Account::UNLIMITED, connection: None, instance: None };
 
     pub(crate) fn of(holder: Arc<Holder>) -> Self {
         let losses = *holder.losses.borrow();
@@ -56,6 +60,16 @@ impl Permit {
 
     pub(crate) fn with_rights_of(&self, other: Self) -> Self {
         Self { limits: other.limits, ..self.clone() }
+    }
+
+    pub(crate) fn within(self, instance: Option<Arc<str>>) -> Self {
+        Self { instance, ..self }
+    }
+
+    /// What grants call the instance of `database` that this connection is to.
+    fn qualified<'a>(&'a self, database: &'a str) -> &'a str {
+        let is_of_it = |name: &&str| name.split_once('/').is_some_and(|(of, _)| of == database);
+        self.instance.as_deref().filter(is_of_it).unwrap_or(database)
     }
 
     pub fn charging(self, account: Account) -> Self {
@@ -94,14 +108,19 @@ impl Permit {
 
     #[inline]
     pub fn allows(&self, right: Right, resource: Resource) -> bool {
-        self.limits.as_ref().is_none_or(|limits| limits.holder.may(right, resource))
+        self.limits.as_ref().is_none_or(|limits| {
+            limits
+                .holder
+                .may(right, Resource { database: self.qualified(resource.database), ..resource })
+        })
     }
 
     #[inline]
     pub fn check(&self, right: Right, resource: Resource) -> Result<(), Denied> {
         match &self.limits {
-            Some(Limits { holder, .. }) if !holder.may(right, resource) => {
-                Err(Denied::new(holder, right, resource))
+            Some(Limits { holder, .. }) if !self.allows(right, resource) => {
+                let database = self.qualified(resource.database);
+                Err(Denied::new(holder, right, Resource { database, ..resource }))
             }
             _ => Ok(()),
         }
@@ -110,11 +129,13 @@ impl Permit {
     /// What a key must begin with for a grant to give `right` to it, in a database that has no
     /// tables. It is for a command whose keys are known only when it is applied.
     pub fn prefixes(&self, right: Right, database: &str) -> Vec<String> {
+        let database = self.qualified(database);
         self.limits.as_ref().map_or(vec![String::new()], |it| it.holder.prefixes(right, database))
     }
 
     /// What the caller's roles add to its [`prefixes`](Self::prefixes), in order and apart.
     pub fn role_ranges(&self, right: Right, database: &str) -> Vec<Bounds> {
+        let database = self.qualified(database);
         self.limits.as_ref().map_or(Vec::new(), |it| it.holder.roles.load().ranges(right, database))
     }
 
@@ -131,7 +152,9 @@ impl Permit {
     pub fn check_large(&self, need: Option<Need>) -> Result<(), Denied> {
         match (need, &self.limits) {
             (Some(Need::Certificate), _) => self.check(Right::Admin, Resource::CLUSTER),
-            (Some(Need::Database(name)), Some(limits)) if !limits.holder.has_grant_on(name) => {
+            (Some(Need::Database(name)), Some(limits))
+                if !limits.holder.has_grant_on(self.qualified(name)) =>
+            {
                 self.check(Right::Read, Resource::all_of(name))
             }
             _ => self.check_need(need),
@@ -154,6 +177,6 @@ impl Denied {
     fn new(holder: &Holder, right: Right, Resource { database, name, .. }: Resource) -> Self {
         let name = (!name.is_empty()).then(|| format!("{name:.256}"));
         let lacking = Grant { right, on: database.into(), name, prefix: String::new() };
-        Self { caller: Principal::Client((*holder.name).into()), lacking }
+        Self { caller: holder.name.clone(), lacking }
     }
 }

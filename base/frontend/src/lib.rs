@@ -50,7 +50,7 @@ fn head_bytes(head: &axum::http::request::Parts) -> usize {
 }
 
 /// Ends when the connection must be closed, because it holds most of a budget that has overflowed.
-async fn until_evicted(host: &Host, permit: &Permit) {
+pub async fn until_evicted(host: &Host, permit: &Permit) {
     tokio::select! {
         biased;
         () = permit.account().until_evicted() => {}

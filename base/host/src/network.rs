@@ -22,6 +22,11 @@ pub trait Network: Send + Sync {
         self.listen(address).await
     }
 
+    /// Listens for the clients of a protocol that has passwords, which may stand in for certificates.
+    async fn listen_for_logins(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.listen_sparing(address, Spare::FROM_CLIENTS).await
+    }
+
     /// Fails at once if nothing listens there, and may hang if the way there is cut.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>>;
 

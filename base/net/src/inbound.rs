@@ -81,18 +81,27 @@ impl Peers {
         let _when_the_node_ends = DropHandlers(self.handlers().clone());
         loop {
             match listener.accept().await {
-                Ok((caller, from)) => self.host().spawn(self.clone().admit(caller, from)).detach(),
+                Ok((caller, from)) => {
+                    let has_spare_files = listener.ration().is_none();
+                    self.host().spawn(self.clone().admit(caller, from, has_spare_files)).detach();
+                }
                 Err(_) => self.host().sleep(ACCEPT_PAUSE).await,
             }
         }
     }
 
-    async fn admit(self, arriving: Handshake, address: String) {
+    async fn admit(self, arriving: Handshake, address: String, has_spare_files: bool) {
         let admitting = async {
             let (mut stream, caller) = arriving.await?;
             handshake::admit(&mut stream, &caller, &self).await.map(|hello| (stream, hello))
         };
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
+            Ok(Ok((stream, Hello { strand: Strand::TUNNEL, .. }))) => {
+                // Tunnels carry clients, who must leave the last files to the links.
+                if has_spare_files {
+                    self.accept_tunnel(stream).await;
+                }
+            }
             Ok(Ok((stream, hello))) => {
                 let (origin, Hello { from, strand, .. }) = (hello.origin(), hello);
                 self.set_address(from.node, from.address);

@@ -17,6 +17,7 @@ mod pace;
 mod peers;
 mod strand;
 mod strangers;
+mod tunnel;
 
 pub use calls::{CallError, Responder};
 pub use handshake::Identity;
@@ -25,3 +26,4 @@ pub use inbound::Handler;
 pub use message::{Lane, Message, Request};
 pub use peers::Peers;
 pub use strangers::Affiliation;
+pub use tunnel::{TUNNELS_MAX, Tunnel, TunnelHandler};

@@ -17,6 +17,7 @@ use crate::inbound::Handlers;
 use crate::link::Link;
 use crate::pace::Pace;
 use crate::strand::Strand;
+use crate::tunnel::Tunnels;
 use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
 
 const RECENT_CALLERS_MAX: usize = 4;
@@ -39,6 +40,7 @@ struct Shared {
     /// Those to other nodes that are not dormant.
     active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
     handlers: Handlers,
+    tunnels: Tunnels,
     calls: Calls,
     pace: Mutex<Pace>,
     health_changes: watch::Sender<()>,
@@ -77,6 +79,7 @@ impl Peers {
             links: RwLock::default(),
             active_links: Mutex::default(),
             handlers: Handlers::default(),
+            tunnels: Tunnels::default(),
             pace: Mutex::default(),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
@@ -327,6 +330,14 @@ impl Peers {
 
     pub(crate) fn handlers(&self) -> &Handlers {
         &self.shared.handlers
+    }
+
+    pub(crate) fn tunnels(&self) -> &Tunnels {
+        &self.shared.tunnels
+    }
+
+    pub(crate) fn route<M: Message>(&self) -> Route {
+        Route::of::<M>(self.topic)
     }
 }
 

@@ -16,6 +16,8 @@ pub(crate) struct Strand(u8);
 
 impl Strand {
     pub const CONTROL: Self = Self(0);
+    /// In a hello, for a connection that is a [tunnel](crate::tunnel) and belongs to no lane.
+    pub const TUNNEL: Self = Self(u8::MAX);
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..STRANDS as u8).map(Self)

@@ -16,7 +16,7 @@ use rustls::pki_types::CertificateDer;
 use stratum_types::NodeId;
 
 use crate::lists::{has_listed, key_of, lists_in, parse_certificate, parse_list, serials_on};
-use crate::subject::NODE_UNIT;
+use crate::subject::{INSTANCE_LABEL, NODE_UNIT};
 use crate::trust::sections;
 use crate::{Files, invalid, unix_seconds};
 
@@ -83,6 +83,16 @@ impl Authority {
     }
 
     pub fn issue_client(&self, name: &str, valid: Validity) -> io::Result<Files> {
+        self.issue_client_of(name, None, valid)
+    }
+
+    /// Its holder reaches `instance` at the ports where others reach the default ones.
+    pub fn issue_client_of(
+        &self,
+        name: &str,
+        instance: Option<&str>,
+        valid: Validity,
+    ) -> io::Result<Files> {
         let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.@".contains(it);
         let is_taken = name == AUTHORITY || name.parse::<NodeId>().is_ok();
         if is_taken || !(1..=64).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -91,7 +101,12 @@ impl Authority {
                  and neither \"ca\" nor a node's ID"
             )));
         }
-        self.issue(name, params(name, &[], valid)?)
+        let mut params = params(name, &[], valid)?;
+        if let Some(instance) = instance {
+            let unit = format!("{INSTANCE_LABEL}:{instance}");
+            params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
+        }
+        self.issue(name, params)
     }
 
     fn issue(&self, name: &str, mut params: CertificateParams) -> io::Result<Files> {

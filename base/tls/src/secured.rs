@@ -34,10 +34,15 @@ impl<S> Secured<S> {
         callee: Option<ServerName<'static>>,
     ) -> io::Result<Self> {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let other = match chain {
+        let mut other = match chain {
             [] => Subject { principal: Principal::Unauthenticated, expires: i64::MAX },
             _ => credentials.trust().subject_unless_revoked(chain)?,
         };
+        if let TlsStream::Server(server) = &stream
+            && let Some(name) = server.get_ref().1.server_name()
+        {
+            other.note_server_name(name)?;
+        }
         Ok(Self { stream, credentials, generation, other, callee, unsent: 0 })
     }
 

@@ -10,6 +10,9 @@ use crate::invalid;
 
 /// The organizational unit of nodes' certificates.
 pub(crate) const NODE_UNIT: &str = "stratum-node";
+/// A client asks for an instance by the unit `stratum-instance:NAME` in its certificate, or by dialling
+/// `NAME.stratum-instance.DOMAIN`. No ordinary host's name can be mistaken for that.
+pub(crate) const INSTANCE_LABEL: &str = "stratum-instance";
 
 /// The attributes that RFC 2253 writes by name.
 const KEYWORDS: [(&str, &str); 9] = [
@@ -46,11 +49,27 @@ impl Subject {
             false => {
                 let mut name = ClientName::from(name);
                 name.subject = distinguished_name(subject).map(Into::into);
+                let units = subject.iter_organizational_unit().filter_map(|it| it.as_str().ok());
+                let mut named =
+                    units.filter_map(|it| it.strip_prefix(INSTANCE_LABEL)?.strip_prefix(':'));
+                name.instance = named.next().map(Into::into);
                 Principal::Client(name)
             }
         };
         let expires = certificate.validity().not_after.timestamp();
         Ok(Self { principal, expires })
+    }
+
+    /// Notes the instance that a caller asks for by the name that it dialled, if it does.
+    pub(crate) fn note_server_name(&mut self, server_name: &str) -> io::Result<()> {
+        let mut labels = server_name.split('.');
+        if let (Some(instance), Some(INSTANCE_LABEL)) = (labels.next(), labels.next()) {
+            let Principal::Client(name) = &mut self.principal else {
+                return Err(invalid("only a client with a certificate can name an instance"));
+            };
+            name.instance = Some(instance.into());
+        }
+        Ok(())
     }
 }
 

@@ -3,9 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::NodeId;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Principal {
     /// The connection has no TLS, so nothing is known, and nothing is refused.
     Anyone,
@@ -16,16 +18,18 @@ pub enum Principal {
 }
 
 /// A certificate's common name, which alone says who its holder is.
-#[derive(Clone, Eq)]
+#[derive(Clone, Eq, Serialize, Deserialize)]
 pub struct ClientName {
     name: Arc<str>,
     /// The certificate's whole subject, as RFC 2253 writes it. ZooKeeper's ACLs name that.
     pub subject: Option<Arc<str>>,
+    /// The instance that it asks for, by the name that it dialled or else by its certificate.
+    pub instance: Option<Arc<str>>,
 }
 
 impl From<&str> for ClientName {
     fn from(name: &str) -> Self {
-        Self { name: name.into(), subject: None }
+        Self { name: name.into(), subject: None, instance: None }
     }
 }
 
@@ -53,6 +57,11 @@ impl Principal {
     /// The client that has every right without being given any, so that there is always one who
     /// can found a cluster, recover it, and give rights to others.
     pub const ROOT: &str = "root";
+
+    /// The instance of a database that it asks for, if any. Asking gives it no right there.
+    pub fn instance(&self) -> Option<&str> {
+        if let Self::Client(name) = self { name.instance.as_deref() } else { None }
+    }
 
     /// Whether it may be taken at its word that it is this node.
     pub fn may_be(&self, node: NodeId) -> bool {

@@ -11,9 +11,9 @@ use stratum_serving::{Directory, Hosts, Served};
 use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
+use crate::Node;
 use crate::map::{Key, Map};
 use crate::split::DATASETS_MAX;
-use crate::{Node, Purpose};
 
 /// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
 const SHARDS_PER_NODE_MAX: usize = 16;
@@ -76,7 +76,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn home_shard(&self) -> Option<LogId> {
-        self.find_shard(&Purpose::HOME)
+        self.map().default_shard_of(D::NAME)
     }
 
     fn hosts(&self, shard: LogId) -> Hosts {

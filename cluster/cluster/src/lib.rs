@@ -8,6 +8,7 @@
 //! placement  which nodes a shard should be on
 //! controller moves shards there: repair, drains and balance
 //! bare       logs with no stack on them, for clients to use by name
+//! instances  several namespaces or key-value stores, each on a shard of its own
 //! split      dividing a shard while it serves
 //! stamps     whose data folder and stores these are
 //! access     clients' grants
@@ -24,6 +25,7 @@ mod bare;
 mod controller;
 mod directory;
 mod fleet;
+mod instances;
 mod logical_time;
 mod map;
 mod node;
@@ -44,7 +46,8 @@ pub use admin::{
 };
 pub use controller::ControllerSettings;
 pub use fleet::{DiskHealth, FrontendHealth};
-pub use map::{Event, Move, NodeRecord, Purpose, Reason};
+pub use instances::{InstanceChange, InstanceFrontend, InstanceStatus, NewInstance};
+pub use map::{Event, Instance, Move, NodeRecord, Purpose, Reason};
 pub use node::{Node, Settings};
 pub use placement::{Location, Placement};
 pub use recovery::{Consent, Recovered};

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::access::GRANTS;
 use crate::fleet::relays_for;
+use crate::instances::Ports;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 use crate::stalls::Stalls;
@@ -61,6 +62,7 @@ struct Inner {
     meta: Arc<Meta>,
     gate: Gate,
     frontend_health: Mutex<FrontendHealth>,
+    ports: Ports,
     loglets: Arc<Loglets>,
     /// Whether the node is about to stop.
     departure: watch::Sender<bool>,
@@ -123,6 +125,7 @@ impl Node {
             refusal: watch::Sender::default(),
             gate: Gate::default(),
             frontend_health: Mutex::default(),
+            ports: Ports::default(),
             storage,
             stalls: Arc::default(),
             map: RwLock::default(),
@@ -150,6 +153,7 @@ impl Node {
             self.host_shards(),
             self.watch_for_stalls(),
             self.discard_old_stores(),
+            self.keep_erasing_dropped_shards(),
             self.control_while_leading()
         );
     }
@@ -180,6 +184,7 @@ impl Node {
             {
                 self.peers().set_address(id, record.peer_address.clone());
             } else if let Some(Key::Chain(id)) = Key::parse(&key)
+                && !map.dropped_shards.contains(&id)
                 && let Some(chain) = map.chains.get(&id)
             {
                 self.loglets().audit(id, chain);
@@ -211,6 +216,10 @@ impl Node {
     /// What status says of this node's ports. Whoever serves them keeps it up to date.
     pub fn frontend_health(&self) -> MutexGuard<'_, FrontendHealth> {
         self.0.frontend_health.lock()
+    }
+
+    pub(crate) fn ports(&self) -> &Ports {
+        &self.0.ports
     }
 
     pub fn meta(&self) -> &Arc<Meta> {

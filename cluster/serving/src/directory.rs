@@ -41,7 +41,7 @@ pub trait Directory<D: Database>: Send + Sync {
     /// This node's replica of a shard, in whatever condition. Cheap.
     fn replica(&self, shard: LogId) -> Option<Handle<D>>;
 
-    /// The shard of the databases that are not sharded, once this node has heard of it.
+    /// The shard of the default instance of a database that is not sharded, once this node has heard of it.
     fn home_shard(&self) -> Option<LogId>;
 
     /// Only ever a hint.

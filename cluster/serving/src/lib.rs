@@ -11,7 +11,8 @@
 //! read       queries
 //! executor   running them in batches; those whose rows are on the disk wait for `warming`
 //! pinned     the same for a frontend that is tied to one of this node's replicas
-//! calls      both of those for a stream of many, which wait in its `backlog`
+//! gateway    bringing such a frontend the connections of nodes that have no replica
+//! calls      commands and queries for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
 //! datasets   creating and listing them
 //! configure  a dataset's settings on every shard, and dropping it
@@ -34,6 +35,7 @@ mod directory;
 mod executor;
 mod fan_out;
 mod forward;
+mod gateway;
 pub mod hub;
 mod job;
 mod limits;
@@ -51,6 +53,7 @@ pub use backlog::{Backlog, Message};
 pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
+pub use gateway::Gateway;
 pub use limits::{PATIENCE, over_budget};
 pub use pinned::Pinned;
 pub use propose::Proposing;

@@ -95,11 +95,11 @@ impl<D: Database> Served<D> {
         Some(found)
     }
 
-    /// What names no place is for the home shard.
+    /// What names no place is for the instance's shard.
     pub(crate) fn known_shard_of(&self, place: Option<Place>) -> Option<LogId> {
         match place {
             Some(Place { dataset, hash }) => Some(self.known_by_id(dataset)?.shard_of(hash)),
-            None => self.shared.directory.home_shard(),
+            None => self.instance_shard.or_else(|| self.shared.directory.home_shard()),
         }
     }
 

@@ -35,6 +35,8 @@ pub struct Served<D: Database> {
     /// Whose turn the calls take at a replica.
     pub(crate) client: ClientId,
     pub(crate) patience: Duration,
+    /// For the calls that name no place, if that is not the home shard.
+    pub(crate) instance_shard: Option<LogId>,
 }
 
 /// What all of a node's calls to one database share.
@@ -87,7 +89,7 @@ impl<D: Database> Served<D> {
             budget,
         });
         let (account, client) = (Account::UNLIMITED, ClientId::default());
-        let served = Self { shared, account, client, patience: PATIENCE };
+        let served = Self { shared, account, client, patience: PATIENCE, instance_shard: None };
         served.accept::<Write<D>>();
         served.accept::<OnSlice<Delivery>>();
         served
@@ -97,12 +99,17 @@ impl<D: Database> Served<D> {
     /// Calls that name no client count as one client's, and have no limit on their memory.
     pub fn by(&self, account: &Account) -> Self {
         let (shared, client) = (self.shared.clone(), account.client());
-        Self { shared, account: account.clone(), client, patience: self.patience }
+        Self { shared, account: account.clone(), client, ..*self }
     }
 
     /// The same, with calls that give up after `patience`, in place of [`PATIENCE`].
     pub fn within(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
+    }
+
+    /// The same, for the instance on this shard, of a database that is not sharded.
+    pub fn on_shard(&self, shard: LogId) -> Self {
+        Self { instance_shard: Some(shard), ..self.clone() }
     }
 
     pub fn host(&self) -> &Host {
@@ -145,7 +152,7 @@ impl<D: Database> Served<D> {
     /// This node's replica of the home shard, in whatever condition. It is for a frontend whose
     /// protocol ties a connection to one replica: see [`view_of`](Self::view_of).
     pub fn home_replica(&self) -> Option<Handle<D>> {
-        self.shared.directory.replica(self.shared.directory.home_shard()?)
+        self.shared.directory.replica(self.known_shard_of(None)?)
     }
 
     /// Gives up on work that changes nothing, or may be done twice.

@@ -79,6 +79,12 @@ impl Loglets {
         let _ = self.copies.audit(log, chain);
     }
 
+    /// Deletes this node's records of a log that is closed here, and refuses its records for good.
+    /// Returns whether that is durable.
+    pub async fn erase(&self, log: LogId) -> bool {
+        self.copies.erase(log).await
+    }
+
     /// Every header on this node's disk, by log and then by segment number.
     pub fn holdings(&self) -> BTreeMap<LogId, Vec<Holding>> {
         self.copies.holdings()

@@ -5,6 +5,7 @@ use std::io::IsTerminal;
 
 use anyhow::{Context, ensure};
 use stratum_access::{Grant, Right};
+use stratum_cluster::Instance;
 
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
@@ -46,7 +47,7 @@ struct Words {
     right: String,
     /// table, kv, namespace, log or cluster. Whoever administers the cluster has every right
     on: String,
-    /// One table or log [default: all of them]
+    /// One table or log [default: all of them], or one instance of kv or namespace [default: the default one]
     name: Option<String>,
     /// Only the kv keys, or a table's partition keys, that begin with this
     #[arg(long, default_value = "", hide_default_value = true)]
@@ -55,9 +56,14 @@ struct Words {
 
 impl Words {
     fn parse(self) -> anyhow::Result<(String, Grant)> {
-        let Self { client, right, on, name, prefix } = self;
+        let Self { client, right, mut on, mut name, prefix } = self;
+        // An instance may also be written as it is listed.
+        let is_qualified = on.contains('/');
+        if let (Some((database, instance)), None) = (on.clone().split_once('/'), &name) {
+            (on, name) = (database.into(), Some(instance.into()));
+        }
         let is_in = |databases: &[&str]| databases.contains(&&*on);
-        ensure!(name.is_none() || !is_in(&["kv", "namespace", "cluster"]), "{on} takes no name");
+        ensure!(name.is_none() || on != "cluster", "{on} takes no name");
         ensure!(
             prefix.is_empty() || !is_in(&["log", "namespace", "cluster"]),
             "{on} takes no --prefix"
@@ -66,6 +72,11 @@ impl Words {
             eprintln!("Unless your program adds a database named {on:?}, this covers nothing.");
         }
         let right: Right = serde_json::from_value(right.into())?;
+        if (is_qualified || is_in(&["kv", "namespace"]))
+            && let Some(instance) = name.take().filter(|it| it != Instance::DEFAULT)
+        {
+            on = format!("{on}/{instance}");
+        }
         Ok((client, Grant { right, on, name, prefix }))
     }
 }

@@ -33,7 +33,12 @@ enum Command {
         hosts: Vec<String>,
     },
     /// Make or renew a client's certificate. It has no rights until `stratum access` gives some
-    Client { name: String },
+    Client {
+        name: String,
+        /// Have it reach this instance at the ZooKeeper or etcd port, in place of the default one
+        #[arg(long, value_name = "NAME")]
+        instance: Option<String>,
+    },
     /// Put a certificate on the revocation list
     Revoke { file: PathBuf },
 }
@@ -49,7 +54,9 @@ impl Args {
                 root
             }
             Command::Node { id, hosts } => open()?.issue_node(id, &hosts, valid)?,
-            Command::Client { name } => open()?.issue_client(&name, valid)?,
+            Command::Client { name, instance } => {
+                open()?.issue_client_of(&name, instance.as_deref(), valid)?
+            }
             Command::Revoke { file } => {
                 let authority = open()?;
                 println!("Revoked. Copy {} to every node.", authority.revoke(&file)?.display());

@@ -6,6 +6,7 @@ pub mod bench;
 pub(crate) mod certs;
 pub(crate) mod import;
 pub(crate) mod init;
+pub(crate) mod instance;
 pub(crate) mod layer;
 pub(crate) mod log;
 pub(crate) mod node;
@@ -30,6 +31,16 @@ pub fn listed<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
 /// For a command that does its work on the calling thread.
 pub fn runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().build()
+}
+
+/// Asks on the terminal. `what` is as in "the table".
+fn confirm_drop(what: &str, name: &str, contents: &str) -> anyhow::Result<()> {
+    eprint!("Drop {what} {name:?} with all of its {contents}, for good? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    let agrees = ["y", "yes"].iter().any(|yes| answer.trim().eq_ignore_ascii_case(yes));
+    anyhow::ensure!(agrees, "{what} was not dropped");
+    Ok(())
 }
 
 /// As when the output is piped into `head`.

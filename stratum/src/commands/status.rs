@@ -102,6 +102,9 @@ fn print_finding(Finding { severity, what, details, advice }: &Finding) {
 fn print_shard(Shard { databases, tables, status }: &Shard) {
     match &status.purpose {
         Purpose::Bare(name) => println!("{}: the log {name:?}", status.id),
+        Purpose::Instance(it) => {
+            println!("{}: the {} instance {:?}", status.id, it.database, it.name)
+        }
         Purpose::Databases(_) => {
             println!("{}: {}; tables {}", status.id, listed(databases), listed(tables))
         }

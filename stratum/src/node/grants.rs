@@ -83,6 +83,9 @@ async fn amend(State(node): State<Node>, Json(amendment): Json<Amendment>) -> Re
         let why = "name a client other than root, which always has every right";
         return Err(Refusal(AdminError::Invalid(why.into())));
     }
+    for (database, name) in grant.iter().filter_map(|it| it.on.split_once('/')) {
+        node.find_instance(database, name).await.map_err(Refusal)?;
+    }
     let amending = node.change_grants(&client, |grants| {
         grants.retain(|held| !revoke_all && !revoke.contains(held));
         grants.extend(grant.iter().cloned());

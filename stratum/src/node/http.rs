@@ -14,7 +14,9 @@ use stratum_cluster::{
     ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
 };
 use stratum_host::Host;
+use stratum_kv::Kv;
 use stratum_log::{Chain, Change};
+use stratum_stack::Database;
 use stratum_types::{LogId, NodeId};
 
 use super::config::Config;
@@ -22,6 +24,8 @@ use super::findings::{self, Finding};
 use super::shared_pages::shared;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+/// A cluster that is founded on this many nodes gives the key-value store a shard of its own.
+const KV_APART_FROM_NODES: usize = 20;
 
 /// All but those that `needs.rs` lists are for the cluster's administrators.
 pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
@@ -32,6 +36,7 @@ pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
         .route("/v1/history", shared(threads, get(history)))
         .route("/v1/shards/{id}/chain", shared(threads, get(chain)))
         .route("/v1/shards/{id}/figures", shared(threads, get(figures)))
+        .route("/v1/instances", get(super::instances::list))
         .merge(super::tree::routes(&node))
         .merge(super::imports::routes(&node))
         .merge(super::console::routes())
@@ -59,6 +64,7 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .route("/v1/layers/{layer}", post(switch_layer_everywhere))
         .merge(super::grants::routes())
+        .merge(super::instances::routes())
         .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
         .route_layer(from_fn_with_state(node.host().clone(), on_control_thread))
@@ -178,9 +184,12 @@ async fn status(State(node): State<Node>) -> Json<Status> {
     let overview = node.overview().await;
     let findings = findings::of(&overview);
     let Overview { meta_store, meta_store_down, nodes, shards, .. } = overview;
+    let apart = node.databases_apart_from_home();
     let describe = |status: ShardStatus| {
         let tables = status.datasets.get("table").cloned().unwrap_or_default();
-        Shard { databases: databases_on(&status), tables, status }
+        let mut databases = databases_on(&status);
+        databases.retain(|it| status.purpose != Purpose::HOME || !apart.contains(it));
+        Shard { databases, tables, status }
     };
     let shards = shards.into_iter().map(describe).collect();
     let (node, cluster) = (node.id(), node.peers().identity().cluster.clone());
@@ -194,6 +203,7 @@ fn databases_on(shard: &ShardStatus) -> Vec<String> {
         Purpose::HOME => (&["table", "namespace", "kv"], shard.stack_top.iter().collect()),
         Purpose::Databases(_) => (&["table"], shard.datasets.keys().collect()),
         Purpose::Bare(_) => (&[], Vec::new()),
+        Purpose::Instance(ref instance) => return vec![instance.qualified_name()],
     };
     let others = others.into_iter().map(String::as_str).filter(|name| !ours.contains(name));
     ours.iter().copied().chain(others).map(String::from).collect()
@@ -227,7 +237,8 @@ async fn recover(State(node): State<Node>, Json(request): Json<Recover>) -> Repl
 }
 
 async fn init(State(node): State<Node>, Json(founding): Json<Founding>) -> Reply {
-    reply(node.found(founding).await)
+    let apart = (founding.nodes >= KV_APART_FROM_NODES).then_some(Kv::NAME);
+    reply(node.found_keeping_apart(founding, apart.as_slice()).await)
 }
 
 async fn verify(State(node): State<Node>) -> Json<Verified> {

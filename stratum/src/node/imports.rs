@@ -1,10 +1,12 @@
 //! `/v1/import/{database}`, which `stratum import` calls. A request's body is in the wire encoding,
-//! since it is mostly users' bytes.
+//! since it is mostly users' bytes. `?instance=NAME` aims it at a named instance.
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, Query};
+use axum::http::request::Parts;
 use axum::routing::post;
 use axum::{Json, Router};
+use serde::Deserialize;
 use stratum_cluster::{AdminError, Node};
 use stratum_import::{Importable, Importer, Page, Status};
 use stratum_kv::Kv;
@@ -28,21 +30,51 @@ fn routes_of<D: Importable>(node: &Node) -> Router<Node> {
         .route(&path("step"), post(step::<D>))
         .route(&path("read-back"), post(read_back::<D>))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-        .with_state(Importer::<D>::new(node.serve(&node.host().for_clients(), None)))
+        .with_state((
+            node.clone(),
+            Importer::<D>::new(node.serve(&node.host().for_clients(), None)),
+        ))
 }
 
-async fn status<D: Importable>(State(importer): State<Importer<D>>) -> Reply<Status> {
+#[derive(Deserialize)]
+struct Options {
+    instance: Option<String>,
+}
+
+/// For the instance that a request names.
+struct Aimed<D: Importable>(Importer<D>);
+
+impl<D: Importable> FromRequestParts<(Node, Importer<D>)> for Aimed<D> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        (node, default): &(Node, Importer<D>),
+    ) -> Result<Self, Refusal> {
+        let Query(Options { instance }) = Query::try_from_uri(&parts.uri)
+            .map_err(|why| Refusal(AdminError::Invalid(why.body_text())))?;
+        let Some(name) = instance else { return Ok(Self(default.clone())) };
+        // To the command, a 404 means a build that cannot import.
+        let shard = node.find_instance(D::NAME, &name).await.map_err(|error| match error {
+            AdminError::NotFound(why) => Refusal(AdminError::Invalid(why)),
+            other => Refusal(other),
+        })?;
+        Ok(Self(Importer::new(node.serve(&node.host().for_clients(), None).on_shard(shard))))
+    }
+}
+
+async fn status<D: Importable>(Aimed(importer): Aimed<D>) -> Reply<Status> {
     reply(importer.status().await)
 }
 
-async fn step<D: Importable>(State(importer): State<Importer<D>>, body: Bytes) -> Reply<Status> {
+async fn step<D: Importable>(Aimed(importer): Aimed<D>, body: Bytes) -> Reply<Status> {
     let step = wire::decode_message(&body).map_err(|_| {
         Refusal(AdminError::Invalid("that is no step of an import; use this node's build".into()))
     })?;
     reply(importer.take(step).await)
 }
 
-async fn read_back<D: Importable>(State(importer): State<Importer<D>>, from: Bytes) -> Reply<Page> {
+async fn read_back<D: Importable>(Aimed(importer): Aimed<D>, from: Bytes) -> Reply<Page> {
     reply(importer.read_back(from).await)
 }
 

@@ -4,6 +4,7 @@ mod backups;
 mod bare_logs;
 pub mod config;
 mod console;
+mod etcd_frontend;
 mod extension;
 pub mod findings;
 mod free_memory;
@@ -14,6 +15,7 @@ pub mod http_cursors;
 pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod imports;
+pub mod instances;
 mod log_writer;
 pub mod members;
 mod members_file;
@@ -24,6 +26,7 @@ mod reserve;
 mod shared_pages;
 mod stores;
 mod tree;
+mod zookeeper_frontend;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -136,8 +139,11 @@ async fn serve(
 ) -> anyhow::Result<()> {
     let credentials = network::credentials(&config, insecure).await?;
     let tcp = Tcp { source: config.source() };
-    let network =
-        network::with_password_ports(tcp, credentials.clone(), network::password_ports(&config));
+    let network = network::with_passwords(
+        tcp,
+        credentials.clone(),
+        config.tuning.passwords_replace_certificates,
+    );
     let base = real::host_on(network, &config.data)?;
     privacy::close_folder(&config.data);
     let host = real::on_loops(&base, "loop", config.tuning.threads());

@@ -120,26 +120,17 @@ async fn keep_reloading(
 
 /// With credentials, it speaks only TLS.
 pub fn over(tcp: Tcp, credentials: Option<Credentials>) -> Box<dyn Network> {
-    with_password_ports(tcp, credentials, Vec::new())
+    with_passwords(tcp, credentials, false)
 }
 
-/// The addresses at which a caller may give a password in place of a certificate.
-pub(super) fn password_ports(config: &Config) -> Vec<String> {
-    let ports = [Port::Etcd, Port::ZooKeeper].map(|port| config.listen_address(port));
-    if config.tuning.passwords_replace_certificates { ports.into() } else { Vec::new() }
-}
-
-pub(super) fn with_password_ports(
+pub(super) fn with_passwords(
     tcp: Tcp,
     credentials: Option<Credentials>,
-    password_ports: Vec<String>,
+    passwords_replace_certificates: bool,
 ) -> Box<dyn Network> {
-    match credentials {
-        Some(credentials) => {
-            Box::new(Tls { plain: tcp, credentials, handshakes: handshakes(), password_ports })
-        }
-        None => Box::new(tcp),
-    }
+    let Some(credentials) = credentials else { return Box::new(tcp) };
+    let handshakes = handshakes();
+    Box::new(Tls { plain: tcp, credentials, handshakes, passwords_replace_certificates })
 }
 
 /// Strangers get a quarter of the cores, and half of the open files, at most.
@@ -156,7 +147,7 @@ struct Tls {
     plain: Tcp,
     credentials: Credentials,
     handshakes: Handshakes,
-    password_ports: Vec<String>,
+    passwords_replace_certificates: bool,
 }
 
 struct TlsPort {
@@ -167,11 +158,8 @@ struct TlsPort {
 }
 
 impl Tls {
-    fn secure(&self, address: &str, plain: Box<dyn Listener>) -> Box<dyn Listener> {
-        let (mut credentials, handshakes) = (self.credentials.clone(), self.handshakes.clone());
-        if self.password_ports.iter().any(|it| it == address) {
-            credentials = credentials.with_optional_certificates();
-        }
+    fn secure(&self, credentials: Credentials, plain: Box<dyn Listener>) -> Box<dyn Listener> {
+        let handshakes = self.handshakes.clone();
         Box::new(TlsPort { plain, id: rand::random(), credentials, handshakes })
     }
 }
@@ -179,11 +167,19 @@ impl Tls {
 #[async_trait]
 impl Network for Tls {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        Ok(self.secure(address, self.plain.listen(address).await?))
+        Ok(self.secure(self.credentials.clone(), self.plain.listen(address).await?))
     }
 
     async fn listen_sparing(&self, address: &str, spare: Spare) -> io::Result<Box<dyn Listener>> {
-        Ok(self.secure(address, self.plain.listen_sparing(address, spare).await?))
+        Ok(self.secure(self.credentials.clone(), self.plain.listen_sparing(address, spare).await?))
+    }
+
+    async fn listen_for_logins(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let mut credentials = self.credentials.clone();
+        if self.passwords_replace_certificates {
+            credentials = credentials.with_optional_certificates();
+        }
+        Ok(self.secure(credentials, self.plain.listen_for_logins(address).await?))
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {

@@ -30,7 +30,7 @@ impl Running {
         Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child, complaints }
     }
 
-    fn say(&mut self, text: &str) {
+    pub(crate) fn say(&mut self, text: &str) {
         // If it has ended, reading from it tells why.
         let _ = self.child.stdin.as_mut().unwrap().write_all(text.as_bytes());
     }

@@ -17,6 +17,7 @@ mod hung_reads;
 mod identity;
 mod import;
 mod import_csv;
+mod instances;
 mod java;
 mod json;
 mod kv;

@@ -30,7 +30,9 @@ impl Node {
         if self.map().shards.is_empty() {
             return Err("it has not yet heard of any shard".into());
         }
-        try_join_all(self.wanted_shards().into_iter().map(|(shard, replicas)| async move {
+        let mut shards = self.wanted_shards();
+        shards.retain(|shard, _| self.map().shards.get(shard).is_some_and(|it| it.stage.is_open()));
+        try_join_all(shards.into_iter().map(|(shard, replicas)| async move {
             let checked = match self.hosted_shard(shard).and_then(|hosted| hosted.outage()) {
                 Some(why) => Err(why),
                 None => self.check_shard(shard, replicas.contains(&self.id())).await,

@@ -79,6 +79,7 @@ impl Node {
     /// Puts a node on the map, under an ID that no running node has.
     pub async fn admit(&self, applicant: Applicant) -> Result<Admission, AdminError> {
         self.refresh_own_map().await?;
+        self.check_knows_instances(&applicant.record)?;
         let cannot_grow =
             |why| AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()));
         self.meta().prepare_to_grow().await.map_err(cannot_grow)?;

@@ -63,11 +63,12 @@ impl Node {
             self.serve_inspections(),
             self.serve_address_lists(),
             self.serve_disk_surveys(),
+            self.serve_port_questions(),
         ]
     }
 
     /// Swaps in what `amend` makes of a record, unless it refuses.
-    async fn amend<R: Serialize + DeserializeOwned>(
+    pub(crate) async fn amend<R: Serialize + DeserializeOwned>(
         &self,
         key: Key<'_>,
         amend: impl Fn(&Map, Option<R>) -> Result<R, AdminError>,

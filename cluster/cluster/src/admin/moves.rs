@@ -36,9 +36,8 @@ impl Node {
             Ok(record.sent(id, &to, Reason::Operator))
         })
         .await?;
-        let has_ended = |map: &Map| map.shards[&shard].moving.as_ref().is_none_or(|it| it.id != id);
-        self.until_map(has_ended).await;
-        let record = self.map().shards[&shard].clone();
+        let has_ended = |it: &ShardRecord| it.moving.as_ref().is_none_or(|it| it.id != id);
+        let record = self.until_record(shard, has_ended).await?;
         if record.placement().servers == servers && record.destination().servers == servers {
             return Ok(());
         }
@@ -64,16 +63,31 @@ impl Node {
         })
         .await?;
         self.until_map(|map| {
-            let record = &map.shards[&shard];
+            let Some(record) = map.shards.get(&shard) else { return true };
             let wanted = map.replicas_wanted(record).unwrap_or(record.placement().servers.len());
             record.replicas_wanted != count
                 || (record.moving.is_none() && record.replicas.len() == wanted)
         })
         .await;
-        if self.map().shards[&shard].replicas_wanted == count {
+        if self.known_record(shard)?.replicas_wanted == count {
             return Ok(());
         }
         Err(unavailable(format!("another number of replicas was asked for {shard} meanwhile")))
+    }
+
+    /// For a shard that has been on this node's map.
+    pub(crate) fn known_record(&self, shard: LogId) -> Result<ShardRecord, AdminError> {
+        let record = self.map().shards.get(&shard).cloned();
+        record.ok_or_else(|| AdminError::NotFound(format!("{shard} was dropped meanwhile")))
+    }
+
+    pub(super) async fn until_record(
+        &self,
+        shard: LogId,
+        holds: impl Fn(&ShardRecord) -> bool,
+    ) -> Result<ShardRecord, AdminError> {
+        self.until_map(|map| map.shards.get(&shard).is_none_or(&holds)).await;
+        self.known_record(shard)
     }
 
     pub(super) async fn amend_shard(

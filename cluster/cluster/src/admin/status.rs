@@ -169,7 +169,8 @@ impl Node {
             let down = why_down(&status, &reports, meta_store_down);
             Some(ShardStatus { datasets, down, ..status })
         };
-        let shards = Vec::from_iter(map.shards.iter().filter_map(describe));
+        let open = map.shards.iter().filter(|(_, record)| record.stage.is_open());
+        let shards = Vec::from_iter(open.filter_map(describe));
         let down = shards.iter().filter(|shard| shard.down.is_some() && !shard.is_recovering);
         let down = down.map(|it| (it.id, map.chains[&it.id].live().config.clone())).collect();
         let nodes = members_of(map, meta_members).into_iter().map(|member| {
@@ -221,7 +222,7 @@ fn describe(
     let silent =
         record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
     let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
-    let runs_stack = matches!(record.purpose, Purpose::Databases(_));
+    let runs_stack = record.purpose.runs_stack();
     let idle = record.replicas.iter().chain(&live.servers).filter_map(|&node| {
         let is_replica = runs_stack && record.replicas.contains(&node);
         let problem = match reports.get(&node) {
@@ -278,7 +279,7 @@ fn why_down(
         let reasons = ["its recovery is unfinished"].into_iter().chain(meta_store_down);
         return Some(Vec::from_iter(reasons).join("; "));
     }
-    let runs_stack = matches!(shard.purpose, Purpose::Databases(_));
+    let runs_stack = shard.purpose.runs_stack();
     // A recovery that was cut short leaves a gap, which only some nodes may have heard of.
     let is_before_gap = |it: &Playing| it.applied + GAP / 2 <= shard.committed;
     let serves =

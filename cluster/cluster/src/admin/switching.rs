@@ -44,7 +44,7 @@ impl Node {
     async fn settled_placement(&self, shard: LogId) -> Result<Placement, AdminError> {
         self.refresh_own_map().await?;
         self.replicas_of(shard).await?;
-        let record = self.map().shards[&shard].clone();
+        let record = self.known_record(shard)?;
         if record.moving.is_some() || record.lineage.split.is_some() {
             return Err(unavailable(format!("{shard} is moving or splitting; try again soon")));
         }
@@ -65,8 +65,9 @@ impl Node {
             None => Ok(record.sent(id, &to, Reason::Operator)),
         })
         .await?;
-        self.until_map(|map| map.shards[&shard].moving.as_ref().is_none_or(|it| it.id != id)).await;
-        Ok(())
+        self.until_record(shard, |it| it.moving.as_ref().is_none_or(|it| it.id != id))
+            .await
+            .map(drop)
     }
 }
 

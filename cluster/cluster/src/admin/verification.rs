@@ -8,7 +8,7 @@ use stratum_layers::checksum::DigestComparison;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Done, Task};
-use crate::{Node, Purpose};
+use crate::Node;
 
 /// Each replica's digest of its state at one position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ impl Verification {
 impl Node {
     pub async fn verify(&self) -> Vec<Verification> {
         let mut shards = self.map().shards.clone();
-        shards.retain(|_, record| matches!(record.purpose, Purpose::Databases(_)));
+        shards.retain(|_, record| record.holds_rows());
         join_all(shards.into_keys().map(|shard| self.verify_shard(shard))).await
     }
 

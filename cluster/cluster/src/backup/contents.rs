@@ -49,6 +49,20 @@ impl Contents {
         Ok(Self { vault, epochs, newest_map_loss, shards })
     }
 
+    /// Keeps only the shard of the named instance, at the moments when there was one.
+    pub fn of_instance(mut self, name: &str) -> Result<Self, BackupError> {
+        let mut own = BTreeSet::new();
+        self.epochs.retain_mut(|epoch| {
+            let Some((shard, _)) = epoch.last_map().instance(name) else { return false };
+            epoch.copies.iter_mut().for_each(|copy| copy.map.shards.retain(|&id, _| id == shard));
+            own.insert(shard);
+            true
+        });
+        self.shards.retain(|id, _| own.contains(id));
+        let unknown = || BackupError::Refused(format!("it has no named instance {name:?}"));
+        (!own.is_empty()).then_some(self).ok_or_else(unknown)
+    }
+
     /// The moments for which the map and every shard in it are there, in order.
     pub fn windows(&self) -> Vec<Span> {
         let of_shards =

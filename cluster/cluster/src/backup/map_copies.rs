@@ -16,8 +16,8 @@ use stratum_stack::{Dataset, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::{Backups, clock_of};
-use crate::Purpose;
 use crate::map::{ClusterRecord, Dropped, Key, Lineage, ShardRecord};
+use crate::{Instance, Purpose};
 
 const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
@@ -71,6 +71,16 @@ pub(super) struct MapHistory {
     pub epochs: Vec<Epoch>,
     /// What became of the newest copy, if it is not among them.
     pub loss: Option<BackupError>,
+}
+
+impl SavedMap {
+    /// A named one, with its shard.
+    pub fn instance(&self, name: &str) -> Option<(LogId, &Instance)> {
+        self.shards.iter().find_map(|(&shard, saved)| match &saved.purpose {
+            Purpose::Instance(it) if it.name == name && !it.is_default() => Some((shard, it)),
+            _ => None,
+        })
+    }
 }
 
 impl SavedShard {
@@ -252,8 +262,7 @@ impl Backups {
         self.node.refresh_map().await.map_err(unavailable)?;
         let saved = {
             let map = self.node.map();
-            let stacked =
-                map.shards.iter().filter(|(_, it)| matches!(it.purpose, Purpose::Databases(_)));
+            let stacked = map.shards.iter().filter(|(_, it)| it.holds_rows());
             let shards = stacked.map(|(&id, record)| Some((id, SavedShard::of(record)?))).collect();
             let datasets = map.datasets.iter().map(|(database, datasets)| {
                 let datasets = datasets.iter().map(|(name, it)| (name.clone(), Dataset::clone(it)));
@@ -307,7 +316,8 @@ mod tests {
             let vault = Vault::new(Arc::<MemoryArchive>::default(), BackupId(7));
             for &(number, from, until) in copies {
                 let (shards, datasets, dropped, grants, token_floor) = Default::default();
-                let (cluster, last_dataset_id) = (ClusterRecord { shards_per_dataset: 1 }, 0);
+                let (cluster, last_dataset_id) =
+                    (ClusterRecord { shards_per_dataset: 1, apart_from_home: Vec::new() }, 0);
                 let map = SavedMap {
                     cluster,
                     shards,

@@ -1,9 +1,11 @@
 //! Backups of the whole cluster. Each shard's layer ships the shard. This tells them where to
 //! (`plan`), saves the map beside them (`map_copies`), works out to which moments all of that can
 //! be restored together (`contents`), and founds a cluster on it (`restore`, `datasets`).
+//! One of its `instances` can also be restored by itself.
 
 mod contents;
 mod datasets;
+mod instances;
 mod map_copies;
 mod plan;
 mod restore;
@@ -19,6 +21,7 @@ use stratum_services::backup::{
 use stratum_stack::Replica;
 
 pub use self::contents::{Contents, RestorePoint};
+pub use self::instances::InstanceRestoration;
 pub use self::map_copies::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};

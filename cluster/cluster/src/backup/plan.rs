@@ -13,9 +13,9 @@ use stratum_types::LogId;
 use super::Backups;
 use super::contents::clear_of_splits;
 use super::map_copies::MapCopy;
+use crate::AdminError;
 use crate::admin::unavailable;
 use crate::map::{from_json, to_json};
-use crate::{AdminError, Purpose};
 
 pub(super) const PLAN: &str = "backup/plan";
 const READS_AT_ONCE: usize = 32;
@@ -97,7 +97,7 @@ impl Backups {
         let map = MapCopy::latest(&vault).await?;
         self.node.refresh_map().await.map_err(unavailable)?;
         let mut shards = self.node.map().shards.clone();
-        shards.retain(|_, record| matches!(record.purpose, Purpose::Databases(_)));
+        shards.retain(|_, record| record.holds_rows());
         if let Some(time) = restorable {
             let checking = check_listed(vault.clone(), shards.keys().copied().collect(), time);
             self.node.host().for_clients().run(checking).await?;

@@ -12,7 +12,7 @@ use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{Catalog, Vault};
 use stratum_stack::{Condition, DatasetId, Replica, TokenFloor, WallTime};
-use stratum_types::{LogId, NodeId, Position};
+use stratum_types::{LogId, Position};
 
 use super::map_copies::SavedShard;
 use super::{Backups, Contents, Destination};
@@ -27,7 +27,7 @@ const RESTORED: &str = "backup/restored-from";
 /// Written last. From then on the cluster has a history of its own, which no repeat may touch.
 const ENDED: &str = "backup/restore-ended";
 /// Room for the entries that a backup which still runs may add between two attempts.
-const POSITIONS_SKIPPED: u64 = 1_000_000;
+pub(super) const POSITIONS_SKIPPED: u64 = 1_000_000;
 /// A node that dies is given up on much sooner.
 const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
 const OPEN_WAIT: Duration = Duration::from_secs(60);
@@ -53,14 +53,16 @@ pub enum Restored {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Rebuild {
-    source: Destination,
-    time: WallTime,
-    shard: LogId,
-    start: Position,
-    floor: TokenFloor,
+pub(super) struct Rebuild {
+    pub source: Destination,
+    pub time: WallTime,
+    pub shard: LogId,
+    pub start: Position,
+    pub floor: TokenFloor,
     /// By database.
-    datasets: BTreeMap<String, Vec<DatasetId>>,
+    pub datasets: BTreeMap<String, Vec<DatasetId>>,
+    /// The shard's ID in the backup, if that was another.
+    pub saved_shard: Option<LogId>,
 }
 
 impl Message for Rebuild {
@@ -107,18 +109,15 @@ impl Backups {
         let mut rebuilds = Vec::new();
         for (&shard, record) in &map.shards {
             let start = point.recipes[&shard].end() + POSITIONS_SKIPPED;
-            let (start, replicas) = self.make_shard(shard, record, start).await?;
-            let datasets = point.candidates.on(shard);
-            let rebuild = Rebuild { source: source.clone(), time, shard, start, floor, datasets };
-            rebuilds.push(async move {
-                let builder = replicas[shard.0 as usize % replicas.len()];
-                let built = self.node.peers().call(builder, &rebuild, REBUILD_WAIT).await;
-                built.map_err(unavailable)??;
-                self.node.until_settled(shard, &replicas).await
-            });
+            let start = self.make_shard(shard, record, start).await?;
+            let (source, datasets) = (source.clone(), point.candidates.on(shard));
+            let rebuild =
+                Rebuild { source, time, shard, start, floor, datasets, saved_shard: None };
+            rebuilds.push(self.fill(rebuild));
         }
         join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
         self.restore_datasets(&point.candidates, time).await?;
+        self.node.make_default_instances().await?;
         self.node.await_lease_default().await;
 
         // A client's register is written only if it never was, so a repeat undoes no revocation.
@@ -134,13 +133,21 @@ impl Backups {
         ending.await.map(|_| Restored::Now).map_err(unavailable)
     }
 
-    /// Returns where its log begins, and its replicas, which an earlier attempt may have chosen.
+    /// Has one replica build the shard's store, and waits until all have it.
+    pub(super) async fn fill(&self, rebuild: Rebuild) -> Result<(), AdminError> {
+        let replicas = self.node.replicas_of(rebuild.shard).await?;
+        let builder = replicas[rebuild.shard.0 as usize % replicas.len()];
+        self.node.peers().call(builder, &rebuild, REBUILD_WAIT).await.map_err(unavailable)??;
+        self.node.until_settled(rebuild.shard, &replicas).await
+    }
+
+    /// Returns where its log begins, which an earlier attempt may have chosen.
     async fn make_shard(
         &self,
         shard: LogId,
         saved: &SavedShard,
         start: Position,
-    ) -> Result<(Position, Vec<NodeId>), AdminError> {
+    ) -> Result<Position, AdminError> {
         let loglet = self.node.map().first_loglets(1, |_| false).pop();
         let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
         let (key, chain) = (
@@ -156,7 +163,7 @@ impl Backups {
         let record = ShardRecord { lineage: saved.lineage.clone(), ..record };
         let record = |taken: Option<ShardRecord>| taken.is_none().then(|| record.clone());
         self.node.update(Key::Shard(shard), record).await.map_err(unavailable)?;
-        Ok((start, self.node.replicas_of(shard).await?))
+        Ok(start)
     }
 
     pub(super) fn serve_restores(&self) -> Handler {
@@ -169,13 +176,19 @@ impl Backups {
     }
 
     async fn rebuild(&self, rebuild: Rebuild) -> Result<(), AdminError> {
-        let Rebuild { source, time, shard, start, floor, datasets } = rebuild;
+        let Rebuild { source, time, shard, start, floor, datasets, saved_shard } = rebuild;
         let opening = self.node.until_replica(shard);
         let late = |_| unavailable(format!("{} has not opened {shard}", self.node.id()));
         let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
         let vault = Vault::find(self.archive(&source)?).await?;
-        let recipe = Catalog::read(&vault, shard).await?.recipe(time)?;
-        recipe.restore(&vault, &replica, start, floor, datasets).await?;
+        let recipe = Catalog::read(&vault, saved_shard.unwrap_or(shard)).await?.recipe(time)?;
+        tokio::select! {
+            biased;
+            () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {
+                return Err(unavailable(format!("{shard} was dropped meanwhile")));
+            }
+            restored = recipe.restore(&vault, &replica, start, floor, datasets) => restored?,
+        }
         self.check_children(&replica).await
     }
 

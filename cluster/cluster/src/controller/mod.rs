@@ -35,9 +35,9 @@ use self::job::Job;
 use self::mover::Progress;
 use self::plan::{Planner, Shard, Step};
 use self::tally::Tally;
+use crate::Node;
 use crate::map::{Key, Map, Roll, ShardRecord};
 use crate::placement::{Layout, union};
-use crate::{Node, Purpose};
 
 const TICK: Duration = Duration::from_secs(1);
 /// Changes to the map bring the next round forward, but to no sooner than this.
@@ -226,7 +226,7 @@ impl Controller {
             disk_bytes: Headroom::cost_of_store(self.tally.bulks.get(&id).map_or(0, |it| it.bytes)),
             // Moving the namespace would make its clients reconnect.
             is_anchored: record.is_pinned
-                || record.purpose == Purpose::HOME
+                || record.purpose.has_default_instance()
                 || self.tally.is_sweeping(id),
             is_busy: record.lineage.split.is_some()
                 || record.is_recovering

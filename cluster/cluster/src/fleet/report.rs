@@ -41,6 +41,8 @@ pub struct FrontendHealth {
     pub zookeeper_connections: u64,
     /// How many it has room for, even if all are one client's.
     pub zookeeper_connections_max: u64,
+    /// Why it cannot listen for some named instance.
+    pub port_failure: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +103,8 @@ impl Node {
         let is_understood = self.map().common_format() >= Format::Third;
         Reports {
             frontends: if is_understood {
-                self.frontend_health().clone()
+                let port_failure = self.ports().failure();
+                FrontendHealth { port_failure, ..self.frontend_health().clone() }
             } else {
                 Default::default()
             },

@@ -141,7 +141,7 @@ impl Node {
 
     /// They are asked just now. The silent have the least to do, so they would be chosen first, and
     /// a shard that begins without a majority cannot be moved.
-    async fn nodes_unfit_for_new_shards(&self) -> Vec<NodeId> {
+    pub(crate) async fn nodes_unfit_for_new_shards(&self) -> Vec<NodeId> {
         // While a cluster is founded, nodes that have just registered may still seem down.
         if self.map().shards.is_empty() {
             return Vec::new();

@@ -4,6 +4,7 @@
 mod dropped;
 mod edit;
 mod history;
+mod instances;
 mod json;
 mod lineage;
 mod placing;
@@ -21,6 +22,8 @@ use stratum_types::{LogId, NodeId};
 pub(crate) use self::dropped::{Dropped, DroppedDataset};
 pub use self::history::Event;
 use self::history::History;
+pub use self::instances::Instance;
+pub(crate) use self::instances::Stage;
 pub(crate) use self::json::{from_json, to_json};
 pub(crate) use self::lineage::{Lineage, SplitPlan};
 pub(crate) use self::placing::Roll;
@@ -41,7 +44,9 @@ pub(crate) struct Map {
     pub cluster: Option<ClusterRecord>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub roll: Roll,
+    /// An instance's shard leaves this when it is dropped, at any moment. Its chain stays.
     pub shards: BTreeMap<LogId, ShardRecord>,
+    pub dropped_shards: BTreeSet<LogId>,
     pub chains: BTreeMap<LogId, Chain>,
     /// The shards whose reads are too many for one replica.
     pub hot: BTreeSet<LogId>,
@@ -55,7 +60,7 @@ pub(crate) struct Map {
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset or a grant.
+    /// Grows with every change to a dataset or a grant, and every instance that is dropped.
     catalog_changes: u64,
     /// What all of the above was read from, and the grants, which are here only to be saved.
     registers: BTreeMap<String, Versioned>,
@@ -98,7 +103,12 @@ impl Map {
             }
             Some(Key::Node(id)) => _ = self.nodes.insert(id, from_json(value)?),
             Some(Key::Shard(id)) => {
-                if let Some(before) = self.shards.insert(id, from_json(value)?) {
+                let record: ShardRecord = from_json(value)?;
+                if record.stage == Stage::Dropped {
+                    self.shards.remove(&id);
+                    self.dropped_shards.insert(id);
+                    self.catalog_changes += 1;
+                } else if let Some(before) = self.shards.insert(id, record) {
                     self.history.note_shard(id, &before, &self.shards[&id]);
                 }
             }
@@ -141,7 +151,9 @@ impl Map {
 
     /// The IDs that a new shard may have, as far as the records show, lowest first.
     pub fn free_shard_ids(&self) -> impl Iterator<Item = LogId> {
-        (self.last_skipped_shard_id + 1..).map(LogId).filter(|id| !self.shards.contains_key(id))
+        let is_free =
+            |id: &LogId| !self.shards.contains_key(id) && !self.dropped_shards.contains(id);
+        (self.last_skipped_shard_id + 1..).map(LogId).filter(is_free)
     }
 
     /// No shard that this map knows of has a higher ID, nor any that an earlier recovery lost.

@@ -145,7 +145,7 @@ impl Map {
         let replicas = record.placement().replicas;
         let raised = replicas.iter().filter(present).filter_map(format_of).min();
         let having_it = replicas.iter().filter(|node| format_of(node) >= raised).count();
-        let has_format = matches!(record.purpose, Purpose::Databases(_));
+        let has_format = record.purpose.runs_stack();
         let raised = raised.filter(|_| has_format && having_it >= majority(replicas.len()));
         let too_old = self.nodes.iter().filter(|(_, it)| Some(it.format()) < raised);
         too_old.map(|(&node, _)| node).collect()

@@ -8,7 +8,7 @@ use stratum_log::chain_key;
 use stratum_stack::{Era, Eras, Format, Skip};
 use stratum_types::{LogId, NodeId, Position};
 
-use super::{Lineage, Move};
+use super::{Instance, Lineage, Move, Stage};
 use crate::Location;
 
 /// What the keys of the map's own records begin with, and those of the logs' chains.
@@ -21,6 +21,9 @@ const DATABASE: &str = "database ";
 pub(crate) struct ClusterRecord {
     /// What a dataset gets when its creator leaves the choice to the cluster.
     pub shards_per_dataset: u32,
+    /// The databases whose default instances have shards of their own, in place of the home shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub apart_from_home: Vec<String>,
 }
 
 /// Written by the node itself.
@@ -107,6 +110,8 @@ pub(crate) struct ShardRecord {
     /// The era of the store that the operator has told an unfinished recovery to go on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chosen_era: Option<Era>,
+    #[serde(default, skip_serializing_if = "Stage::is_open")]
+    pub stage: Stage,
 }
 
 impl ShardRecord {
@@ -127,7 +132,13 @@ impl ShardRecord {
             may_be_stale: false,
             eras: Eras::default(),
             chosen_era: None,
+            stage: Stage::Open,
         }
+    }
+
+    /// Whether its replicas' stores may hold what clients wrote.
+    pub fn holds_rows(&self) -> bool {
+        self.purpose.runs_stack() && self.stage.is_open()
     }
 }
 
@@ -139,11 +150,21 @@ pub enum Purpose {
     Databases(u32),
     /// A log with no stack on it, that clients append to and follow by this name.
     Bare(String),
+    /// Runs the stack for one instance of a database that is not sharded, and holds no dataset.
+    Instance(Instance),
 }
 
 impl Purpose {
     /// The shard of the databases that are not sharded.
     pub const HOME: Self = Self::Databases(0);
+
+    pub fn runs_stack(&self) -> bool {
+        !matches!(self, Self::Bare(_))
+    }
+
+    pub fn has_default_instance(&self) -> bool {
+        *self == Self::HOME || matches!(self, Self::Instance(it) if it.is_default())
+    }
 }
 
 /// Whether each layer is on, of those that have been switched everywhere.

@@ -70,7 +70,7 @@ impl Node {
     }
 
     pub(crate) fn runs_stack(&self, shard: LogId) -> bool {
-        self.map().shards.get(&shard).is_some_and(|it| matches!(it.purpose, Purpose::Databases(_)))
+        self.map().shards.get(&shard).is_some_and(|it| it.purpose.runs_stack())
     }
 
     /// Runs `serve` whenever this node has a replica of the shard with this purpose, and stops it
@@ -80,8 +80,16 @@ impl Node {
         purpose: Purpose,
         serve: impl Fn(Replica) -> F,
     ) -> F::Output {
+        self.while_replica_in(|| self.find_shard(&purpose), serve).await
+    }
+
+    pub(crate) async fn while_replica_in<F: Future>(
+        &self,
+        shard: impl Fn() -> Option<LogId>,
+        serve: impl Fn(Replica) -> F,
+    ) -> F::Output {
         let mut changes = self.hosted().subscribe();
-        let current = || self.replica(self.find_shard(&purpose)?);
+        let current = || self.replica(shard()?);
         loop {
             let Some(replica) = current() else {
                 let _ = changes.changed().await;
@@ -153,9 +161,9 @@ impl Node {
         let here = map.shards.iter().filter(|&(&shard, _)| {
             map.puts_log_on(shard, self.id()) && !self.is_quarantined(shard)
         });
-        here.map(|(&shard, record)| match record.purpose {
-            Purpose::Databases(_) => (shard, record.replicas.clone()),
-            Purpose::Bare(_) => (shard, Vec::new()),
+        here.map(|(&shard, record)| match record.purpose.runs_stack() {
+            true => (shard, record.replicas.clone()),
+            false => (shard, Vec::new()),
         })
         .collect()
     }

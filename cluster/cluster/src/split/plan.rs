@@ -7,7 +7,7 @@ use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
 use crate::map::{Key, Map, ShardRecord, SplitPlan, to_json};
-use crate::{AdminError, Node, Purpose};
+use crate::{AdminError, Node};
 
 /// A child's log begins at a multiple of this, at least half of it past its parent's. That leaves
 /// room for the gaps of several recoveries before the fork.
@@ -23,7 +23,7 @@ impl Node {
     pub(super) async fn plan_split(&self, shard: LogId) -> Result<SplitPlan, AdminError> {
         self.refresh_own_map().await?;
         let chain = self.chain(shard).await?;
-        let record = self.map().shards[&shard].clone();
+        let record = self.known_record(shard)?;
         if let Some(plan) = record.lineage.split {
             return Ok(plan);
         }
@@ -65,7 +65,7 @@ impl Node {
 
     /// Gives `chain` the lowest ID that has none. Nobody opens a log whose shard has no record, so
     /// one that is claimed in vain costs only its ID.
-    async fn claim_log(&self, chain: Chain) -> Result<LogId, AdminError> {
+    pub(crate) async fn claim_log(&self, chain: Chain) -> Result<LogId, AdminError> {
         let free_after = |taken| self.map().free_shard_ids().find(|&id| Some(id) > taken);
         let mut taken = None;
         while let Some(id) = free_after(taken) {
@@ -95,7 +95,7 @@ fn check(shard: LogId, record: &ShardRecord, slices: &[Slice]) -> Result<(), Adm
         return Err(unavailable(format!("{shard} is moving; try again once it has arrived")));
     }
     record.check_not_recovering(shard)?;
-    let why = if !matches!(record.purpose, Purpose::Databases(_)) {
+    let why = if !record.purpose.runs_stack() {
         format!("{shard} is a bare log, which cannot be split")
     } else if slices.is_empty() {
         format!("{shard} holds no table, and only tables can be split")

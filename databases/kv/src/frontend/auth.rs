@@ -18,7 +18,8 @@ const TOKENLESS: [&str; 4] = ["/Authenticate", "/AuthStatus", "/MemberList", "/S
 pub struct Auth {
     pub gate: Gate,
     pub token_key: TokenKey,
-    pub change_users: Box<dyn Fn(Change) -> Changing + Send + Sync>,
+    /// Users are the whole cluster's, so a named instance has none of this.
+    pub change_users: Option<Box<dyn Fn(Change) -> Changing + Send + Sync>>,
 }
 
 type Changing = BoxFuture<'static, Result<(), ChangeError>>;

@@ -93,11 +93,16 @@ impl Call<'_> {
     {
         administrator(self.permit)?;
         let frontend = self.frontend;
+        let change_users = frontend.auth()?.change_users.as_ref().ok_or_else(|| {
+            Status::failed_precondition(
+                "all instances share the users; change them at the default one",
+            )
+        })?;
         self.unary(Writes, move |request| {
             let preparing = prepare(request);
             async move {
                 let (header, change) = (frontend.stale_header().await?, preparing.await?);
-                match (frontend.auth()?.change_users)(change).await {
+                match change_users(change).await {
                     Ok(()) => Ok(pb::Done { header }),
                     Err(ChangeError::Rejected(why)) => Err(rejected(why)),
                     Err(ChangeError::Unavailable(why)) => Err(Status::unavailable(why)),

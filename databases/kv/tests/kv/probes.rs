@@ -14,8 +14,7 @@ fn a_node_that_refuses_calls_until_it_knows_the_users_is_not_healthy_until_then(
     simulate(async |rig| {
         rig.frontend.put(put("k", "")).await.unwrap();
         let (gate, token_key) = (Gate::default(), TokenKey::new(b"secret"));
-        let auth =
-            Auth { gate: gate.clone(), token_key, change_users: Box::new(|_| unreachable!()) };
+        let auth = Auth { gate: gate.clone(), token_key, change_users: None };
         let (frontend, _open) = open_frontend_with(&rig.shard, 3, Some(auth));
         let probe = async |path| {
             let request = Request::get(path).body(Body::empty()).unwrap();

@@ -5,6 +5,7 @@
 //! and a server that the log has left [frees](release) its copies once the others have theirs.
 
 mod backfill;
+mod erasure;
 mod fetch;
 mod headers;
 mod healing;
@@ -80,6 +81,9 @@ impl Copies {
     }
 
     pub fn adopt(self: &Arc<Self>, log: LogId, chain: Arc<Chain>) {
+        if self.is_erased(log) {
+            return;
+        }
         let mut logs = self.logs.lock();
         let copies = logs.entry(log).or_default();
         let rank = |chain: &Chain| (chain.live().number, chain.trimmed());

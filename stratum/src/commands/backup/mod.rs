@@ -1,6 +1,6 @@
 //! `stratum backup` and `stratum restore`.
 
-mod place;
+pub(super) mod place;
 pub mod restore;
 mod waiting;
 

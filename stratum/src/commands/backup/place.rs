@@ -53,8 +53,12 @@ impl Place {
 impl Moment {
     /// Fails unless all that it takes to restore this moment is there, and sound.
     pub fn verify(&self) -> anyhow::Result<WallTime> {
-        let contents = self.place.read()?;
-        let refusal = |why| anyhow!("{why}.\n{}", windows(&contents).trim_end());
+        self.verify_in(&self.place.read()?)
+    }
+
+    /// The same, for a part of the backup.
+    pub fn verify_in(&self, contents: &Contents) -> anyhow::Result<WallTime> {
+        let refusal = |why| anyhow!("{why}.\n{}", windows(contents).trim_end());
         let time = self.at.map_or_else(|| contents.latest(), Ok).map_err(refusal)?;
         let now = WallTime(0) + SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
         self.at.map_or(Ok(()), |at| contents.check_not_jumped_over(at, now)).map_err(refusal)?;

@@ -20,14 +20,22 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Destination<D> {
     admin: AdminClient,
+    /// Ends each URL, and names the instance unless that is the default.
+    query: String,
     /// Until a node has answered, the cluster may not exist, and is not waited for.
     has_answered: bool,
     database: PhantomData<D>,
 }
 
 impl<D: Importable> Destination<D> {
-    pub fn of(target: &Target) -> anyhow::Result<Self> {
-        Ok(Self { admin: AdminClient::of(target)?, has_answered: false, database: PhantomData })
+    pub fn of(target: &Target, instance: Option<String>) -> anyhow::Result<Self> {
+        let query = instance.map_or(String::new(), |name| format!("?instance={name}"));
+        Ok(Self {
+            admin: AdminClient::of(target)?,
+            query,
+            has_answered: false,
+            database: PhantomData,
+        })
     }
 
     /// Waits for an import that is opening or being discarded, since that ends by itself.
@@ -50,7 +58,8 @@ impl<D: Importable> Destination<D> {
     }
 
     fn call<T: DeserializeOwned>(&mut self, name: &str, body: &[u8]) -> anyhow::Result<T> {
-        let (path, began) = (format!("/v1/import/{}/{name}", D::NAME), Instant::now());
+        let (path, began) =
+            (format!("/v1/import/{}/{name}{}", D::NAME, self.query), Instant::now());
         let mut tries = 0;
         loop {
             tries += 1;

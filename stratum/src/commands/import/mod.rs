@@ -18,6 +18,7 @@ mod zookeeper;
 use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use stratum_cluster::Instance;
 use stratum_import::{Importable, Summary};
 
 use self::destination::Destination;
@@ -61,6 +62,9 @@ struct Options {
     /// Drop an unfinished import, and serve the database as it was
     #[arg(long, group = "source")]
     discard: bool,
+    /// The named instance to import into [default: the default one]
+    #[arg(long, value_name = "NAME", value_parser = parse_instance)]
+    instance: Option<String>,
     #[command(flatten)]
     credentials: Credentials,
 }
@@ -104,7 +108,7 @@ impl Options {
         live: impl FnOnce(Server) -> Live,
         saved: impl FnOnce(PathBuf) -> Saved,
     ) -> anyhow::Result<()> {
-        let destination = Destination::of(target)?;
+        let destination = Destination::of(target, self.instance)?;
         match (self.from, self.snapshot) {
             (Some(address), _) => {
                 transfer::import(live(Server::new(&address, self.credentials)?), destination)
@@ -113,6 +117,10 @@ impl Options {
             (None, None) => transfer::discard(destination),
         }
     }
+}
+
+fn parse_instance(name: &str) -> Result<String, String> {
+    Instance::check_name(name).map(|()| name.into())
 }
 
 /// It draws only on a terminal, and is cleared when it is dropped.

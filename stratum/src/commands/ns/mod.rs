@@ -16,10 +16,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use stratum_namespace::Namespace;
 use stratum_namespace::model::path;
+use stratum_stack::Database;
 use zookeeper_client::{Client, Error};
 
 use self::relay::Relay;
+use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 
 /// A session that could not be closed by then is left to expire.
@@ -29,6 +32,9 @@ const CLOSE_WAIT: Duration = Duration::from_secs(2);
 pub struct Args {
     #[command(flatten)]
     target: Target,
+    /// A named instance, in place of the default one. Any --node is then an HTTP address
+    #[arg(long, global = true, value_name = "NAME")]
+    instance: Option<String>,
     /// How long a lock outlives a holder that has gone silent; nodes allow 40 at most
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u64).range(holding::SESSION_SECONDS_MIN..=3600))]
@@ -69,8 +75,22 @@ impl Args {
         result
     }
 
+    fn addresses(&self) -> anyhow::Result<Vec<String>> {
+        let Some(name) = &self.instance else {
+            return self.target.addresses(|node| node.zookeeper);
+        };
+        let mut all = super::instance::list(&AdminClient::of(&self.target)?)?.into_iter();
+        let found = all.find(|it| it.database == Namespace::NAME && it.name == *name && it.is_open);
+        let unknown = || {
+            format!(
+                "the namespace has no instance {name:?} that you may use; see `stratum instance list`"
+            )
+        };
+        Ok(found.with_context(unknown)?.addresses.into_values().collect())
+    }
+
     async fn connect(&self) -> anyhow::Result<Client> {
-        let mut addresses = self.target.addresses(|node| node.zookeeper)?;
+        let mut addresses = self.addresses()?;
         let timeout = Duration::from_secs(self.session_timeout);
         // Soon enough to leave a silent node, and reach another, while a lock is still certain.
         let mut connector =

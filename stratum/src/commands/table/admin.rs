@@ -3,7 +3,6 @@
 use std::io::{IsTerminal, stderr, stdin};
 use std::time::Duration;
 
-use anyhow::ensure;
 use serde_json::json;
 use stratum_client::{Client, Description};
 
@@ -63,7 +62,7 @@ impl Args {
             }
             Command::Drop { table, yes } => {
                 if !yes && stdin().is_terminal() && stderr().is_terminal() {
-                    confirm_drop(table)?;
+                    crate::commands::confirm_drop("the table", table, "rows")?;
                 }
                 let dropped = client.drop_table(table).await?;
                 let state = if dropped { "was dropped" } else { "was not there" };
@@ -114,15 +113,6 @@ impl Args {
         });
         self.print(json, text)
     }
-}
-
-fn confirm_drop(table: &str) -> anyhow::Result<()> {
-    eprint!("Drop the table {table:?} with all of its rows, for good? [y/N] ");
-    let mut answer = String::new();
-    stdin().read_line(&mut answer)?;
-    let agrees = ["y", "yes"].iter().any(|yes| answer.trim().eq_ignore_ascii_case(yes));
-    ensure!(agrees, "the table was not dropped");
-    Ok(())
 }
 
 fn feed(retention: Option<Duration>) -> String {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use stratum_cluster::backup::{Restoration, Restored};
-use stratum_cluster::{Founding, Purpose};
+use stratum_cluster::Founding;
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -122,7 +122,7 @@ impl Args {
             unless_one_ends(processes, founded).await??;
         }
         file.nodes = configs.iter().zip(&*processes).map(entry).collect();
-        let readying = spawn_blocking(move || make_ready(&mut file).map(|()| file));
+        let readying = spawn_blocking(move || until_ready(&file).map(|()| file));
         let file = unless_one_ends(processes, readying).await??;
         file.write(&dir.join("cluster.json"))?;
         print_welcome(&file, &self.dir.join("cluster.json"));
@@ -203,8 +203,8 @@ fn await_meta_store(first: &AdminClient) {
     });
 }
 
-/// Waits for every node, and notes which serve the namespace.
-fn make_ready(file: &mut ClusterFile) -> anyhow::Result<()> {
+/// Waits for every node, and for the namespace and the key-value store.
+fn until_ready(file: &ClusterFile) -> anyhow::Result<()> {
     let dialer = file.dialer()?;
     let admin = |node: &NodeEntry| AdminClient::new(vec![node.http.clone()], &dialer);
     let first = admin(&file.nodes[0]);
@@ -212,18 +212,12 @@ fn make_ready(file: &mut ClusterFile) -> anyhow::Result<()> {
     for node in &file.nodes {
         keep_trying(&node.id.to_string(), || admin(node).get_text("/healthz"));
     }
-    let home = keep_trying("the namespace", || {
-        let shards =
-            first.get::<Status>("/v1/status")?.shards.into_iter().map(|shard| shard.status);
-        let mut ready =
-            shards.filter(|shard| shard.purpose == Purpose::HOME && shard.problems.is_empty());
-        ready.next().context("its shard is not ready")
+    keep_trying("the namespace and the key-value store", || {
+        let mut shards = first.get::<Status>("/v1/status")?.shards;
+        shards.retain(|shard| shard.status.problems.is_empty());
+        let is_ready = |name| shards.iter().flat_map(|it| &it.databases).any(|it| it == name);
+        (is_ready("namespace") && is_ready("kv")).then_some(()).context("a shard is not ready")
     });
-    for node in &mut file.nodes {
-        if !home.replicas.iter().any(|replica| replica.node == node.id) {
-            (node.zookeeper, node.etcd) = (None, None);
-        }
-    }
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Findings about what lets clients in: certificates, and room for connections.
+//! Findings about what lets clients in: certificates, ports, and room for connections.
 
 use stratum_cluster::{Overview, Purpose};
 
@@ -6,7 +6,19 @@ use super::Finding;
 use super::Severity::Warning;
 
 pub(super) fn of(overview: &Overview) -> impl Iterator<Item = Finding> {
-    certificates(overview).into_iter().chain(connections(overview))
+    certificates(overview).into_iter().chain(closed_ports(overview)).chain(connections(overview))
+}
+
+fn closed_ports(Overview { nodes, .. }: &Overview) -> Option<Finding> {
+    let failures =
+        || nodes.iter().filter_map(|it| Some((it.member.id, it.frontends.port_failure.as_ref()?)));
+    let finding = Warning.about(
+        "nodes",
+        &Vec::from_iter(failures().map(|(node, _)| node)),
+        ["cannot open an instance's port", "cannot open an instance's port"],
+        "Free the port. A node opens it as soon as it can.",
+    );
+    Some(finding?.with(failures().map(|(node, why)| format!("{node}: {why}"))))
 }
 
 fn certificates(Overview { nodes, .. }: &Overview) -> Option<Finding> {

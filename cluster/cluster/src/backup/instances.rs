@@ -1,0 +1,50 @@
+//! Restores one instance from a backup into a running cluster, on a new shard.
+
+use serde::{Deserialize, Serialize};
+use stratum_stack::WallTime;
+
+use super::restore::{POSITIONS_SKIPPED, Rebuild};
+use super::{Backups, Contents, Destination};
+use crate::admin::check_requested_floor;
+use crate::{AdminError, InstanceChange, NewInstance};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InstanceRestoration {
+    pub source: Destination,
+    pub time: WallTime,
+    /// Its name in the backup.
+    pub saved_name: String,
+    pub name: String,
+    /// As in [`NewInstance`].
+    pub port: u16,
+    /// New tokens are above this too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<u64>,
+}
+
+impl Backups {
+    /// Clients reach the instance only once every replica has its store durably.
+    pub async fn restore_instance(
+        &self,
+        restoration: InstanceRestoration,
+    ) -> Result<InstanceChange, AdminError> {
+        let InstanceRestoration { source, time, saved_name, name, port, floor } = restoration;
+        let requested_floor = floor.unwrap_or(0);
+        check_requested_floor(requested_floor)?;
+        let contents = Contents::read(self.archive(&source)?).await?;
+        let point = contents.of_instance(&saved_name)?.at(time)?;
+        let (saved_shard, saved) = point.map.instance(&saved_name).expect("each epoch has it");
+        let new = NewInstance { database: saved.database.clone(), name, port };
+        let instance = self.node.check_new_instance(new).await?;
+        let last_floor = point.map.token_floor.unwrap_or_default();
+        let floor = self.node.raise_token_floor(last_floor, requested_floor).await?;
+        let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
+        let fill = |shard| {
+            let (datasets, saved_shard) = (Default::default(), Some(saved_shard));
+            self.fill(Rebuild { source, time, shard, start, floor, datasets, saved_shard })
+        };
+        let shard = self.node.make_instance(&instance, start, fill).await?;
+        self.node.announce_instance(shard, &instance).await
+    }
+}

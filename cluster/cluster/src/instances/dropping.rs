@@ -1,0 +1,96 @@
+//! Dropping an instance. One write to its shard's record decides that, and each node then deletes
+//! what it holds of the shard, whenever it hears.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stratum_types::LogId;
+
+use super::InstanceChange;
+use crate::map::{Key, ShardRecord, Stage};
+use crate::{AdminError, Instance, Node};
+
+/// A store cannot be deleted until its last reader has let go.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+impl Node {
+    /// Drops a named instance for good, with every grant on it. If `shard` is given, a namesake that
+    /// has since been made on another is left alone.
+    pub async fn drop_instance(
+        &self,
+        name: &str,
+        shard: Option<LogId>,
+    ) -> Result<InstanceChange, AdminError> {
+        if name == Instance::DEFAULT {
+            return Err(AdminError::Invalid("a default instance cannot be dropped".into()));
+        }
+        self.refresh_own_map().await?;
+        let unknown = || {
+            let why = format!("there is no instance {name:?}; see `stratum instance list`");
+            AdminError::NotFound(why)
+        };
+        let mut namesakes = self.instances(|it| it.name == name).into_iter();
+        let instance =
+            namesakes.find(|it| shard.is_none_or(|id| id == it.shard)).ok_or_else(unknown)?;
+        let shard = instance.shard;
+        let drop = |record: Option<ShardRecord>| {
+            let record = record.ok_or_else(unknown)?;
+            record.check_not_recovering(shard)?;
+            Ok(ShardRecord { stage: Stage::Dropped, ..record })
+        };
+        drop(self.map().shards.get(&shard).cloned())?;
+        // The grants go first, so that no namesake inherits them if this is cut short.
+        self.revoke_grants_on(&instance.qualified_name).await?;
+        self.amend(Key::Shard(shard), |_, record| drop(record)).await?;
+        Ok(InstanceChange {
+            instance,
+            unconfirmed: self.confirm_stage(shard, Stage::Dropped).await,
+        })
+    }
+
+    async fn revoke_grants_on(&self, on: &str) -> Result<(), AdminError> {
+        for (client, grants) in self.grants().await? {
+            if grants.iter().any(|grant| grant.on == on) {
+                self.change_grants(&client, |grants| grants.retain(|it| it.on != on)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn keep_erasing_dropped_shards(&self) {
+        let (mut changes, mut erased) = (self.map_changes(), BTreeSet::new());
+        loop {
+            let due = self.own_map().map_or(BTreeSet::new(), |map| &map.dropped_shards - &erased);
+            if due.is_empty() {
+                let _ = changes.changed().await;
+                continue;
+            }
+            // So that a recovery knows of the drop. A full disk must be freed all the same.
+            let _ = self.save_map().await;
+            if let Ok(stores) = self.list_stores().await {
+                for shard in due {
+                    if self.erase(shard, stores.contains(&shard)).await {
+                        erased.insert(shard);
+                    }
+                }
+            }
+            self.host().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Returns whether nothing of the shard is left here.
+    async fn erase(&self, shard: LogId, has_store: bool) -> bool {
+        if self.hosted_shard(shard).is_some() {
+            return false;
+        }
+        if has_store {
+            let stores = self.settings().stores.clone();
+            if self.host().unblock(move || stores.remove(shard)).await.is_err() {
+                return false;
+            }
+            tracing::info!("deleted this node's store of {shard}, which was dropped");
+            self.host().mark("cluster.dropped_store_deleted");
+        }
+        self.loglets().erase(shard).await
+    }
+}

@@ -1,0 +1,217 @@
+//! Making an instance.
+//!
+//! Its shard's record is first written as preparing. The maker then reads the map afresh, and either
+//! drops each rival that is still preparing or gives way to it. Of two rivals, the later writer sees
+//! the earlier, and a record that was dropped is never opened. So no two open instances share a name
+//! or a port.
+
+use serde::{Deserialize, Serialize};
+use stratum_log::Chain;
+use stratum_stack::Format;
+use stratum_types::{LogId, Position};
+
+use super::{InstanceChange, describe};
+use crate::admin::unavailable;
+use crate::map::{Key, ShardRecord, Stage};
+use crate::{AdminError, Instance, MemberState, Node, NodeRecord, Purpose};
+
+/// Each costs every node a port, and five nodes a store.
+const INSTANCES_MAX: usize = 256;
+/// Earlier builds cannot read the record of an instance's shard. They would leave it out of backups,
+/// repairs and recoveries.
+const FORMAT_NEEDED: Format = Format::Third;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewInstance {
+    pub database: String,
+    pub name: String,
+    /// On the first node. Where another node's own ports are higher, this one is higher by as much.
+    pub port: u16,
+}
+
+impl Node {
+    /// Returns once every node that answers takes its clients.
+    pub async fn create_instance(&self, new: NewInstance) -> Result<InstanceChange, AdminError> {
+        let instance = self.check_new_instance(new).await?;
+        let shard = self.make_instance(&instance, Position::ZERO, |_| async { Ok(()) }).await?;
+        self.announce_instance(shard, &instance).await
+    }
+
+    /// Finishes the founding of a cluster whose record keeps some defaults off the home shard.
+    pub(crate) async fn make_default_instances(&self) -> Result<(), AdminError> {
+        for database in self.databases_apart_from_home() {
+            if self.map().default_shard_of(&database).is_none() {
+                let instance = Instance::default_of(&database);
+                self.make_instance(&instance, Position::ZERO, |_| async { Ok(()) }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It changes nothing.
+    pub(crate) async fn check_new_instance(
+        &self,
+        new: NewInstance,
+    ) -> Result<Instance, AdminError> {
+        let NewInstance { database, name, port } = new;
+        Instance::check_name(&name).map_err(AdminError::Invalid)?;
+        if name == Instance::DEFAULT {
+            return Err(AdminError::Invalid(name_is_taken(&name)));
+        }
+        let databases = self.ports().databases();
+        if !databases.contains(&&*database) {
+            let why = format!("{database:?} has no instances; name {}", databases.join(" or "));
+            return Err(AdminError::Invalid(why));
+        }
+        self.refresh_own_map().await?;
+        self.check_builds_know_instances()?;
+        let port_offset = self.map().port_offset(port);
+        let port_offset = port_offset.ok_or_else(|| unavailable("no node has joined yet"))?;
+        let instance = Instance { database, name, port_offset };
+        self.check_room_on_map(&instance).map_err(AdminError::Invalid)?;
+        self.check_port_is_free(&instance).await.map(|()| instance)
+    }
+
+    /// A node that is down counts too, since it may return.
+    fn check_builds_know_instances(&self) -> Result<(), AdminError> {
+        let members = self.members().into_iter().filter(|it| it.state != MemberState::Drained);
+        let is_old =
+            |node| self.map().nodes.get(&node).is_some_and(|it| it.format() < FORMAT_NEEDED);
+        let old = Vec::from_iter(members.filter(|it| is_old(it.id)).map(|it| it.id.to_string()));
+        if old.is_empty() {
+            return Ok(());
+        }
+        Err(AdminError::Invalid(format!(
+            "instances need this release on every node; upgrade or drain {} first",
+            old.join(", ")
+        )))
+    }
+
+    /// For a node that asks to join.
+    pub(crate) fn check_knows_instances(&self, record: &NodeRecord) -> Result<(), AdminError> {
+        if record.format() >= FORMAT_NEEDED || self.map().instances().next().is_none() {
+            return Ok(());
+        }
+        let why = "this cluster has instances, which that release lacks; join with a newer one";
+        Err(AdminError::Invalid(why.into()))
+    }
+
+    /// What is left of an earlier attempt at the very same instance is no obstacle.
+    fn check_room_on_map(&self, instance: &Instance) -> Result<(), String> {
+        let map = self.map();
+        let mut rivals = map.rivals_of(instance).into_iter();
+        if let Some((_, rival, _)) = rivals.find(|(_, it, stage)| stage.is_open() || it != instance)
+        {
+            Err(conflict(instance, &rival))
+        } else if let Some(node) =
+            map.nodes.keys().find(|&&it| map.address_of(instance, it).is_none())
+        {
+            Err(format!("on {node} the port would not be from 1 to 65535; take another"))
+        } else if map.instances().count() >= INSTANCES_MAX {
+            Err(format!("a cluster may have {INSTANCES_MAX} instances; drop one first"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Makes a shard whose log begins at `start`, and opens it once `fill` has succeeded.
+    pub(crate) async fn make_instance<F: Future<Output = Result<(), AdminError>>>(
+        &self,
+        instance: &Instance,
+        start: Position,
+        fill: impl FnOnce(LogId) -> F,
+    ) -> Result<LogId, AdminError> {
+        let shard = self.record_preparing(instance, start).await?;
+        let opening = async {
+            self.displace_rivals(shard, instance).await?;
+            fill(shard).await?;
+            self.switch_unused_shards(&[shard]).await?;
+            self.end_preparing(shard, Stage::Open).await
+        };
+        let failure = tokio::select! {
+            biased;
+            () = self.until_map(|map| map.dropped_shards.contains(&shard)) => None,
+            opened = opening => match opened {
+                Ok(Stage::Open) => return Ok(shard),
+                other => other.err(),
+            },
+        };
+        match (self.end_preparing(shard, Stage::Dropped).await, failure) {
+            (Ok(Stage::Open), _) => Ok(shard),
+            (_, Some(why)) => Err(why),
+            (_, None) => Err(AdminError::Invalid(format!(
+                "{:?} was dropped meanwhile, or another command took its name or its port",
+                instance.name
+            ))),
+        }
+    }
+
+    async fn record_preparing(
+        &self,
+        instance: &Instance,
+        start: Position,
+    ) -> Result<LogId, AdminError> {
+        let unfit = self.nodes_unfit_for_new_shards().await;
+        loop {
+            let loglet = self.map().first_loglets(1, |node| unfit.contains(&node)).pop();
+            let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
+            let purpose = Purpose::Instance(instance.clone());
+            let record = self.map().first_record(purpose, &loglet.servers);
+            let record = ShardRecord { stage: Stage::Preparing, ..record };
+            let shard = self.claim_log(Chain::starting_at(start, loglet, self.new_salt())).await?;
+            // Whoever makes a table's shard may take a chain that has no record yet.
+            let claim = |taken: Option<ShardRecord>| taken.is_none().then(|| record.clone());
+            if self.update(Key::Shard(shard), claim).await.map_err(unavailable)? {
+                return Ok(shard);
+            }
+        }
+    }
+
+    /// Among those that are preparing, the highest ID wins. So a repeat replaces what was cut short.
+    async fn displace_rivals(&self, own: LogId, instance: &Instance) -> Result<(), AdminError> {
+        self.refresh_map().await.map_err(unavailable)?;
+        let rivals = self.map().rivals_of(instance);
+        for (shard, rival, _) in rivals {
+            if shard > own
+                || shard < own && self.end_preparing(shard, Stage::Dropped).await?.is_open()
+            {
+                return Err(AdminError::Invalid(conflict(instance, &rival)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a shard on to `stage` if it is still preparing. Returns the stage that it is in then.
+    async fn end_preparing(&self, shard: LogId, stage: Stage) -> Result<Stage, AdminError> {
+        let mut found = Stage::Dropped;
+        let change = |record: Option<ShardRecord>| {
+            let record = record?;
+            found = record.stage;
+            (found == Stage::Preparing).then_some(ShardRecord { stage, ..record })
+        };
+        let is_changed = self.update(Key::Shard(shard), change).await.map_err(unavailable)?;
+        Ok(if is_changed { stage } else { found })
+    }
+
+    pub(crate) async fn announce_instance(
+        &self,
+        shard: LogId,
+        instance: &Instance,
+    ) -> Result<InstanceChange, AdminError> {
+        let dropped = || unavailable(format!("{:?} was made, and dropped at once", instance.name));
+        let instance = describe(&self.map(), shard, instance).ok_or_else(dropped)?;
+        Ok(InstanceChange { instance, unconfirmed: self.confirm_stage(shard, Stage::Open).await })
+    }
+}
+
+fn conflict(wanted: &Instance, rival: &Instance) -> String {
+    match wanted.name == rival.name {
+        true => name_is_taken(&rival.name),
+        false => format!("the instance {:?} uses that port; take another", rival.name),
+    }
+}
+
+fn name_is_taken(name: &str) -> String {
+    format!("there is already an instance {name:?}; take another name")
+}

@@ -1,0 +1,145 @@
+//! Keeps a gateway and a port for each open instance, and a frontend for each that has a replica here.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_access::Entrance;
+use stratum_host::{Host, Instant, Listener, Task};
+use stratum_serving::{Gateway, Served};
+use stratum_stack::{Database, Handle, Replica};
+use stratum_types::{LogId, Principal};
+use tokio::sync::watch;
+
+use crate::{Instance, Node};
+
+const WARNING_PAUSE: Duration = Duration::from_secs(10);
+
+/// The protocol of a database that is not sharded, for [`Node::serve_instances`].
+pub trait InstanceFrontend: Send + Sync + 'static {
+    type Database: Database;
+
+    /// Puts the protocol's quotas and needs on a listener.
+    fn entrance(&self, listener: Box<dyn Listener>) -> Entrance;
+
+    /// Serves one instance from this node's replica, until it is dropped. `served` reaches only that
+    /// instance, and the entrance's permits go by the grants on it.
+    fn serve(
+        &self,
+        instance: &Instance,
+        served: Served<Self::Database>,
+        replica: Handle<Self::Database>,
+        entrance: Entrance,
+    ) -> impl Future<Output = ()> + Send;
+}
+
+/// All instances of one database on this node.
+struct Instances<F: InstanceFrontend> {
+    node: Node,
+    /// For clients' work.
+    host: Host,
+    frontend: F,
+    /// By name.
+    gateways: watch::Sender<BTreeMap<String, Gateway<F::Database>>>,
+    quiet_until: Mutex<Instant>,
+}
+
+impl Node {
+    /// Takes the clients of every instance of a database, whether or not it has a replica here. Each
+    /// named one has its own port. At `address` are the default, and any that a caller names over TLS.
+    ///
+    /// That port opens once this node has heard of its cluster. It fails only if it cannot.
+    pub async fn serve_instances<F: InstanceFrontend>(
+        &self,
+        address: &str,
+        frontend: F,
+    ) -> io::Result<Infallible> {
+        self.ports().add_database(F::Database::NAME);
+        let (node, host, (gateways, quiet_until)) =
+            (self.clone(), self.host().for_clients(), Default::default());
+        let instances = Arc::new(Instances { node, host, frontend, gateways, quiet_until });
+        let (host, mut gateways) = (instances.host.clone(), instances.gateways.subscribe());
+        let _following = host.spawn(instances.clone().follow_map());
+        let _ = gateways.wait_for(|all| all.contains_key(Instance::DEFAULT)).await;
+        let port = host.network().listen_for_logins(address).await?;
+        Ok(Gateway::serve_port(&host, port, move |caller| instances.gateway_for(caller)).await)
+    }
+}
+
+impl<F: InstanceFrontend> Instances<F> {
+    async fn follow_map(self: Arc<Self>) {
+        let (mut changes, mut running) = (self.node.map_changes(), BTreeMap::new());
+        loop {
+            let open = self.node.own_map().map(|map| map.open_instances_of(F::Database::NAME));
+            let open = open.unwrap_or_default();
+            running.retain(|shard, _| open.contains_key(shard));
+            let gateways = open.into_iter().map(|(shard, instance)| {
+                let name = instance.name.clone();
+                let (gateway, _) =
+                    running.entry(shard).or_insert_with(|| self.start(shard, instance));
+                (name, gateway.clone())
+            });
+            self.gateways.send_replace(gateways.collect());
+            let _ = changes.changed().await;
+        }
+    }
+
+    fn start(
+        self: &Arc<Self>,
+        shard: LogId,
+        instance: Instance,
+    ) -> (Gateway<F::Database>, Vec<Task>) {
+        let served = self.node.serve(&self.host, None).on_shard(shard);
+        let (gateway, relaying) =
+            Gateway::start(served.clone(), shard, |listener| self.entrance(&instance, listener));
+        let serving = self.clone().serve_replicas(shard, instance.clone(), served, gateway.clone());
+        let mut tasks = vec![relaying, self.host.spawn(serving)];
+        if !instance.is_default() {
+            let (this, gateway) = (self.clone(), gateway.clone());
+            tasks.push(self.host.spawn(async move {
+                let (_open, port) = this.node.open_port(shard, &instance).await;
+                match Gateway::serve_port(&this.host, port, move |_| Some(gateway.clone())).await {}
+            }));
+        }
+        (gateway, tasks)
+    }
+
+    async fn serve_replicas(
+        self: Arc<Self>,
+        shard: LogId,
+        instance: Instance,
+        served: Served<F::Database>,
+        gateway: Gateway<F::Database>,
+    ) {
+        let serve = |replica: Replica| {
+            let replica = replica.database().expect("every stack has the database");
+            let entrance = self.entrance(&instance, gateway.listener(&replica));
+            self.frontend.serve(&instance, served.clone(), replica, entrance)
+        };
+        self.node.while_replica_in(|| Some(shard), serve).await;
+    }
+
+    fn entrance(&self, instance: &Instance, listener: Box<dyn Listener>) -> Entrance {
+        let mut entrance = self.frontend.entrance(listener);
+        entrance.instance = (!instance.is_default()).then(|| instance.qualified_name().into());
+        entrance
+    }
+
+    /// A caller who names an unknown instance must not be given the default's data.
+    fn gateway_for(&self, caller: &Principal) -> Option<Gateway<F::Database>> {
+        let name = caller.instance().unwrap_or(Instance::DEFAULT);
+        let gateway = self.gateways.borrow().get(name).cloned();
+        if gateway.is_none() {
+            let (now, mut quiet_until) = (self.host.now(), self.quiet_until.lock());
+            if now >= *quiet_until {
+                *quiet_until = now + WARNING_PAUSE;
+                let database = F::Database::NAME;
+                tracing::warn!("refused {caller}, since {database} has no instance {name:?}");
+            }
+        }
+        gateway
+    }
+}

@@ -1,0 +1,155 @@
+//! Passes a connection's bytes to and from a frontend on another node, through a tunnel.
+//!
+//! TLS ends at the relaying node, which therefore sees to revoked certificates. The frontend is told who
+//! the client is, and applies its rights, quotas and budgets as for any other connection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use stratum_access::{Account, Admission, Entrance, Permit};
+use stratum_host::Connection;
+use stratum_net::{Message, Peers, TUNNELS_MAX, Tunnel, TunnelHandler};
+use stratum_stack::{Database, Handle};
+use stratum_types::{NodeId, Principal};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::{Arrival, Arrivals, Shared};
+
+/// A frontend's first byte in a tunnel.
+const ACCEPTED: u8 = 1;
+/// A relay lasts as long as its connection, so a replica that is just starting here is worth a wait.
+const START_WAIT: Duration = Duration::from_millis(300);
+const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
+/// A buffer starts small, since most connections are idle, and grows while reads fill it.
+const BUFFER_BYTES_MIN: usize = 2 << 10;
+const BUFFER_BYTES_MAX: usize = 64 << 10;
+/// What an idle tunnel with TLS takes, with both buffers.
+const TUNNEL_BYTES: usize = 16 << 10;
+
+/// Opens a tunnel.
+#[derive(Serialize, Deserialize)]
+pub(super) struct RelayedClient {
+    principal: Principal,
+    address: String,
+}
+
+impl Message for RelayedClient {
+    const NAME: &'static str = "serving.relayed_client";
+}
+
+/// Gives a frontend the connections that other nodes relay, while its replica can serve them.
+pub(super) fn take_tunnels<D: Database>(
+    peers: &Peers,
+    replica: Handle<D>,
+    frontend: Arrivals,
+) -> TunnelHandler {
+    peers.on_tunnel(move |RelayedClient { principal, address }, mut stream| {
+        if replica.read_stale().is_ok() && !replica.replica().is_leaving() {
+            let accepting =
+                async move { stream.write_u8(ACCEPTED).await.map(|()| (stream, principal)) };
+            let _ =
+                frontend.send(Arrival { handshake: Box::pin(accepting), address, ration: None });
+        }
+    })
+}
+
+impl<D: Database> Shared<D> {
+    pub(super) async fn keep_relaying(self: Arc<Self>, mut entrance: Entrance) {
+        entrance.capacity = Some(TUNNELS_MAX);
+        let _checking = self.host().spawn(self.clone().keep_checking_upstreams());
+        let mut connections = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = connections.next() => {}
+                Ok((admission, address)) = entrance.accept() => {
+                    connections.push(self.host().run(self.clone().relay(admission, address)));
+                }
+            }
+        }
+    }
+
+    async fn relay(self: Arc<Self>, admission: Admission, address: String) {
+        let Ok((stream, permit)) = admission.await else { return };
+        let client = RelayedClient { principal: permit.principal().clone(), address };
+        if !self.is_about_to_serve().await
+            && let Some((mut tunnel, mut in_use)) = Box::pin(self.reach_any(&client)).await
+        {
+            self.host().mark("serving.relayed");
+            let help = "Connections that this node passes on to a node with a replica";
+            let open = self.host().metrics().gauge("relayed_connections", help);
+            open.inc();
+            let _counted = stratum_host::Task::stopped_by(move || _ = open.dec());
+            let _charge = permit.lasting_account().hold(TUNNEL_BYTES);
+            let copying = copy_both_ways(stream, &mut tunnel.stream, &permit);
+            tokio::select! {
+                biased;
+                _ = in_use.changed() => {}
+                () = stratum_frontend::until_evicted(self.host(), &permit) => {}
+                () = permit.until_narrowed() => {}
+                () = permit.account().schedule(self.host(), copying) => {}
+            }
+        } else if let Some(frontend) = self.frontend() {
+            // Even one that cannot serve tells health checks so in their own protocol.
+            let _ = frontend.send(Arrival::new(stream, client.principal, client.address, None));
+        }
+    }
+
+    async fn is_about_to_serve(&self) -> bool {
+        let starting = async {
+            while self.serving_frontend().is_none() {
+                self.host().sleep(START_CHECK_INTERVAL).await;
+            }
+        };
+        self.served.shared.directory.hosts(self.shard).writers.contains(&self.peers.me())
+            && self.host().timeout(START_WAIT, starting).await.is_ok()
+    }
+
+    /// Succeeds once the frontend on `node` has taken the connection.
+    pub(super) async fn reach(&self, node: NodeId, client: &RelayedClient) -> io::Result<Tunnel> {
+        let mut tunnel = self.peers.open_tunnel(node, client).await?;
+        tunnel.stream.read_u8().await.map(|_accepted| tunnel)
+    }
+}
+
+/// Ends when the frontend closes, or either side fails. A client that has only stopped writing still
+/// gets its answers.
+async fn copy_both_ways(
+    client: Box<dyn Connection>,
+    frontend: &mut Box<dyn Connection>,
+    permit: &Permit,
+) {
+    let (from_client, to_client) = tokio::io::split(client);
+    let (from_frontend, to_frontend) = tokio::io::split(frontend);
+    tokio::select! {
+        biased;
+        _ = copy(from_frontend, to_client, permit.account()) => {}
+        Err(_) = copy(from_client, to_frontend, permit.account()) => {}
+    }
+}
+
+/// Unlike `tokio::io::copy`, it yields on any executor, and its buffer is charged and shrinks again.
+async fn copy(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    account: &Account,
+) -> io::Result<()> {
+    let (mut buffer, mut growth) = (vec![0; BUFFER_BYTES_MIN], account.hold(0));
+    loop {
+        let count = from.read(&mut buffer).await?;
+        if count == 0 {
+            return to.shutdown().await;
+        }
+        to.write_all(&buffer[..count]).await?;
+        let wanted = (2 * count).next_power_of_two().clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
+        if wanted != buffer.len() {
+            buffer = vec![0; wanted];
+            growth.set(wanted - BUFFER_BYTES_MIN);
+        }
+        stratum_host::yield_now().await;
+    }
+}

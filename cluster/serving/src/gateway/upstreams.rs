@@ -1,0 +1,182 @@
+//! Which replica a node relays to, and noticing that it no longer serves.
+//!
+//! A node keeps to one replica while that works, so that nodes do not all talk to all replicas. A
+//! client has chosen this node, and cannot choose again for it. So when the replica is silent or cut
+//! off while another serves, its tunnels are closed, and the clients' next connections go elsewhere.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_net::{Handler, Message, Peers, Request, Tunnel};
+use stratum_stack::{Database, Format, Handle};
+use stratum_types::NodeId;
+use tokio::sync::{Notify, Semaphore, watch};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Shared;
+use super::relay::RelayedClient;
+use crate::PATIENCE;
+
+/// So that a storm of clients leaves room at the replica's port for its peers' own connections.
+const DIALS_AT_ONCE: usize = 32;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer than a failover.
+const CHECK_WAIT: Duration = Duration::from_millis(1500);
+/// For other replicas to show that they do better. The one in doubt meanwhile gets twice this.
+const COMPARISON_WAIT: Duration = Duration::from_millis(300);
+const COMPARED_MAX: usize = 4;
+const CHECK_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const AVOID_FOR: Duration = Duration::from_secs(30);
+
+/// Is answered once the replica has passed a read barrier.
+#[derive(Serialize, Deserialize)]
+struct CheckUpstream;
+
+impl Message for CheckUpstream {
+    const NAME: &'static str = "serving.check_upstream";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for CheckUpstream {
+    type Reply = bool;
+}
+
+pub(super) struct Upstreams {
+    /// Each tunnel has a receiver, and closes when the sender is dropped.
+    in_use: Mutex<BTreeMap<NodeId, watch::Sender<()>>>,
+    opened: Notify,
+    /// These are tried last until then.
+    avoided: Mutex<BTreeMap<NodeId, Instant>>,
+    dials: Semaphore,
+}
+
+impl Default for Upstreams {
+    fn default() -> Self {
+        let (in_use, opened, avoided) = Default::default();
+        Self { in_use, opened, avoided, dials: Semaphore::new(DIALS_AT_ONCE) }
+    }
+}
+
+pub(super) fn answer_checks<D: Database>(peers: &Peers, replica: Handle<D>) -> Handler {
+    peers.serve(move |_, CheckUpstream, responder| {
+        let same = replica.clone();
+        let checking = async move {
+            let read = same.host().timeout(CHECK_WAIT, same.read()).await;
+            responder.reply(&matches!(read, Ok(Ok(_))));
+        };
+        replica.host().spawn(checking).detach();
+    })
+}
+
+impl<D: Database> Shared<D> {
+    /// A tunnel to the first replica that takes it. It must be closed once the receiver is.
+    pub(super) async fn reach_any(
+        &self,
+        client: &RelayedClient,
+    ) -> Option<(Tunnel, watch::Receiver<()>)> {
+        if self.served.common_format() < Format::Third {
+            return None;
+        }
+        let upstreams = &self.upstreams;
+        let reaching = async {
+            let _turn = upstreams.dials.acquire().await;
+            for node in self.replicas_in_order() {
+                let reached = tokio::select! {
+                    biased;
+                    () = self.until_down(node) => Err(ErrorKind::TimedOut.into()),
+                    reached = self.reach(node, client) => reached,
+                };
+                match reached {
+                    Ok(tunnel) => {
+                        let in_use = upstreams.in_use.lock().entry(node).or_default().subscribe();
+                        upstreams.opened.notify_one();
+                        return Some((tunnel, in_use));
+                    }
+                    Err(error) if error.kind() == ErrorKind::QuotaExceeded => break,
+                    Err(_) => self.avoid(node),
+                }
+            }
+            None
+        };
+        self.host().timeout(PATIENCE, reaching).await.ok()?
+    }
+
+    /// Nodes are dealt out evenly to the replicas. Their further choices differ, so that the clients
+    /// of a replica that fails are spread over the rest.
+    fn replicas_in_order(&self) -> Vec<NodeId> {
+        let (me, now) = (self.peers.me(), self.host().now());
+        let mut nodes = self.served.shared.directory.hosts(self.shard).writers;
+        nodes.retain(|&node| node != me);
+        nodes.sort();
+        let dealt = nodes.get(me.0 as usize % nodes.len().max(1)).copied();
+        let mut avoided = self.upstreams.avoided.lock();
+        avoided.retain(|_, until| now < *until);
+        nodes.sort_by_cached_key(|&node| {
+            let drawn = xxh3_64_with_seed(&node.0.to_le_bytes(), me.0.into());
+            (avoided.get(&node).copied(), Some(node) != dealt, drawn)
+        });
+        nodes
+    }
+
+    fn avoid(&self, node: NodeId) {
+        self.upstreams.avoided.lock().insert(node, self.host().now() + AVOID_FOR);
+    }
+
+    /// What was known of the node may be old, so a dial gets a moment in any case. Most end within
+    /// that, and cost no pings.
+    async fn until_down(&self, node: NodeId) {
+        loop {
+            self.host().sleep(CHECK_RETRY_PAUSE).await;
+            if self.peers.health(node).is_down() {
+                return;
+            }
+        }
+    }
+
+    pub(super) async fn keep_checking_upstreams(self: Arc<Self>) {
+        loop {
+            let nodes = {
+                let mut in_use = self.upstreams.in_use.lock();
+                in_use.retain(|_, tunnels| !tunnels.is_closed());
+                Vec::from_iter(in_use.keys().copied())
+            };
+            if nodes.is_empty() {
+                self.upstreams.opened.notified().await;
+            } else {
+                join_all(nodes.into_iter().map(|node| self.check(node))).await;
+                self.host().sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    /// If no other replica serves either, the shard is down or overloaded, and moving would not help.
+    async fn check(&self, node: NodeId) {
+        if self.serves_within(CHECK_WAIT, node).await {
+            return;
+        }
+        let others = self.replicas_in_order().into_iter().filter(|&other| other != node);
+        let others = others.take(COMPARED_MAX).map(|it| self.serves_within(COMPARISON_WAIT, it));
+        let (serves, others) =
+            join(self.serves_within(2 * COMPARISON_WAIT, node), join_all(others)).await;
+        if !serves && others.contains(&true) {
+            self.host().mark("serving.upstream_abandoned");
+            self.avoid(node);
+            self.upstreams.in_use.lock().remove(&node);
+        }
+    }
+
+    async fn serves_within(&self, limit: Duration, node: NodeId) -> bool {
+        let asking = async {
+            while self.peers.call_unlimited(node, &CheckUpstream).await != Ok(true) {
+                self.host().sleep(CHECK_RETRY_PAUSE).await;
+            }
+        };
+        self.host().timeout(limit, asking).await.is_ok()
+    }
+}

@@ -1,0 +1,140 @@
+//! `stratum instance`.
+
+use std::io::{IsTerminal, stderr, stdin};
+
+use anyhow::{Context, ensure};
+use stratum_cluster::backup::InstanceRestoration;
+use stratum_cluster::{Instance, InstanceChange, InstanceStatus, NewInstance};
+
+use super::backup::place::{Moment, shown};
+use super::recover::Tokens;
+use super::{confirm_drop, listed};
+use crate::admin_client::AdminClient;
+use crate::cluster_file::Target;
+use crate::node::instances::DropInstance;
+
+#[derive(clap::Args)]
+#[command(after_help = "`stratum access grant app write kv NAME` gives rights on one, and \
+`stratum backup` saves them all. See docs/instances.md.")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make an empty instance, on a shard of its own
+    Create {
+        /// namespace, for ZooKeeper's clients, or kv, for etcd's
+        database: String,
+        name: String,
+        #[command(flatten)]
+        port: Port,
+    },
+    /// Show each instance, with the addresses of its replicas
+    List {
+        /// Print the node's answer as it is, which has every node's address
+        #[arg(long)]
+        json: bool,
+    },
+    /// Make an instance from what a backup has of one, while the cluster serves
+    Restore {
+        /// Its name in the backup
+        name: String,
+        #[command(flatten)]
+        moment: Moment,
+        /// What to call it now [default: the same]
+        #[arg(long, value_name = "NAME")]
+        to: Option<String>,
+        #[command(flatten)]
+        port: Port,
+        #[command(flatten)]
+        tokens: Tokens,
+    },
+    /// Delete an instance for good, with its data and all grants on it
+    Drop {
+        name: String,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct Port {
+    /// Where the first node listens for it. Where a node's own ports are higher, this is by as much
+    #[arg(long)]
+    port: u16,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let admin = AdminClient::of(&self.target)?;
+        match self.command {
+            Command::Create { database, name, port: Port { port } } => {
+                let new = NewInstance { database, name, port };
+                print_opened(&admin.post_once("/v1/instances/create", &new)?);
+            }
+            Command::List { json: true } => {
+                println!("{}", serde_json::to_string_pretty(&list(&admin)?)?);
+            }
+            Command::List { json: false } => list(&admin)?.iter().for_each(print),
+            Command::Restore { name: saved_name, moment, to, port: Port { port }, tokens } => {
+                let source = moment.place.destination()?;
+                let time = moment.verify_in(&moment.place.read()?.of_instance(&saved_name)?)?;
+                let (name, floor) = (to.unwrap_or(saved_name.clone()), tokens.floor);
+                let restoration =
+                    InstanceRestoration { source, time, saved_name, name, port, floor };
+                let change = admin.post_once("/v1/instances/restore", &restoration)?;
+                println!("Restored to {}.", shown(time));
+                print_opened(&change);
+            }
+            Command::Drop { name, yes } => drop_instance(&admin, name, yes)?,
+        }
+        Ok(())
+    }
+}
+
+/// Those that the caller may see.
+pub(super) fn list(admin: &AdminClient) -> anyhow::Result<Vec<InstanceStatus>> {
+    admin.get("/v1/instances")
+}
+
+fn drop_instance(admin: &AdminClient, name: String, yes: bool) -> anyhow::Result<()> {
+    let mut shard = None;
+    // The node refuses to drop a default, and says so.
+    if !yes && name != Instance::DEFAULT {
+        let unknown = || format!("there is no instance {name:?}; see `stratum instance list`");
+        shard = Some(list(admin)?.iter().find(|it| it.name == name).with_context(unknown)?.shard);
+        ensure!(
+            stdin().is_terminal() && stderr().is_terminal(),
+            "dropping {name} deletes its data for good; pass --yes to go on without a terminal"
+        );
+        confirm_drop("the instance", &name, "data")?;
+    }
+    let InstanceChange { instance, unconfirmed } =
+        admin.post_once("/v1/instances/drop", &DropInstance { name, shard })?;
+    println!("The instance {} was dropped.", instance.name);
+    for (node, why) in unconfirmed {
+        eprintln!("{node} may still serve it, and keeps its data, until it hears of this: {why}");
+    }
+    Ok(())
+}
+
+fn print_opened(InstanceChange { instance, unconfirmed }: &InstanceChange) {
+    print(instance);
+    for (node, why) in unconfirmed {
+        eprintln!("{node} does not take its clients yet: {why}");
+    }
+}
+
+fn print(instance: &InstanceStatus) {
+    let InstanceStatus { name, database, shard, is_open, replicas, addresses, .. } = instance;
+    let addresses = match is_open {
+        true => listed(replicas.iter().filter_map(|it| addresses.get(it))).replace(' ', ","),
+        false => "unfinished; if its command has stopped, run that again or drop it".into(),
+    };
+    println!("{name:<16} {database:<10} {:<5} {addresses}", shard.to_string());
+}

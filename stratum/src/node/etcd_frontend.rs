@@ -1,0 +1,80 @@
+//! Serves each instance of the key-value store that has a replica on this node.
+
+use stratum_access::Entrance;
+use stratum_access::users::TokenKey;
+use stratum_cluster::{Instance, InstanceFrontend, Node};
+use stratum_host::Listener;
+use stratum_kv::Kv;
+use stratum_kv::frontend::{Auth, Frontend, Settings};
+use stratum_serving::Served;
+use stratum_stack::{Handle, Priority};
+use stratum_types::LogId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::config::{Config, Port};
+
+pub(super) struct EtcdFrontend(pub Node, pub Config);
+
+impl InstanceFrontend for EtcdFrontend {
+    type Database = Kv;
+
+    fn entrance(&self, listener: Box<dyn Listener>) -> Entrance {
+        super::frontends::entrance(&self.0, &self.1, Port::Etcd, listener)
+    }
+
+    async fn serve(
+        &self,
+        instance: &Instance,
+        served: Served<Kv>,
+        kv: Handle<Kv>,
+        mut entrance: Entrance,
+    ) {
+        let (host, settings) =
+            (served.host().clone(), self.settings(instance, kv.replica().shard()));
+        let (frontend, _open) = Frontend::open(served, kv, settings);
+        let paths =
+            frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
+        stratum_frontend::share_with_http1(host.clone(), &mut entrance, paths);
+        stratum_frontend::serve_grpc(host, entrance, frontend.routes()).await;
+    }
+}
+
+impl EtcdFrontend {
+    fn settings(&self, instance: &Instance, shard: LogId) -> Settings {
+        let Self(node, config) = self;
+        // An instance that is made anew has another history, and so must not pass for its namesake.
+        let identity = match instance.is_default() {
+            true => config.cluster.clone(),
+            false => format!("{}/{}/{shard}", config.cluster, instance.name),
+        };
+        let (auth, scheme) = (self.auth(instance), config.scheme());
+        let (own, node, instance) = (node.clone(), node.clone(), instance.clone());
+        Settings {
+            cluster_id: xxh3_64(identity.as_bytes()),
+            history: config.tuning.kv_history,
+            leases_max: config.tuning.kv_leases_max,
+            auth: Some(auth),
+            is_out_of_space: Box::new(move || {
+                own.quota(shard).and_then(|it| it.refused()) == Some(Priority::Coordination)
+            }),
+            url_of: Box::new(move |member| {
+                let mut members = node.members_of_instance(shard, &instance).into_iter();
+                members.find(|(id, _)| *id == member).map(|(_, at)| format!("{scheme}://{at}"))
+            }),
+        }
+    }
+
+    fn auth(&self, instance: &Instance) -> Auth {
+        let (gate, node) = (self.0.gate().clone(), self.0.clone());
+        gate.mark_needed();
+        let token_key = TokenKey::new(self.1.secret.0.as_bytes());
+        let mut auth = Auth { gate, token_key, change_users: None };
+        if instance.is_default() {
+            auth.change_users = Some(Box::new(move |change| {
+                let own = node.clone();
+                Box::pin(node.host().run(async move { own.change_users(change).await }))
+            }));
+        }
+        auth
+    }
+}

@@ -1,0 +1,68 @@
+//! Serves each instance of the namespace that has a replica on this node.
+
+use std::time::Duration;
+
+use stratum_access::{ConnectionMemory, Entrance};
+use stratum_cluster::{Instance, InstanceFrontend, Node};
+use stratum_host::{Gauge, Listener, real};
+use stratum_namespace::{Namespace, frontend};
+use stratum_serving::Served;
+use stratum_stack::Handle;
+
+use super::config::{Config, Port};
+
+/// How often status learns the number of connections.
+const REPORT_EVERY: Duration = Duration::from_secs(3);
+
+pub(super) struct ZooKeeperFrontend(pub Node, pub Config);
+
+impl InstanceFrontend for ZooKeeperFrontend {
+    type Database = Namespace;
+
+    fn entrance(&self, listener: Box<dyn Listener>) -> Entrance {
+        super::frontends::entrance(&self.0, &self.1, Port::ZooKeeper, listener)
+    }
+
+    async fn serve(
+        &self,
+        instance: &Instance,
+        served: Served<Namespace>,
+        namespace: Handle<Namespace>,
+        entrance: Entrance,
+    ) {
+        let (Self(node, config), shard) = (self, namespace.replica().shard());
+        let settings = frontend::Settings {
+            connections_max: config.tuning.zookeeper_connections_max(),
+            ttl_nodes_max: config.tuning.ttl_nodes_max,
+            port: node.own_port_of(instance).unwrap_or(config.port + Port::ZooKeeper as u16),
+            ..Default::default()
+        };
+        let quota = entrance.quota_of_one_client(settings.connections_max);
+        let (open, memory) =
+            (frontend::open_connections(&namespace), entrance.connection_memory.clone());
+        let reporting = async {
+            if instance.is_default() {
+                keep_reporting_room(node, open, quota, memory).await;
+            }
+        };
+        let servers = || match config.tuning.zookeeper_lists_servers {
+            true => node.members_of_instance(shard, instance),
+            false => Vec::new(),
+        };
+        let listing = frontend::keep_listing_servers(served.clone(), namespace.clone(), servers);
+        futures::join!(frontend::serve(served, namespace, entrance, settings), reporting, listing);
+    }
+}
+
+/// Tells status how many connections the ZooKeeper port has, and how many it could have beside all
+/// else that takes the node's files and memory.
+async fn keep_reporting_room(node: &Node, open: Gauge, quota: usize, memory: ConnectionMemory) {
+    loop {
+        let files_left = node.host().unblock(real::files_left).await.unwrap_or(quota);
+        let open = open.get() as usize;
+        let room = quota.min(open + files_left.min(memory.connections_left()));
+        node.frontend_health().zookeeper_connections_max = room as u64;
+        node.frontend_health().zookeeper_connections = open as u64;
+        node.host().sleep(REPORT_EVERY).await;
+    }
+}

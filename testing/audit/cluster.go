@@ -50,6 +50,7 @@ type Cluster struct {
 type Shard struct {
 	ID, Sequencer        string
 	Leaseholders, Tables []string
+	Databases            []string
 	LogServers           []string `json:"log_servers"`
 	Segment, Trimmed     int
 	Loglet, Splitting    string
@@ -101,8 +102,7 @@ func (c *Cluster) start(args ...string) error {
 	}
 	for _, node := range c.Nodes {
 		node.process, _ = os.FindProcess(node.Pid)
-		// These two are open only while it has a replica of the home shard.
-		node.ZooKeeper, node.Etcd = fmt.Sprint(node.Host, ":", c.port+2), fmt.Sprint(node.Host, ":", c.port+3)
+		node.ZooKeeper, node.Etcd = c.frontendsOn(node.Host)
 		if c.Certs != "" {
 			node.tls = c.identity(c.Certs, "root")
 		}

@@ -22,6 +22,7 @@ var (
 	seconds  = flag.Int("seconds", 35, "how long each scenario goes on starting rounds of faults")
 	parallel = flag.Int("parallel", 5, "how many clusters run at once; each wants three cores")
 	basePort = flag.Int("base-port", 15000, "each scenario takes ten ports from this one upward, and ten from 500 higher")
+	named    = flag.Bool("instances", false, "send the ZooKeeper and etcd clients to named instances, each on a shard of its own")
 	keep     = flag.Bool("keep", false, "keep the history and the nodes' logs of a scenario that passes, too")
 )
 
@@ -143,6 +144,9 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	if scenario.hasLeases {
 		must(c.Nodes[0].ask("POST", "/v1/layers/lease", map[string]bool{"on": true}, nil, time.Minute))
 	}
+	if *named {
+		c.createInstances()
+	}
 	c.planSpares(scenario.spares)
 	loading, cancelLoad := context.WithCancel(ctx)
 	defer cancelLoad()
@@ -152,6 +156,9 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	}
 	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end || number < scenario.rounds; number++ {
 		must(ctx.Err())
+		if *named {
+			c.alignInstances()
+		}
 		sleep(700) // long enough for a lease to be taken
 		scenario.round(c, number)
 		c.mend()

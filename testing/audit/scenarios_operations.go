@@ -21,7 +21,7 @@ func meanwhile(work func()) func() {
 
 // splitAny splits the home shard at first, and then any. Twelve shards are enough for one machine.
 func (c *Cluster) splitAny(through *Node) func() {
-	shards := c.shards()
+	shards := slices.DeleteFunc(c.shards(), Shard.isInstance)
 	shard := pick(shards[:min(len(shards), 4)])
 	return meanwhile(func() {
 		if len(shards) < 12 {
@@ -152,7 +152,8 @@ func (c *Cluster) planSpares(count int) {
 		number, first := len(c.all)+1, c.all[0].Host
 		id, host := fmt.Sprint("n", number), fmt.Sprint(first[:strings.LastIndex(first, ".")+1], number)
 		at := func(offset int) string { return fmt.Sprint(host, ":", c.port+offset) }
-		node := &Node{ID: id, Host: host, Data: filepath.Join(c.dir, id), HTTP: at(0), Table: at(1), ZooKeeper: at(2), Etcd: at(3)}
+		node := &Node{ID: id, Host: host, Data: filepath.Join(c.dir, id), HTTP: at(0), Table: at(1)}
+		node.ZooKeeper, node.Etcd = c.frontendsOn(host)
 		c.spares, c.all = append(c.spares, node), append(c.all, node)
 	}
 }

@@ -57,6 +57,8 @@ enum Subject {
     TroubledGrowth,
     /// As `stack`, with twenty replicas of each shard.
     Wide,
+    /// Whole nodes that relay clients, while instances are made and dropped
+    Instances,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
     /// A backup through faults and losses, and restores of what it offers.
@@ -85,6 +87,7 @@ impl Subject {
             Subject::Misreads => stratum_sim::stack::simulate_misreads,
             Subject::Growth => stratum_sim::stack::simulate_growth,
             Subject::TroubledGrowth => stratum_sim::stack::simulate_troubled_growth,
+            Subject::Instances => stratum_sim::stack::simulate_instances,
             Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Backups => stratum_sim::stack::backups::simulate_backups,
             Subject::Disasters => stratum_sim::stack::simulate_disasters,

@@ -22,6 +22,8 @@ use crate::{Instance, Purpose};
 const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
 const HEAD: &str = "map-head";
+/// So that clearing a dropped shard's objects does not hold up the next copy for long.
+const DELETES_PER_LOOK: usize = 50;
 /// How far shards' clocks may be from the one that timed a look.
 pub const MARGIN: Duration = Duration::from_millis(500);
 
@@ -246,14 +248,26 @@ impl Backups {
         vault.put(HEAD, &last).await?;
         // A copy is needed for the moments up to the next, however long none could be made.
         if let [[oldest], _, ..] = numbers[..]
-            && MapCopy::first_of(vault, &numbers[1..])
-                .await?
-                .is_some_and(|next| next.from + MARGIN + schedule.keep < before)
+            && let Some(next) = MapCopy::first_of(vault, &numbers[1..]).await?
+            && next.from + MARGIN + schedule.keep < before
         {
             // It harms no restore if this fails, and the shards' own deletes will tell of it.
-            let _ = vault.delete(&Vault::name(FOLDER, &[oldest])).await;
+            let _ = self.expire_copy(vault, oldest, &next.map).await;
         }
         Ok(true)
+    }
+
+    /// A dropped shard has no replica to delete its objects, so they go with the last copy that has it.
+    async fn expire_copy(&self, vault: &Vault, number: u64, next: &SavedMap) -> Result<(), BackupError> {
+        let copy = unless_damaged(MapCopy::read(vault, number).await)?;
+        let mut shards = copy.map_or(Vec::new(), |it| it.map.shards.into_keys().collect());
+        shards.retain(|it| !next.shards.contains_key(it) && self.node.map().dropped_shards.contains(it));
+        for shard in shards {
+            if !vault.delete_below(&shard.to_string(), DELETES_PER_LOOK).await? {
+                return Ok(());
+            }
+        }
+        vault.delete(&Vault::name(FOLDER, &[number])).await
     }
 
     /// The map as it is now, unless it is half-way through a change.

@@ -5,6 +5,8 @@
 //! the earlier, and a record that was dropped is never opened. So no two open instances share a name
 //! or a port.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stratum_log::Chain;
 use stratum_stack::Format;
@@ -17,6 +19,8 @@ use crate::{AdminError, Instance, MemberState, Node, NodeRecord, Purpose};
 
 /// Each costs every node a port, and five nodes a store.
 const INSTANCES_MAX: usize = 256;
+/// For the new shard to take its first entries.
+const START_WAIT: Duration = Duration::from_secs(60);
 /// Earlier builds cannot read the record of an instance's shard. They would leave it out of backups,
 /// repairs and recoveries.
 const FORMAT_NEEDED: Format = Format::Third;
@@ -126,7 +130,8 @@ impl Node {
         let opening = async {
             self.displace_rivals(shard, instance).await?;
             fill(shard).await?;
-            self.switch_unused_shards(&[shard]).await?;
+            let own = [shard];
+            self.retry_for(START_WAIT, || self.switch_unused_shards(&own)).await?;
             self.end_preparing(shard, Stage::Open).await
         };
         let failure = tokio::select! {

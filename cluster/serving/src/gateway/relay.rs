@@ -150,6 +150,8 @@ async fn copy(
             buffer = vec![0; wanted];
             growth.set(wanted - BUFFER_BYTES_MIN);
         }
-        stratum_host::yield_now().await;
+        if count >= BUFFER_BYTES_MIN {
+            stratum_host::yield_now().await;
+        }
     }
 }

@@ -15,7 +15,7 @@ pub trait Archive: Send + Sync {
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, String>;
 
-    /// The full names of the objects in `folder`, in any order.
+    /// The full names of the objects in `folder` and below it, in any order.
     async fn list(&self, folder: &str) -> Result<Vec<String>, String>;
 
     /// Succeeds if there is no such object.

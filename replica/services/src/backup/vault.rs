@@ -154,6 +154,15 @@ impl Vault {
         Self::name(folder, &[numbers, ending].concat())
     }
 
+    /// Deletes up to `count_max` of the objects below a folder. Returns whether that was all of them.
+    pub async fn delete_below(&self, folder: &str, count_max: usize) -> Result<bool, BackupError> {
+        let names = self.archive.list(folder).await.map_err(BackupError::Unavailable)?;
+        for name in names.iter().take(count_max) {
+            self.delete(name).await?;
+        }
+        Ok(names.len() <= count_max)
+    }
+
     pub async fn delete(&self, name: &str) -> Result<(), BackupError> {
         self.archive.delete(name).await.map_err(BackupError::Unavailable)
     }

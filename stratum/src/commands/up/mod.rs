@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use stratum_cluster::backup::{Restoration, Restored};
 use stratum_cluster::Founding;
+use stratum_cluster::backup::{Restoration, Restored};
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
 use tokio::task::{JoinHandle, spawn_blocking};

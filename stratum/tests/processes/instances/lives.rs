@@ -16,9 +16,11 @@ fn store_folder(cluster: &ScratchCluster, node: NodeId, shard: LogId) -> PathBuf
 #[test]
 fn instances_share_no_data_and_each_has_its_own_cluster_id_and_members() {
     let mut cluster = start(3, &[]);
-    let [red, blue] = [("red", PORT), ("blue", PORT + 1)].map(|(it, at)| create(&cluster, "kv", it, at));
+    let [red, blue] =
+        [("red", PORT), ("blue", PORT + 1)].map(|(it, at)| create(&cluster, "kv", it, at));
     let kafka = create(&cluster, "namespace", "kafka", PORT + 2);
-    let all = [(address(&red, 1), "red"), (address(&blue, 2), "blue"), (&endpoints(&cluster), "plain")];
+    let all =
+        [(address(&red, 1), "red"), (address(&blue, 2), "blue"), (&endpoints(&cluster), "plain")];
     for (endpoint, value) in all {
         assert_eq!(etcdctl(endpoint, "get colour"), "");
         etcdctl(endpoint, &format!("put colour {value}"));
@@ -96,9 +98,8 @@ fn a_dropped_instance_leaves_every_disk_and_its_namesake_inherits_nothing() {
     run(&cluster, "access grant app read kv red");
     let (old_header, away) = (header(address(&old, 1)), NodeId(3));
     cluster.kill(away);
-    insist(&cluster, "access list");
 
-    run(&cluster, "instance drop red --yes");
+    insist(&cluster, "instance drop red --yes");
     assert_eq!(run(&cluster, "access list"), "");
     assert!(comes_true(|| [1, 2].iter().all(|&it| TcpStream::connect(address(&old, it)).is_err())));
     let new = create(&cluster, "kv", "red", PORT);

@@ -53,7 +53,7 @@ fn instance(cluster: &ScratchCluster, name: &str) -> InstanceStatus {
 }
 
 fn create(cluster: &ScratchCluster, database: &str, name: &str, port: u16) -> InstanceStatus {
-    run(cluster, &format!("instance create {database} {name} --port {port}"));
+    insist(cluster, &format!("instance create {database} {name} --port {port}"));
     instance(cluster, name)
 }
 

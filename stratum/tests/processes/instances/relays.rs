@@ -31,7 +31,7 @@ fn a_client_with_one_address_keeps_its_lock_when_the_namespace_leaves_that_node(
     move_shard(&cluster, LogId(1), 2..=6);
     let (data, stat) = eventually(|| {
         let metrics = cluster.admin_at(node.id).get_text("/metrics")?;
-        ensure!(metrics.contains("relayed_connections 1"), "the client is not relayed yet");
+        ensure!(metrics.contains("relayed_connections{} 1"), "the client is not relayed yet");
         Ok(runtime.block_on(client.get_data("/lock"))?)
     })
     .unwrap();
@@ -74,9 +74,17 @@ fn a_named_instances_histories_watches_and_leases_hold_through_relays_under_faul
     for (is_killed, is_relay) in [(true, false), (false, false), (true, true)] {
         let_it_go_on();
         let victim = if is_relay { NodeId(7) } else { upstream(address(&red, 6)) };
-        if is_killed { cluster.kill(victim) } else { cluster.pause(victim) }
+        if is_killed {
+            cluster.kill(victim)
+        } else {
+            cluster.pause(victim)
+        }
         let_it_go_on();
-        if is_killed { cluster.restart(victim).unwrap() } else { cluster.resume(victim) }
+        if is_killed {
+            cluster.restart(victim).unwrap()
+        } else {
+            cluster.resume(victim)
+        }
         cluster.await_healthy().unwrap();
     }
     move_shard(&cluster, red.shard, 2..=6);

@@ -1,6 +1,8 @@
 //! Choosing an instance over TLS, and what a client may do there, on a node that relays it.
 
+use std::io::Read;
 use std::net::TcpStream;
+use std::time::Duration;
 
 use stratum_lab::scratch_cluster::comes_true;
 use stratum_tls::Files;
@@ -33,7 +35,8 @@ const WATCH: [&str; 2] = ["watch", r#"{"create_request":{"key":"aw=="}}"#];
 #[test]
 fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_relay() {
     let cluster = &start(6, &["--tls"]);
-    let [red, blue] = [("red", PORT), ("blue", PORT + 1)].map(|(it, at)| create(cluster, "kv", it, at));
+    let [red, blue] =
+        [("red", PORT), ("blue", PORT + 1)].map(|(it, at)| create(cluster, "kv", it, at));
     for shard in [LogId(1), red.shard, blue.shard] {
         move_shard(cluster, shard, 1..=5);
     }
@@ -42,14 +45,19 @@ fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_re
     for client in ["app", "plain", "bound --instance red", "astray --instance green"] {
         certs(cluster, &format!("client {client}"));
     }
-    for (client, grant) in [("app", "write kv red"), ("plain", "admin kv"), ("bound", "read kv red")] {
-        run(cluster, &format!("access grant {client} {grant}"));
+    for (client, grant) in
+        [("app", "write kv red"), ("plain", "admin kv"), ("bound", "read kv red")]
+    {
+        insist(cluster, &format!("access grant {client} {grant}"));
         insist(cluster, &format!("access confirm {client}"));
     }
     let shared = &**relay.etcd.as_ref().unwrap();
-    let [to_default, to_red, to_blue] = [shared, address(&red, 6), address(&blue, 6)].map(|it| (None, it));
-    let served = |client, way, call| eventually(|| attempt(curl(cluster, client, way, call))).unwrap();
-    let refusal = |client, way, call| attempt(curl(cluster, client, way, call)).unwrap_err().to_string();
+    let [to_default, to_red, to_blue] =
+        [shared, address(&red, 6), address(&blue, 6)].map(|it| (None, it));
+    let served =
+        |client, way, call| eventually(|| attempt(curl(cluster, client, way, call))).unwrap();
+    let refusal =
+        |client, way, call| attempt(curl(cluster, client, way, call)).unwrap_err().to_string();
 
     served("app", to_red, PUT);
     assert!(!served("plain", to_default, GET).contains("cmVk"));
@@ -62,15 +70,22 @@ fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_re
         ("plain", to_red, GET),
         ("bound", to_default, PUT),
     ] {
-        assert!(comes_true(|| refusal(client, way, call).contains("permission denied")), "{client} {way:?}");
+        assert!(
+            comes_true(|| refusal(client, way, call).contains("permission denied")),
+            "{client} {way:?}"
+        );
     }
     refusal("root", (Some("green.stratum-instance.test"), shared), GET);
     refusal("astray", to_default, GET);
     crate::await_in_log(cluster, relay.id, "kv has no instance \"green\"");
 
-    let revoke_grant = || drop(run(cluster, "access revoke app write kv/red"));
-    let revoke_certificate =
-        || certs(cluster, &format!("revoke {}", cluster.folder().join("certs/bound.pem").display()));
+    let revoke_grant = || {
+        let _may_be_unconfirmed = attempt(crate::stratum(cluster, &words("access revoke app write kv/red")));
+        assert_eq!(insist(cluster, "access confirm app"), "app has no rights");
+    };
+    let revoke_certificate = || {
+        certs(cluster, &format!("revoke {}", cluster.folder().join("certs/bound.pem").display()))
+    };
     for (client, revoke) in [("app", &revoke_grant as &dyn Fn()), ("bound", &revoke_certificate)] {
         let mut watch = Running::start(&mut curl(cluster, client, to_red, WATCH));
         assert!(watch.line().unwrap().contains("created"));
@@ -85,14 +100,17 @@ fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_re
 fn relayed_connections_count_against_their_clients_quota_at_the_replica() {
     let cluster = start(6, &["--tune", "one_client_connections=16"]);
     move_shard(&cluster, LogId(1), 1..=5);
-    let port_of = |node| cluster.node(node).etcd.as_ref().unwrap();
-    let metrics = |node| cluster.admin_at(node).get_text("/metrics").unwrap_or_default();
-    let relay = NodeId(6);
-    let replica = NodeId(header(port_of(relay))["member_id"].as_u64().unwrap() as u32);
-    let ten_to = |node| [(); 10].map(|()| TcpStream::connect(port_of(node)).unwrap());
-    let _relayed = ten_to(relay);
-    assert!(comes_true(|| metrics(relay).contains("relayed_connections 10")));
-    assert!(!metrics(replica).contains("connections_refused"));
-    let _direct = ten_to(replica);
-    crate::await_in_log(&cluster, replica, "127.0.0.1 more than 16 connections");
+    let connect = |node| TcpStream::connect(cluster.node(NodeId(node)).etcd.as_ref().unwrap()).unwrap();
+    let _as_many_as_allowed = [1, 2, 3, 4, 5].map(|node| [node; 16].map(connect));
+    let has_refused = |node| {
+        let log = std::fs::read_to_string(cluster.log_path(NodeId(node))).unwrap();
+        log.contains("127.0.0.1 more than 16 connections")
+    };
+    assert!(!(1..=5).any(has_refused));
+    assert!(comes_true(|| {
+        let mut relayed = connect(6);
+        relayed.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+        let _until_closed = relayed.read(&mut [0]);
+        (1..=5).any(has_refused)
+    }));
 }

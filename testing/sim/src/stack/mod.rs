@@ -26,6 +26,7 @@
 //! slow_starts  `resume` beside a node that is still starting, in runs of its own
 //! salts      when segments begin to have salts, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
+//! instances  operators who make and drop instances, beside clients that are relayed, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
 //! moves      tests of a shard that moves while a replica fetches a snapshot
 //! fan_out    tests of listings, settings and drops over all shards, with a small database of their own
@@ -42,6 +43,7 @@ mod fan_out;
 mod growth;
 mod history;
 mod inspector;
+mod instances;
 pub mod kit;
 mod kv;
 #[cfg(test)]
@@ -175,6 +177,17 @@ pub fn simulate_upkeep(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {
         let system = StackSystem::draw_with_upkeep(sim);
         if sim.chance(0.4) { system.with_splits() } else { system }
+    })
+}
+
+/// As [`simulate_upkeep`], while every node takes ZooKeeper clients, and instances come and go.
+pub fn simulate_instances(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem::draw_with_upkeep(sim);
+        let stage = &system.stage;
+        let workloads =
+            vec![TableStore::new(stage), ZooKeeperClients::on_every_node(stage), Instances::new(stage) as _];
+        StackSystem { workloads, ..system }
     })
 }
 

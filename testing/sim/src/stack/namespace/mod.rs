@@ -14,13 +14,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stratum_cluster::{Node, Purpose};
-use stratum_host::Task;
+use stratum_access::Entrance;
+use stratum_cluster::{Instance, InstanceFrontend, Node, Purpose};
+use stratum_host::{Listener, Task};
 use stratum_namespace::protocol::opcode::{CLOSE_SESSION, GET_CHILDREN};
 use stratum_namespace::testing::calls::{self, PERSISTENT, call, create, exists};
 use stratum_namespace::testing::client::{Answer, Client, Session};
 use stratum_namespace::{Namespace, frontend};
-use stratum_stack::{Replica, Stack};
+use stratum_serving::Served;
+use stratum_stack::{Handle, Replica, Stack};
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
@@ -47,6 +49,22 @@ pub struct ZooKeeperClients {
     presence: Mutex<BTreeMap<i64, bool>>,
     /// Has every visitor read a register on the heels of a write, when a stale answer is likeliest.
     just_written: watch::Sender<Key>,
+    /// Whether the nodes without a replica take clients too.
+    is_relayed: bool,
+}
+
+struct AnyInstance;
+
+impl InstanceFrontend for AnyInstance {
+    type Database = Namespace;
+
+    fn entrance(&self, listener: Box<dyn Listener>) -> Entrance {
+        listener.into()
+    }
+
+    async fn serve(&self, _: &Instance, served: Served<Namespace>, replica: Handle<Namespace>, entrance: Entrance) {
+        frontend::serve(served, replica, entrance, Default::default()).await;
+    }
 }
 
 fn frontend_address(node: NodeId) -> String {
@@ -55,9 +73,17 @@ fn frontend_address(node: NodeId) -> String {
 
 impl ZooKeeperClients {
     pub fn new(stage: &Stage) -> Arc<Self> {
+        Self::on(stage, false)
+    }
+
+    pub fn on_every_node(stage: &Stage) -> Arc<Self> {
+        Self::on(stage, true)
+    }
+
+    fn on(stage: &Stage, is_relayed: bool) -> Arc<Self> {
         let history = History::new(&stage.sim, "the namespace".into());
         let (lock, watches, presence, just_written) = Default::default();
-        Arc::new(Self { stage: stage.clone(), history, lock, watches, presence, just_written })
+        Arc::new(Self { stage: stage.clone(), history, lock, watches, presence, just_written, is_relayed })
     }
 
     fn some_replica(&self) -> Result<NodeId, String> {
@@ -128,6 +154,12 @@ impl Workload for ZooKeeperClients {
 
     fn open_frontend(&self, node: &Node) -> Option<Task> {
         let (host, node) = (node.host().clone(), node.clone());
+        if self.is_relayed {
+            return Some(host.spawn(async move {
+                let Err(why) = node.serve_instances(&frontend_address(node.id()), AnyInstance).await;
+                panic!("the port is not free: {why}");
+            }));
+        }
         let served = node.serve(&host, None);
         let serve = move |replica: Replica| {
             let served = served.clone();

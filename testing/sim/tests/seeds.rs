@@ -179,6 +179,14 @@ fn a_node_that_makes_no_progress_gives_up_its_leads_and_heals_by_itself() {
 }
 
 #[test]
+fn relayed_clients_keep_every_promise_while_instances_come_and_go() {
+    let report = run(stratum_sim::stack::simulate_instances, 24);
+    assert_reached(&report, "serving", "relayed upstream_abandoned");
+    assert_reached(&report, "instances", "made");
+    assert_reached(&report, "cluster", "dropped_store_deleted");
+}
+
+#[test]
 fn shards_of_twenty_replicas_keep_every_promise() {
     let report = run(stratum_sim::stack::simulate_wide, 8);
     assert_reached(&report, "wide", "caught_up");

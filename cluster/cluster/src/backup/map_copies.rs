@@ -258,10 +258,17 @@ impl Backups {
     }
 
     /// A dropped shard has no replica to delete its objects, so they go with the last copy that has it.
-    async fn expire_copy(&self, vault: &Vault, number: u64, next: &SavedMap) -> Result<(), BackupError> {
+    async fn expire_copy(
+        &self,
+        vault: &Vault,
+        number: u64,
+        next: &SavedMap,
+    ) -> Result<(), BackupError> {
         let copy = unless_damaged(MapCopy::read(vault, number).await)?;
         let mut shards = copy.map_or(Vec::new(), |it| it.map.shards.into_keys().collect());
-        shards.retain(|it| !next.shards.contains_key(it) && self.node.map().dropped_shards.contains(it));
+        shards.retain(|it| {
+            !next.shards.contains_key(it) && self.node.map().dropped_shards.contains(it)
+        });
         for shard in shards {
             if !vault.delete_below(&shard.to_string(), DELETES_PER_LOOK).await? {
                 return Ok(());

@@ -53,8 +53,8 @@ fn an_instance_is_restored_beside_itself_or_after_its_drop_or_with_its_cluster()
 #[test]
 fn an_instance_that_loses_its_majority_stops_no_other_and_is_recovered_with_the_meta_store() {
     let mut cluster = start(8, &[]);
-    let [west, east, dropped] =
-        [("west", 0), ("east", 1), ("dropped", 2)].map(|(it, at)| create(&cluster, "kv", it, PORT + at));
+    let [west, east, dropped] = [("west", 0), ("east", 1), ("dropped", 2)]
+        .map(|(it, at)| create(&cluster, "kv", it, PORT + at));
     move_shard(&cluster, west.shard, 1..=5);
     move_shard(&cluster, east.shard, 4..=8);
     etcdctl(address(&east, 1), "put colour blue");
@@ -81,7 +81,10 @@ fn a_dropped_instance_leaves_the_backup_once_no_moment_that_is_kept_has_it() {
     let (cluster, archive) = (start(1, &[]), tempfile::tempdir().unwrap());
     let place = archive.path().display();
     let red = create(&cluster, "kv", "red", PORT);
-    run(&cluster, &format!("backup start {place} --ship-every 200ms --snapshot-every 1s --keep 2s"));
+    run(
+        &cluster,
+        &format!("backup start {place} --ship-every 200ms --snapshot-every 1s --keep 2s"),
+    );
     etcdctl(address(&red, 1), "put colour red");
     let files = || {
         let mut find = Command::new("find");

@@ -80,7 +80,8 @@ fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_re
     crate::await_in_log(cluster, relay.id, "kv has no instance \"green\"");
 
     let revoke_grant = || {
-        let _may_be_unconfirmed = attempt(crate::stratum(cluster, &words("access revoke app write kv/red")));
+        let _may_be_unconfirmed =
+            attempt(crate::stratum(cluster, &words("access revoke app write kv/red")));
         assert_eq!(insist(cluster, "access confirm app"), "app has no rights");
     };
     let revoke_certificate = || {
@@ -100,7 +101,8 @@ fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_re
 fn relayed_connections_count_against_their_clients_quota_at_the_replica() {
     let cluster = start(6, &["--tune", "one_client_connections=16"]);
     move_shard(&cluster, LogId(1), 1..=5);
-    let connect = |node| TcpStream::connect(cluster.node(NodeId(node)).etcd.as_ref().unwrap()).unwrap();
+    let connect =
+        |node| TcpStream::connect(cluster.node(NodeId(node)).etcd.as_ref().unwrap()).unwrap();
     let _as_many_as_allowed = [1, 2, 3, 4, 5].map(|node| [node; 16].map(connect));
     let has_refused = |node| {
         let log = std::fs::read_to_string(cluster.log_path(NodeId(node))).unwrap();

@@ -70,7 +70,8 @@ impl Instances {
 
     fn check_node(&self, id: NodeId) -> Result<(), String> {
         let node = self.stage.node(id).ok_or(format!("{id} is down"))?;
-        let open = node.instances(|it| it.name != Instance::DEFAULT).into_iter().filter(|it| it.is_open);
+        let open =
+            node.instances(|it| it.name != Instance::DEFAULT).into_iter().filter(|it| it.is_open);
         let open = BTreeSet::from_iter(open.map(|it| it.shard));
         let is_left = |shard: &&LogId| open.contains(shard) || node.log(**shard).is_some();
         if let Some(shard) = self.kept.lock().keys().find(|it| !open.contains(it)) {

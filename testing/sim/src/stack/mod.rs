@@ -93,6 +93,7 @@ pub use self::disasters::late_sequencer::a_sequencer_that_wakes_during_a_recover
 pub use self::disasters::simulate_disasters;
 pub use self::growth::{simulate_growth, simulate_troubled_growth};
 use self::inspector::Digests;
+use self::instances::Instances;
 use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
@@ -185,8 +186,11 @@ pub fn simulate_instances(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {
         let system = StackSystem::draw_with_upkeep(sim);
         let stage = &system.stage;
-        let workloads =
-            vec![TableStore::new(stage), ZooKeeperClients::on_every_node(stage), Instances::new(stage) as _];
+        let workloads = vec![
+            TableStore::new(stage),
+            ZooKeeperClients::on_every_node(stage),
+            Instances::new(stage) as _,
+        ];
         StackSystem { workloads, ..system }
     })
 }

@@ -62,7 +62,13 @@ impl InstanceFrontend for AnyInstance {
         listener.into()
     }
 
-    async fn serve(&self, _: &Instance, served: Served<Namespace>, replica: Handle<Namespace>, entrance: Entrance) {
+    async fn serve(
+        &self,
+        _: &Instance,
+        served: Served<Namespace>,
+        replica: Handle<Namespace>,
+        entrance: Entrance,
+    ) {
         frontend::serve(served, replica, entrance, Default::default()).await;
     }
 }
@@ -83,7 +89,15 @@ impl ZooKeeperClients {
     fn on(stage: &Stage, is_relayed: bool) -> Arc<Self> {
         let history = History::new(&stage.sim, "the namespace".into());
         let (lock, watches, presence, just_written) = Default::default();
-        Arc::new(Self { stage: stage.clone(), history, lock, watches, presence, just_written, is_relayed })
+        Arc::new(Self {
+            stage: stage.clone(),
+            history,
+            lock,
+            watches,
+            presence,
+            just_written,
+            is_relayed,
+        })
     }
 
     fn some_replica(&self) -> Result<NodeId, String> {
@@ -156,7 +170,8 @@ impl Workload for ZooKeeperClients {
         let (host, node) = (node.host().clone(), node.clone());
         if self.is_relayed {
             return Some(host.spawn(async move {
-                let Err(why) = node.serve_instances(&frontend_address(node.id()), AnyInstance).await;
+                let Err(why) =
+                    node.serve_instances(&frontend_address(node.id()), AnyInstance).await;
                 panic!("the port is not free: {why}");
             }));
         }

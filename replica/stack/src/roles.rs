@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_host::Instant;
-use stratum_types::Position;
+use stratum_types::{Position, wire};
 
 use crate::{Fault, Layer, LayerTxn, View};
 
@@ -25,6 +25,7 @@ pub struct Roles<'a, T> {
 /// Bottom up, each with the index of its level.
 type List<F> = Vec<(usize, Box<F>)>;
 type Write = dyn Fn(&mut LayerTxn) -> Result<(), Fault> + Send + Sync;
+type Lengths = dyn Fn(&[u8]) -> Option<Vec<usize>> + Send + Sync;
 type Start<T> = dyn Fn() -> BoxFuture<'static, T> + Send + Sync;
 
 /// The roles of all of a stack's layers and services.
@@ -35,12 +36,14 @@ pub(crate) struct Hooks {
     pub run: List<Start<()>>,
     pub take_asks: List<Write>,
     pub on_fork: List<Write>,
+    pub lengths: List<Lengths>,
     pub played: List<dyn Fn(&View) + Send + Sync>,
     pub hold: List<dyn Fn(Position) -> Option<Instant> + Send + Sync>,
     pub is_current: List<dyn Fn() -> bool + Send + Sync>,
     pub barrier: List<Start<Option<Position>>>,
     pub check_ready: List<dyn Fn() -> Result<(), String> + Send + Sync>,
     pub examine: List<Start<Result<(), String>>>,
+    pub examine_writes: List<Start<Result<(), String>>>,
 }
 
 /// For layers and services. None of these can change what an entry does.
@@ -117,6 +120,14 @@ impl<L: Layer> Roles<'_, L> {
         self
     }
 
+    /// Puts several entries end to end behind its header, which gives their `lengths`. The stack can
+    /// then [look ahead](crate::Database::look_ahead) at each.
+    pub fn joins_entries(&mut self, lengths: fn(L::Header) -> Vec<usize>) -> &mut Self {
+        let read = move |entry: &[u8]| Some(lengths(wire::decode_prefix(entry).ok()?.0));
+        self.hooks.lengths.push((self.level, Box::new(read)));
+        self
+    }
+
     /// Makes its keyspace fit for a child shard, which starts as a copy of this one. The writes go
     /// only to the copy. Without this role, both halves of a split have all of the layer's keys.
     pub fn on_fork(&mut self, adapt: fn(&L, &mut LayerTxn) -> Result<(), Fault>) -> &mut Self {
@@ -154,6 +165,16 @@ impl<L: Layer> Roles<'_, L> {
         examine: fn(Arc<L>) -> F,
     ) -> &mut Self {
         self.hooks.examine.push((self.level, self.starter(examine)));
+        self
+    }
+
+    /// Like [`examines`](Self::examines), for only what this replica has written since that passed. It
+    /// should be quick.
+    pub fn examines_writes<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &mut self,
+        examine: fn(Arc<L>) -> F,
+    ) -> &mut Self {
+        self.hooks.examine_writes.push((self.level, self.starter(examine)));
         self
     }
 }

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use stratum_types::LogId;
 
 use super::InstanceChange;
@@ -83,14 +84,14 @@ impl Node {
         if self.hosted_shard(shard).is_some() {
             return false;
         }
-        if has_store {
-            let stores = self.settings().stores.clone();
-            if self.host().unblock(move || stores.remove(shard)).await.is_err() {
-                return false;
-            }
+        let stores = self.settings().stores.clone();
+        let removing = has_store.then(|| self.host().unblock(move || stores.remove(shard)));
+        let (removal, is_log_erased) =
+            join(OptionFuture::from(removing), self.loglets().erase(shard)).await;
+        if let Some(Ok(())) = removal {
             tracing::info!("deleted this node's store of {shard}, which was dropped");
             self.host().mark("cluster.dropped_store_deleted");
         }
-        self.loglets().erase(shard).await
+        is_log_erased && removal.is_none_or(|it| it.is_ok())
     }
 }

@@ -26,7 +26,9 @@ impl Copies {
                 return false;
             }
         }
-        if let Some(copies) = self.logs.lock().remove(&log) {
+        // The copies stay in memory, since a seal takes a sequencer at its word on what it committed.
+        if let Some(copies) = self.logs.lock().get_mut(&log) {
+            copies.chain = None;
             copies.segments.values().for_each(|copy| copy.close());
             copies.keeper.note_new_chain();
         }

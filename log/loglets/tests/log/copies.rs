@@ -3,7 +3,7 @@
 use stratum_log::{Change, Offset, Trimmed};
 use stratum_types::Position;
 
-use crate::cluster::{Cluster, FIVE, ms, nodes, segment, simulate, simulate_seeds};
+use crate::cluster::{Cluster, FIVE, LOG, ms, nodes, segment, simulate, simulate_seeds};
 
 async fn move_to(cluster: &Cluster, servers: &[u32]) {
     let change = Change { servers: Some(nodes(servers)), ..Change::because("a move") };
@@ -132,5 +132,22 @@ fn a_node_with_an_old_chain_is_not_told_that_a_trimmed_segment_goes_on() {
         cluster.sim.sleep(ms(6000)).await;
         assert!(*stale.committed().borrow() <= Offset(5));
         assert!(stale.check_tail().await.is_err());
+    });
+}
+
+#[test]
+fn an_erased_log_takes_no_more_records_and_a_late_seal_still_finds_its_true_end() {
+    simulate(&["native.sequencer_vouched"], async |cluster| {
+        cluster.found_five().await;
+        let last = cluster.append(1, 20).await;
+        for node in FIVE {
+            assert!(cluster.node(node).loglets.erase(LOG).await);
+            assert!(cluster.node(node).loglets.holdings().is_empty());
+        }
+        let config = cluster.log(5).chain().first().config.clone();
+        let end = cluster.soon(cluster.loglet(5, &config).seal(None)).await.unwrap();
+        assert!(end.0 >= last.0, "the log ends at {end}, though {last} was confirmed");
+        let appending = cluster.log(5).append_async("late".into());
+        assert!(!matches!(cluster.sim.host().timeout(ms(3000), appending).await, Ok(Ok(_))));
     });
 }

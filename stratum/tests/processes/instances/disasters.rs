@@ -53,7 +53,7 @@ fn an_instance_is_restored_beside_itself_or_after_its_drop_or_with_its_cluster()
 #[test]
 fn an_instance_that_loses_its_majority_stops_no_other_and_is_recovered_with_the_meta_store() {
     let mut cluster = start(8, &[]);
-    let [west, east, dropped] = [("west", 0), ("east", 1), ("dropped", 2)]
+    let [west, east, _] = [("west", 0), ("east", 1), ("dropped", 2)]
         .map(|(it, at)| create(&cluster, "kv", it, PORT + at));
     move_shard(&cluster, west.shard, 1..=5);
     move_shard(&cluster, east.shard, 4..=8);

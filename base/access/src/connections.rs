@@ -76,6 +76,8 @@ pub(crate) struct Counted {
     connections: Arc<Connections>,
     pub fixed_cost: Charge,
     pub principal: Principal,
+    /// The soft quota, if the client had reached it.
+    pub beyond: Option<Quota>,
 }
 
 impl Quota {
@@ -109,6 +111,7 @@ impl Connections {
         principal: Principal,
         lasting: &Account,
         mut quotas: impl Iterator<Item = Quota>,
+        soft_quota: Option<Quota>,
     ) -> Result<Counted, Quota> {
         let (client, mut by_client) = (lasting.client_name(), self.by_client.lock());
         let count = by_client.get(client).copied().unwrap_or(0);
@@ -121,6 +124,7 @@ impl Connections {
             connections: self.clone(),
             fixed_cost: lasting.hold(CONNECTION_BYTES),
             principal,
+            beyond: soft_quota.filter(|quota| count >= quota.count()),
         })
     }
 

@@ -29,6 +29,8 @@ pub struct Entrance {
     pub one_client_connections: usize,
     /// The most for all clients, if whoever serves the port has a limit. No client gets the last 64th.
     pub capacity: Option<usize>,
+    /// A client that is beyond its share of the `capacity` gets a [surplus](Permit::is_surplus) permit.
+    pub admits_surplus: bool,
     pub needs: Needs,
     pub has_tls: bool,
     /// For a named instance, such as `kv/staging`. Only the grants on that give rights to its database.
@@ -63,6 +65,7 @@ impl Entrance {
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
+        let (share, soft_share) = if self.admits_surplus { (None, share) } else { (share, None) };
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -90,14 +93,15 @@ impl Entrance {
             );
             let quotas = [Some(setting), share, without_grants, files, memory];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
-            match connections.add(principal, &lasting, quotas) {
+            let soft_share = soft_share.filter(|_| !is_administrator);
+            let added = connections.add(principal, &lasting, quotas, soft_share);
+            let reached = added.as_ref().map_or_else(|quota| Some(*quota), |it| it.beyond);
+            if let (Some(quota), Some((host, _))) = (reached, &gate) {
+                connections.report_refusal(host, account.client_name(), quota);
+            }
+            match added {
                 Ok(counted) => Ok((stream, permit.counted_by(counted).charging(account))),
-                Err(quota) => {
-                    if let Some((host, _)) = &gate {
-                        connections.report_refusal(host, account.client_name(), quota);
-                    }
-                    Err(ErrorKind::QuotaExceeded.into())
-                }
+                Err(_) => Err(ErrorKind::QuotaExceeded.into()),
             }
         };
         let admission: Admission = Box::pin(admission);
@@ -118,6 +122,7 @@ impl From<Box<dyn Listener>> for Entrance {
             connections: Arc::default(),
             one_client_connections: ONE_CLIENT_CONNECTIONS,
             capacity: None,
+            admits_surplus: false,
             needs: |_| None,
             has_tls: false,
             instance: None,

@@ -76,6 +76,11 @@ impl Permit {
         Self { account, ..self }
     }
 
+    /// Whether the client has no room for this connection, which is only to be heard and closed.
+    pub fn is_surplus(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.beyond.is_some())
+    }
+
     /// The connection counts for as long as this, or any clone, is kept.
     pub(crate) fn counted_by(self, connection: Counted) -> Self {
         Self { connection: Some(Arc::new(connection)), ..self }

@@ -34,6 +34,11 @@ pub trait Protocol: Send + Sync + 'static {
     /// rights, and yield every millisecond or so.
     fn converse(&self, caller: Caller<'_>) -> impl Future<Output = ()> + Send;
 
+    /// Hears who a caller is for whom there is no room. The connection is then closed.
+    fn hear_surplus(&self, _: Caller<'_>) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// The node is too busy to hear its callers promptly.
     fn note_backlog(&self) {}
 
@@ -45,8 +50,6 @@ pub struct Caller<'a> {
     pub socket: FramedSocket,
     pub permit: &'a Permit,
     pub address: String,
-    /// The port is full. Hear who the caller is, and then hang up.
-    pub is_surplus: bool,
     /// Call it once the caller has said who it is, so that it no longer gives way to newcomers.
     pub greeted: &'a (dyn Fn() + Sync),
 }
@@ -77,6 +80,8 @@ impl From<OverBudget> for Closed {
 /// What a connection's task tells the acceptor, by its number. Each is said once at most.
 enum Progress {
     Greeted(u64),
+    /// Its client has its whole share of the port already.
+    Surplus(u64),
     Ended(u64),
 }
 
@@ -95,6 +100,7 @@ impl Connections {
     fn note(&mut self, progress: Progress) {
         match progress {
             Progress::Greeted(number) => self.known.extend(self.strangers.remove_entry(&number)),
+            Progress::Surplus(number) => self.surplus.extend(self.strangers.remove_entry(&number)),
             Progress::Ended(number) => {
                 self.strangers.remove(&number);
                 self.known.remove(&number);
@@ -115,10 +121,15 @@ pub async fn serve_tcp(
     protocol: Arc<impl Protocol>,
     open: &Gauge,
 ) {
-    entrance.capacity = Some(protocol.connections_max());
+    let connections_max = protocol.connections_max();
+    (entrance.capacity, entrance.admits_surplus) = (Some(connections_max), true);
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
     loop {
+        if connections.surplus.len() > connections_max.div_ceil(CONNECTIONS_PER_SURPLUS) {
+            connections.surplus.pop_first();
+            protocol.note_backlog();
+        }
         open.set(connections.len() as i64);
         let accepted = tokio::select! {
             biased;
@@ -138,7 +149,6 @@ pub async fn serve_tcp(
             continue;
         }
         number += 1;
-        let connections_max = protocol.connections_max();
         let is_surplus = connections.len() >= connections_max && !connections.evict_stranger();
         let attending = attend(
             host.clone(),
@@ -151,10 +161,6 @@ pub async fn serve_tcp(
         );
         if is_surplus {
             host.mark("frontend.full");
-            if connections.surplus.len() > connections_max / CONNECTIONS_PER_SURPLUS {
-                connections.surplus.pop_first();
-                protocol.note_backlog();
-            }
             connections.surplus.insert(number, host.spawn(attending));
         } else {
             connections.strangers.insert(number, host.spawn(attending));
@@ -185,9 +191,13 @@ async fn attend(
             let conversing = async move {
                 let greeted = &|| drop(report.send(Progress::Greeted(number)));
                 let socket = FramedSocket::new(stream, same.account());
-                protocol
-                    .converse(Caller { socket, permit: &same, address, is_surplus, greeted })
-                    .await;
+                let caller = Caller { socket, permit: &same, address, greeted };
+                if is_surplus || same.is_surplus() {
+                    let _ = report.send(Progress::Surplus(number));
+                    protocol.hear_surplus(caller).await;
+                } else {
+                    protocol.converse(caller).await;
+                }
             };
             tokio::select! {
                 biased;

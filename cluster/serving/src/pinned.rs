@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join;
 use stratum_access::Account;
-use stratum_host::{Rounds, Task, Timing};
+use stratum_host::{Rounds, Task, Timing, Turns};
 use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, HeldView, Proposing, View};
 use tokio::sync::watch;
 
@@ -20,6 +20,11 @@ const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const STALE_FOR_MAX: Duration = Timing::CALL;
 /// Paces a client's large answers to 500 MB a second.
 const BYTE_TIME: Duration = Duration::from_nanos(1);
+/// So many connections may stand in line for a thread in order to send a large answer.
+const LARGE_ANSWERS_MAX: usize = 16;
+/// So many connections send a write again in each pause, however many the disks have refused.
+const RESENDS_MAX: usize = 256;
+const DISK_ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 /// One of this node's replicas, as a frontend uses it. Nothing is forwarded, so a client sees its
 /// own writes in the next view. Clones are cheap.
@@ -33,6 +38,8 @@ struct Shared<D: Database> {
     /// Barriers that are tried again until they pass.
     retries: Rounds<()>,
     cut_off: watch::Receiver<()>,
+    large_answers: Turns,
+    resends: Turns,
 }
 
 impl<D: Database> Clone for Pinned<D> {
@@ -45,7 +52,15 @@ impl<D: Database> Served<D> {
     /// Ties calls to `replica`. The result works for as long as the task is kept.
     pub fn pin(&self, replica: Handle<D>) -> (Pinned<D>, Task) {
         let (cutting_off, cut_off) = watch::channel(());
-        let shared = Arc::new(Shared { replica, retries: Rounds::default(), cut_off });
+        let [large_answers, resends] =
+            [LARGE_ANSWERS_MAX, RESENDS_MAX].map(|all| Turns::new(all, all / 4));
+        let shared = Arc::new(Shared {
+            replica,
+            large_answers,
+            resends,
+            retries: Rounds::default(),
+            cut_off,
+        });
         let pinned = Pinned { served: self.clone(), shared: shared.clone() };
         let task = pinned.replica().host().spawn(async move {
             join(shared.keep_retrying(), shared.keep_checking_isolation(cutting_off)).await;
@@ -145,6 +160,23 @@ impl<D: Database> Pinned<D> {
     /// a crowd which asks for the same can read them before they fill its budget.
     pub async fn pace_answer(&self, bytes: usize) {
         self.served.account.pace(self.served.host(), BYTE_TIME * bytes as u32).await;
+    }
+
+    /// Comes just before sending a large answer. Most of a herd waits here, and not for a thread, so
+    /// that small calls need not wait behind it.
+    pub async fn until_turn_to_send(&self) {
+        let _turn = self.shared.large_answers.take(self.served.account.payer()).await;
+        stratum_host::yield_now().await;
+    }
+
+    /// Waits for a turn to send again a [waiting](Proposing::waiting) command that was refused as
+    /// overload. Only disks that are nearly full refuse one so.
+    pub fn until_disks_may_have_room(&self) -> impl Future<Output = ()> + Send + use<D> {
+        let Self { served, shared } = self.clone();
+        async move {
+            let _turn = shared.resends.take(served.account.payer()).await;
+            served.host().sleep(served.host().jitter(DISK_ROOM_PAUSE)).await;
+        }
     }
 
     /// Comes before making a large copy that a [read](Self::read_large) needs. A client has one

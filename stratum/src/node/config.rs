@@ -151,6 +151,12 @@ pub struct Tuning {
     /// clients reach every node at its `host`. See `journal/decisions/databases/existing-clients.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub zookeeper_lists_servers: bool,
+    /// A node with more than its share of ZooKeeper sessions hangs up on idle ones, so that they even
+    /// out after a failover. It is off by default, since recipes such as Curator's `LeaderLatch` step
+    /// down at any disconnection. Turn it on if clients bear that, and each has every replica's
+    /// address. See `journal/decisions/databases/storms-and-herds.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub zookeeper_spreads_sessions: bool,
     /// How many TTL nodes the namespace may have. Each takes some of every replica's memory. One
     /// client may have a quarter of them.
     #[serde(skip_serializing_if = "is_default_ttl_nodes")]
@@ -209,6 +215,7 @@ impl Default for Tuning {
             kv_leases_max: 1_000_000,
             passwords_replace_certificates: false,
             zookeeper_lists_servers: false,
+            zookeeper_spreads_sessions: false,
             ttl_nodes_max: stratum_namespace::frontend::Settings::default().ttl_nodes_max,
             replace_after,
             balance_after,

@@ -33,6 +33,7 @@ impl InstanceFrontend for ZooKeeperFrontend {
         let (Self(node, config), shard) = (self, namespace.replica().shard());
         let settings = frontend::Settings {
             connections_max: config.tuning.zookeeper_connections_max(),
+            spreads_sessions: config.tuning.zookeeper_spreads_sessions,
             ttl_nodes_max: config.tuning.ttl_nodes_max,
             port: node.own_port_of(instance).unwrap_or(config.port + Port::ZooKeeper as u16),
             ..Default::default()

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use stratum_access::Right;
+use stratum_access::{Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
 use stratum_stack::{BriefReader, FailureKind, Fault, View};
@@ -65,17 +65,11 @@ impl Protocol for Frontend {
     }
 
     async fn converse(&self, caller: Caller<'_>) {
-        let Caller { mut socket, permit, address, is_surplus, greeted } = caller;
+        let Caller { mut socket, permit, address, greeted } = caller;
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
         let Err(why) = async {
-            (is_stranger || permit.allows(Right::Read, WHOLE))
-                .then_some(())
-                .ok_or(Hangup::Denied)?;
+            may_say_hello(permit).then_some(()).ok_or(Hangup::Denied)?;
             let hello = self.hear_hello(&mut socket, is_stranger).await?;
-            if is_surplus {
-                self.renew_at_once(&hello)?;
-                return Err(Hangup::Full);
-            }
             if !is_stranger {
                 greeted();
             }
@@ -98,6 +92,15 @@ impl Protocol for Frontend {
             drop(socket);
             self.host().sleep(STRANGER_PAUSE).await;
         }
+    }
+
+    async fn hear_surplus(&self, Caller { mut socket, permit, .. }: Caller<'_>) {
+        if may_say_hello(permit)
+            && let Ok(hello) = self.hear_hello(&mut socket, true).await
+        {
+            let _ = self.renew_at_once(&hello);
+        }
+        self.note_hangup(Hangup::Full);
     }
 
     fn note_closed(&self, why: Closed) {
@@ -191,7 +194,9 @@ impl Frontend {
             let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
             let proposing = pinned.propose(&Command::Connect(connect.clone())).waiting(&caller);
             match if held_since.is_some() { proposing.first() } else { proposing }.await {
-                Err(failure) if failure.kind == FailureKind::Overloaded => self.until_retry().await,
+                Err(failure) if failure.kind == FailureKind::Overloaded => {
+                    pinned.until_disks_may_have_room().await
+                }
                 // This replica was behind, and now is not. The client still waits here.
                 Ok(Err(rejection)) if rejection.code == Code::SessionMoved => {}
                 Ok(Err(rejection)) if rejection.code == Code::ConnectionLoss => {
@@ -244,6 +249,11 @@ impl Frontend {
         let [high, low] = [(); 2].map(|()| u128::from(self.host().random()));
         (high << u64::BITS | low).to_le_bytes()
     }
+}
+
+/// A stranger's rights are checked when it has logged in.
+fn may_say_hello(permit: &Permit) -> bool {
+    *permit.principal() == Principal::Unauthenticated || permit.allows(Right::Read, WHOLE)
 }
 
 /// Ends if the client leaves. Requests that it sends early stay in the socket's buffer.

@@ -13,7 +13,6 @@ mod greeting;
 mod hangup;
 mod hub;
 mod isolation_check;
-mod joining;
 mod listings;
 mod mailbox;
 mod missed;
@@ -26,18 +25,16 @@ mod traffic;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join4};
+use futures::future::join4;
 use stratum_access::{Entrance, Gate, Resource};
-use stratum_frontend::serve_tcp;
-use stratum_host::{Gauge, Host, Metrics, Turns};
+use stratum_frontend::{HandshakeQueue, serve_tcp};
+use stratum_host::{Gauge, Host, Metrics};
 use stratum_layers::liveness::Liveness;
 use stratum_serving::{Pinned, Served};
 use stratum_stack::{Database, Handle};
-use tokio::sync::Semaphore;
 
 pub use self::browse::{Look, Sight};
 use self::hub::Hub;
-use self::joining::JoinQueue;
 use self::outlines::SharedOutlines;
 pub use self::servers::keep_listing_servers;
 use self::spreading::Moves;
@@ -47,14 +44,6 @@ use crate::model::SessionId;
 
 /// Rights are to the namespace as a whole. Within it, ACLs decide.
 const WHOLE: Resource = Resource::all_of(Namespace::NAME);
-
-/// So many connections may stand in line for a thread in order to send a large reply. The rest of a
-/// herd waits aside, so that small calls need not wait behind it.
-const LARGE_REPLIES_MAX: usize = 16;
-const ONE_CLIENT_LARGE_REPLIES_MAX: usize = 4;
-/// So many connections try again in each pause, however many have been refused.
-const RETRIES_PER_PAUSE: usize = 256;
-const DISK_ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -105,9 +94,7 @@ pub async fn serve(
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         outlines: SharedOutlines::default(),
-        large_replies: Turns::new(LARGE_REPLIES_MAX, ONE_CLIENT_LARGE_REPLIES_MAX),
-        joining: JoinQueue::default(),
-        retries: Arc::new(Semaphore::new(RETRIES_PER_PAUSE)),
+        joining: HandshakeQueue::default(),
         moves: Moves::default(),
         traffic: Traffic::new(metrics_of(&handle)),
         pinned,
@@ -137,9 +124,7 @@ struct Frontend {
     liveness: Arc<Liveness>,
     hub: Hub,
     outlines: SharedOutlines,
-    large_replies: Turns,
-    joining: JoinQueue,
-    retries: Arc<Semaphore>,
+    joining: HandshakeQueue,
     moves: Moves,
     traffic: Traffic,
     settings: Settings,
@@ -163,15 +148,5 @@ impl Frontend {
 
     fn keep_alive(&self, session: SessionId) {
         self.liveness.keep_alive::<Namespace>(session.number());
-    }
-
-    /// Waits for a turn to send again what was refused as overload. A write waits out any queue, so
-    /// only disks that are nearly full refuse one so.
-    fn until_retry(&self) -> BoxFuture<'static, ()> {
-        let (retries, host) = (self.retries.clone(), self.host().clone());
-        Box::pin(async move {
-            let _turn = retries.acquire().await;
-            host.sleep(host.jitter(DISK_ROOM_PAUSE)).await;
-        })
     }
 }

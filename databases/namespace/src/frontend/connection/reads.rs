@@ -274,9 +274,7 @@ impl Connection<'_> {
             scan = self.meanwhile(listings.await_or_begin_scan(host, path, node)).await?;
         }
         if scan.is_none() {
-            let (turns, payer) = (&self.frontend.large_replies, self.socket.account().payer());
-            let _turn = self.meanwhile(turns.take(payer)).await?;
-            self.meanwhile(stratum_host::yield_now()).await?;
+            self.meanwhile(pinned.until_turn_to_send()).await?;
         }
         let question = self.question(query);
         let answer = self.query(view, move |view| question.answer(view), bytes_of).await?;

@@ -232,7 +232,7 @@ impl Connection<'_> {
             self.frontend.host().mark("namespace.overloaded");
             self.writes.pause = Some(match self.writes.in_flight[0].was_early {
                 true => std::future::ready(()).boxed(),
-                false => self.frontend.until_retry(),
+                false => self.pinned.until_disks_may_have_room().boxed(),
             });
         }
         Ok(())

@@ -16,7 +16,7 @@ const UNDER_WAY_MAX: usize = 1024;
 const MODEST_MAX: usize = 256;
 
 #[derive(Default)]
-pub(super) struct JoinQueue(Mutex<State>);
+pub struct HandshakeQueue(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -37,14 +37,14 @@ struct Rank {
 }
 
 /// A place in the line, and then a turn. Dropping it gives up either.
-pub(super) struct Place<'a> {
-    queue: &'a JoinQueue,
+pub struct Place<'a> {
+    queue: &'a HandshakeQueue,
     client: ClientId,
     rank: Rank,
     called: oneshot::Receiver<()>,
 }
 
-impl JoinQueue {
+impl HandshakeQueue {
     pub fn enter(&self, client: ClientId, is_resume: bool) -> Place<'_> {
         let (state, (call, called)) = (&mut *self.0.lock(), oneshot::channel());
         let places = state.places.entry(client).or_default();
@@ -104,7 +104,7 @@ mod tests {
 
     #[test]
     fn modest_clients_go_first_then_resumes_and_the_newest_once_one_has_left() {
-        let queue = JoinQueue::default();
+        let queue = HandshakeQueue::default();
         let enter = |(client, is_resume)| queue.enter(ClientId(client), is_resume);
         let mut under_way = Vec::from_iter([(0, true); UNDER_WAY_MAX].map(enter));
         let [flood, opening, first, second, left] =

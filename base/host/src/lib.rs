@@ -10,7 +10,6 @@
 //! wakes its receivers in a random order, so futures of one task that wait on the same one belong
 //! in a [`FutureSet`], and not in a `FuturesUnordered`. `stratum-sim --replay` finds a breach.
 
-mod congestion;
 mod congestion_window;
 mod contain;
 mod control;
@@ -35,7 +34,6 @@ mod timing;
 mod turns;
 mod watermark;
 
-pub use congestion::{Congestion, Wait};
 pub use congestion_window::{CongestionWindow, Flight};
 pub use contain::is_panic_contained;
 pub use control::{STRICT_THREADS, assert_not_control};

@@ -42,12 +42,13 @@ mod pinned;
 mod propose;
 mod read;
 mod read_all;
+mod run_queue;
 mod served;
 pub mod testing;
 mod warming;
 mod watch;
 
-pub use backlog::{Backlog, Message};
+pub use backlog::{Backlog, Part, SortCalls};
 pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
@@ -58,5 +59,6 @@ pub use read::Query;
 pub use read_all::{
     CURSOR_EXTRA_BYTES_MAX, KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page,
 };
+pub use run_queue::Kind;
 pub use served::Served;
 pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

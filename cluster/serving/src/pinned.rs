@@ -10,8 +10,10 @@ use stratum_host::{Rounds, Task, Timing};
 use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, HeldView, Proposing, View};
 use tokio::sync::watch;
 
-use crate::Served;
 use crate::executor::{Closure, Source};
+use crate::limits::overloaded;
+use crate::warming::ColdReads;
+use crate::{Kind, Served};
 
 /// Between tries of a barrier, and between looks at work that goes in steps.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -136,9 +138,10 @@ impl<D: Database> Pinned<D> {
     /// Brings the rows that `read` gets into memory, however long the disk takes. It is for a read
     /// that was [cold](stratum_stack::Slow::Cold), and must be done on its own thread, as under a lock.
     pub async fn warm(&self, view: HeldView, read: impl Fn(&View) + Send + Sync + 'static) {
-        let read = Arc::new(read);
-        let warming = move || _ = view.view().map(|view| BriefReader::new(view).warm(&*read));
-        while self.served.warm(1, warming.clone()).await.is_none() {}
+        let warming = move || _ = view.view().map(|view| BriefReader::new(view).warm(read));
+        let arrived = self.served.host().now();
+        let reads = ColdReads { kind: Kind::Read, count: 1, arrived, must_wait: true };
+        self.served.warm(reads, warming).await;
     }
 
     /// Waits for the client's turn to make a large answer. They are made at a limited rate, so that
@@ -162,16 +165,10 @@ impl<D: Database> Pinned<D> {
         bytes_of: fn(&T) -> usize,
     ) -> Result<T, Failure> {
         let read = Arc::new(move |view: &View| Ok(read(view)));
-        let work = Closure { read, bytes_of: Some(bytes_of) };
+        let work = Closure { read, bytes_of: Some(bytes_of), must_wait: true };
         let (served, source) = (&self.served, Source::Exactly(view));
-        loop {
-            // A connection cannot shed one of its reads, so this outwaits an overloaded disk.
-            if let Some(found) = served.execute(self.replica(), source.clone(), work.clone()).await
-            {
-                let found = found?;
-                return served.check_room_for(bytes_of(&found)).map(|()| found);
-            }
-        }
+        let found = served.execute(self.replica(), source, work).await.ok_or_else(overloaded)??;
+        served.check_room_for(bytes_of(&found)).map(|()| found)
     }
 }
 

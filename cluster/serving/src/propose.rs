@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{Answer, Attachment, Attachments, Caller, Database, Failure, Handle};
 
-use crate::Served;
 use crate::job::Job;
 use crate::limits::{SMALL_BYTES_MAX, unconfirmed};
+use crate::{Kind, Served};
 
 /// A command that has not been sent yet. Commands that are in flight together may take effect in
 /// any order, so await one before proposing another that depends on it.
@@ -55,7 +55,7 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
     fn into_future(self) -> Self::IntoFuture {
         let Self { served, write } = self;
         Box::pin(async move {
-            served.admit()?;
+            served.admit(Kind::Write)?;
             served.shared.counters.calls.inc();
             if served.awaits_delivery(&write) {
                 Box::pin(served.patiently(served.deliver_dataset_wide(&write))).await?;
@@ -81,7 +81,7 @@ impl<D: Database> Write<D> {
     ) -> stratum_stack::Proposing<'a, D> {
         let proposing = replica.propose(&self.command).with_all(&self.attachments);
         let proposing = proposing.by(served.client).between(made, made + served.patience);
-        proposing.giving_way_above(SMALL_BYTES_MAX)
+        proposing.of_kind(D::kind_of(&self.command)).giving_way_above(SMALL_BYTES_MAX)
     }
 
     /// It is withdrawn if the result is dropped before its turn comes.

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Database, Failure, Fault, Handle, Place, View};
 use stratum_types::wire::Wire;
 
-use crate::Served;
 use crate::executor::{Closure, Source};
 use crate::job::Job;
 use crate::limits::overloaded;
+use crate::{Kind, Served};
 
 /// A read, as a value. A closure could not go to a node that has a replica.
 pub trait Query: Wire + Clone + Sync {
@@ -57,7 +57,7 @@ impl<D: Database> Served<D> {
     pub async fn read<Q: Query<Database = D>>(&self, query: Q) -> Result<Q::Answer, Failure> {
         // Even where the replica is here, or the mistake would show only in a large cluster.
         self.channel::<Reading<Q>>()?;
-        self.admit()?;
+        self.admit(Kind::of_read(query.is_large()))?;
         self.shared.counters.calls.inc();
         self.perform(query.place(), &Reading(query)).await
     }
@@ -85,7 +85,7 @@ impl<D: Database> Served<D> {
         view: View,
         read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
     ) -> Result<T, Failure> {
-        let work = Closure { read: Arc::new(read), bytes_of: None };
+        let work = Closure { read: Arc::new(read), bytes_of: None, must_wait: false };
         self.execute(replica, Source::Exactly(replica.hold(view)), work)
             .await
             .ok_or_else(overloaded)?

@@ -11,7 +11,7 @@ use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Format, Handle, Place};
 use stratum_types::{ClusterId, LogId};
 
-use crate::admission::{CostlyCalls, RunQueue};
+use crate::admission::CostlyCalls;
 use crate::counters::Counters;
 use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
@@ -19,6 +19,7 @@ use crate::forward::Channels;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
+use crate::run_queue::RunQueue;
 use crate::warming::Warming;
 use crate::watch::Doorbells;
 use crate::{Directory, Frontends, Hosts};

@@ -4,50 +4,144 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{Database, Turns};
+use futures::FutureExt;
+use parking_lot::{Mutex, MutexGuard};
+use stratum_host::{FairQueue, Flow, Host, Instant, Offer, Spared, Timing};
+use stratum_stack::Database;
 use tokio::sync::oneshot;
 
-use crate::Served;
+use crate::{Kind, Served};
 
 /// It is as many reads as the disk is asked for at once, for one database.
 const THREADS_MAX: usize = 32;
-const WAIT_MAX: Duration = Duration::from_millis(250);
+/// Rows that the kernel has in its cache cost only CPU, which more threads would take from the loops.
+const THREADS_WITHOUT_DISK_MAX: usize = 3;
+/// A get that takes less did not wait for a disk.
+const DISK_TIME_MIN: Duration = Duration::from_micros(60);
+/// Reads are refused after this long, as when the disk hangs, so that their callers try another node.
+const WAIT_MAX: Duration = Timing::QUEUE_WAIT_MAX.checked_div(4).unwrap();
+const SPARED: Spared = Spared { flow_cost: 16, queue_cost: 512 };
 
-/// A client may use every thread. The rest of its reads wait apart, where they are ahead of nobody.
-pub(crate) struct Warming(Arc<Turns>);
+pub(crate) struct Warming(Arc<Mutex<State>>);
+
+struct State {
+    waiting: FairQueue<Job>,
+    threads: usize,
+    /// The part of the latest jobs that waited for the disk.
+    disk_share: f64,
+    last_progress: Instant,
+    sweep_due: Instant,
+}
+
+/// Reads that one thread warms together.
+#[derive(Clone, Copy)]
+pub(crate) struct ColdReads {
+    pub kind: Kind,
+    pub count: usize,
+    pub arrived: Instant,
+    /// Their caller cannot be told to back off.
+    pub must_wait: bool,
+}
+
+struct Job {
+    read: Box<dyn FnOnce() + Send>,
+    cost: usize,
+    begin_by: Option<Instant>,
+    done: oneshot::Sender<()>,
+}
 
 impl Default for Warming {
     fn default() -> Self {
-        Self(Arc::new(Turns::new(THREADS_MAX, THREADS_MAX)))
+        let (threads, disk_share, last_progress, sweep_due) = Default::default();
+        let waiting = FairQueue::new(SPARED);
+        Self(Arc::new(Mutex::new(State { waiting, threads, disk_share, last_progress, sweep_due })))
     }
 }
 
 impl<D: Database> Served<D> {
-    /// Runs `read`, which does so many `reads`, where it may wait for the disk, or gives `None` if
-    /// the disk is overloaded. It has a task of its own, or a client that stopped taking replies
-    /// would keep its turn for ever.
+    /// Runs `read` where it may wait for the disk, unless the result is dropped first. It says
+    /// whether it did, or the disk is overloaded.
     pub(crate) fn warm<R: FnOnce() + Send + 'static>(
         &self,
-        reads: usize,
+        ColdReads { kind, count, arrived, must_wait }: ColdReads,
         read: R,
-    ) -> impl Future<Output = Option<()>> + use<D, R> {
-        self.shared.counters.cold_gets.inc_by(reads as u64);
+    ) -> impl Future<Output = bool> + use<D, R> {
+        self.shared.counters.cold_gets.inc_by(count as u64);
         let (done, warmed) = oneshot::channel();
-        let (threads, host) = (self.shared.warming.0.clone(), self.host().clone());
-        let client = self.client;
-        let task = self.host().spawn(async move {
-            if let Ok(turn) = host.timeout(WAIT_MAX, threads.take(client)).await {
-                // `unblock` would start a thread whenever none had yet gone idle, up to hundreds.
-                let reading = host.isolate(move || {
-                    read();
-                    drop((turn, done.send(())));
-                });
-                reading.await;
-            }
-        });
+        let (flow, cost) = (Flow { kind: kind as u32, client: self.client }, count * kind.cost());
+        let (offer, now) = (Offer { flow, cost, arrived }, self.host().now());
+        let (shared, host) = (self.shared.warming.0.clone(), self.host().clone());
+        let mut state = shared.lock();
+        let _dropped_unlocked = state.take_unwanted(now);
+        if must_wait || state.waiting.admits(offer, false) {
+            let begin_by = (!must_wait).then(|| now + WAIT_MAX);
+            state.waiting.push(offer, Job { read: Box::new(read), cost, begin_by, done });
+        }
+        let has_thread = state.add_thread(now);
+        drop(state);
+        if has_thread {
+            start_thread(&shared, &host);
+        }
+        let mut warmed = warmed.map(|told| told.is_ok());
         async move {
-            let _task = task;
-            warmed.await.ok()
+            // Nothing else may come by to notice that the threads are held.
+            loop {
+                if let Ok(is_warm) = host.timeout(WAIT_MAX / 2, &mut warmed).await {
+                    return is_warm;
+                }
+                let _dropped_unlocked = shared.lock().take_unwanted(host.now());
+                if shared.lock().add_thread(host.now()) {
+                    start_thread(&shared, &host);
+                }
+            }
         }
     }
+}
+
+impl State {
+    fn take_unwanted(&mut self, now: Instant) -> Vec<Job> {
+        if now < self.sweep_due {
+            return Vec::new();
+        }
+        self.sweep_due = now + WAIT_MAX / 4;
+        self.waiting.withdraw(|it| it.done.is_closed() || it.begin_by.is_some_and(|by| now >= by))
+    }
+
+    fn threads_max(&self, now: Instant) -> usize {
+        let is_held = now - self.last_progress > Timing::QUEUE_WAIT_TARGET;
+        if is_held || self.disk_share > 0.5 { THREADS_MAX } else { THREADS_WITHOUT_DISK_MAX }
+    }
+
+    /// Says whether the caller is to start one.
+    fn add_thread(&mut self, now: Instant) -> bool {
+        if self.threads == 0 {
+            self.last_progress = now;
+        }
+        let is_needed = !self.waiting.is_empty() && self.threads < self.threads_max(now);
+        self.threads += usize::from(is_needed);
+        is_needed
+    }
+}
+
+fn start_thread(shared: &Arc<Mutex<State>>, host: &Host) {
+    let (shared, clock) = (shared.clone(), host.clone());
+    drop(host.isolate(move || {
+        let (mut state, mut now) = (shared.lock(), clock.now());
+        while state.threads <= state.threads_max(now)
+            && let Some(Job { read, cost, done, .. }) = state.waiting.pop(now)
+        {
+            let began = now;
+            MutexGuard::unlocked(&mut state, || {
+                if !done.is_closed() {
+                    read();
+                    let _ = done.send(());
+                }
+                now = clock.now();
+            });
+            let used_disk = now - began >= DISK_TIME_MIN * cost as u32;
+            state.disk_share += (f64::from(used_disk) - state.disk_share) / 16.0;
+            state.last_progress = now;
+        }
+        state.threads -= 1;
+    }));
 }

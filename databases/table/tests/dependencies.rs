@@ -26,7 +26,7 @@ const FORBIDDEN_NAMES: [(&str, &[&str]); 5] = [
     ("dials a peer", &["stratum_net", "Peers", "peers", "network", "Link", "Dial", "TcpStream"]),
     ("follows a split", &["Moved", "shard_of", "range_of", "has_child"]),
     ("reads or refreshes the map", &["Directory", "Hosts", "refresh"]),
-    ("keeps a budget", &["Budget", "MemoryLimits", "Congestion", "Semaphore", "Turns"]),
+    ("keeps a budget", &["Budget", "MemoryLimits", "FairQueue", "Semaphore", "Turns"]),
     ("finishes another node's work", &["Notes", "notes", "is_unsettled", "annotate"]),
 ];
 

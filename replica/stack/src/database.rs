@@ -58,6 +58,12 @@ pub trait Database: Send + Sync + 'static {
         Priority::Data
     }
 
+    /// Sorts commands into a few kinds, such as puts and transactions. An overloaded shard is shared
+    /// equally among the kinds that wait, so a flood of one does not hold up the others.
+    fn kind_of(_command: &Self::Command) -> u8 {
+        0
+    }
+
     /// The partition that a command is for. Only the shard that owns it applies the command. One
     /// that names none is applied wherever it is sent, and its timers fire on both halves of a
     /// split.

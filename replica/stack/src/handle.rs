@@ -192,6 +192,12 @@ impl<D: Database> Proposing<'_, D> {
         Self { is_bulky: self.proposal.bytes().len() > bytes, ..self }
     }
 
+    /// Gives up the command's order among those of other [kinds](Database::kind_of).
+    pub fn of_kind(mut self, kind: u8) -> Self {
+        self.proposal.0.flow.kind |= u32::from(kind);
+        self
+    }
+
     /// Sends the command. `receive` must be brief, and may run before this returns.
     pub fn then(mut self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
         let decode = |response: bytes::Bytes| match wire::decode(&response) {

@@ -46,6 +46,11 @@ pub struct Spared {
     pub queue_cost: usize,
 }
 
+impl Spared {
+    /// For a queue whose work was admitted elsewhere.
+    pub const ALL: Self = Self { flow_cost: usize::MAX, queue_cost: usize::MAX };
+}
+
 /// The virtual time at which an item will have been served, and then the order of arrival.
 type Place = (u128, u64);
 
@@ -151,11 +156,24 @@ impl<T> FairQueue<T> {
 
     /// Takes the next work, to serve it.
     pub fn pop(&mut self, now: Instant) -> Option<T> {
-        let ((served_by, _), Item { flow, cost, work }) = self.items.pop_first()?;
-        self.virtual_now = self.virtual_now.max(served_by);
+        self.pop_placed(now).map(|(_, work)| work)
+    }
+
+    /// Takes the next `count`, to serve them together. They are in the order in which they came, but
+    /// for those that were put first. So only a backlog lets one flow overtake another.
+    pub fn pop_many(&mut self, count: usize, now: Instant) -> impl Iterator<Item = T> + use<T> {
+        let mut taken = Vec::with_capacity(count.min(self.len()));
+        taken.extend(std::iter::from_fn(|| self.pop_placed(now)).take(count));
+        taken.sort_by_key(|&((served_by, arrival), _)| (served_by > 0, arrival));
+        taken.into_iter().map(|(_, work)| work)
+    }
+
+    fn pop_placed(&mut self, now: Instant) -> Option<(Place, T)> {
+        let (place, Item { flow, cost, work }) = self.items.pop_first()?;
+        self.virtual_now = self.virtual_now.max(place.0);
         self.forget(flow, cost);
         self.detector.note_served(cost, self.cost, now);
-        Some(work)
+        Some((place, work))
     }
 
     /// Takes out the work that is not to be served after all, as when its caller has gone.

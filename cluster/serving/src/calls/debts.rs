@@ -1,9 +1,7 @@
 //! The replies that one stream is owed. They are bounded, and charged to its client.
 
-use std::time::Duration;
-
 use stratum_access::{Account, Charge, SMALL_BYTES_MAX};
-use stratum_host::{Congestion, Instant, Wait};
+use stratum_host::Instant;
 use stratum_stack::{Answer, Failure, FailureKind, View};
 
 use super::Replies;
@@ -21,7 +19,7 @@ pub struct Owed {
     tag: u64,
     bytes: usize,
     is_write: bool,
-    arrived: Option<Instant>,
+    pub(crate) arrived: Option<Instant>,
 }
 
 impl Owed {
@@ -32,18 +30,6 @@ impl Owed {
     /// are then known for one burst, which is served however long that takes.
     pub fn arrived_at(self, arrived: Instant) -> Self {
         Self { arrived: Some(arrived), ..self }
-    }
-
-    /// Whether to shed this call, which is at the head of a queue and has been in it for `wait`.
-    pub(crate) fn must_be_shed(
-        &self,
-        queue: &mut Congestion,
-        wait: Wait,
-        tolerated: Duration,
-    ) -> bool {
-        let arrived = self.arrived.map_or(wait.arrived, |arrived| arrived.min(wait.arrived));
-        // What it spent before it reached this queue does not make it late here.
-        queue.must_shed(Wait { arrived, ..wait }, tolerated + (wait.arrived - arrived))
     }
 }
 

@@ -1,19 +1,17 @@
 //! The calls of one stream that no replica here can simply do.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use stratum_host::{Congestion, Instant, Wait};
+use stratum_host::{FairQueue, Flow, Instant, Offer, Spared};
 use stratum_stack::{Database, Failure, Place};
 use stratum_types::LogId;
 
-use super::Replies;
 use super::debts::Payer;
+use super::{Owed, Replies};
 use crate::executor::{Outlet, Read};
 use crate::forward::Detour;
 use crate::job::{Job, Target};
-use crate::{Query, Served};
+use crate::{Kind, Query, Served};
 
 /// Their answers come whether or not the client is reading, and have to be kept.
 const READS_IN_FLIGHT_MAX: usize = 512;
@@ -21,7 +19,7 @@ const READS_IN_FLIGHT_MAX: usize = 512;
 const READS_IN_FLIGHT_MIN: usize = 16;
 /// About what one takes. It is charged exactly at the end of the turn that began it.
 const READ_BYTES: usize = 2 << 10;
-const WAIT_TOLERATED: Duration = Duration::from_millis(50);
+const SPARED: Spared = Spared { flow_cost: READS_IN_FLIGHT_MIN, queue_cost: READS_IN_FLIGHT_MAX };
 
 /// How a call that needs a future of its own begins.
 pub(super) enum Path {
@@ -32,11 +30,12 @@ pub(super) enum Path {
     Refresh,
 }
 
-/// Limits how many such reads are in flight. The rest wait here, and are shed if that wait stays long.
+/// Limits how many such reads are in flight. The rest wait here.
 pub(super) struct ReadsElsewhere<Q> {
-    waiting: VecDeque<Waiting<Q>>,
+    waiting: FairQueue<Waiting<Q>>,
     in_flight: usize,
-    congestion: Congestion,
+    /// They have yet to be told.
+    refused: Vec<Owed>,
 }
 
 pub(super) struct Waiting<Q> {
@@ -47,17 +46,25 @@ pub(super) struct Waiting<Q> {
 
 impl<Q> Default for ReadsElsewhere<Q> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), in_flight: 0, congestion: Congestion::default() }
+        Self { waiting: FairQueue::new(SPARED), in_flight: 0, refused: Vec::new() }
     }
 }
 
 impl<Q: Query> ReadsElsewhere<Q> {
     pub fn push(&mut self, waiting: Waiting<Q>) {
-        self.waiting.push_back(waiting);
+        let kind = Kind::of_read(waiting.read.work.is_large());
+        let arrived = waiting.read.owed.arrived.unwrap_or(waiting.arrived);
+        let flow = Flow { kind: kind as u32, ..Flow::default() };
+        let offer = Offer { flow, cost: kind.cost(), arrived };
+        if self.waiting.admits(offer, false) {
+            self.waiting.push(offer, waiting);
+        } else {
+            self.refused.push(waiting.read.owed);
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.refused.is_empty()
     }
 
     /// The next one to begin, if there is room. Call [`end`](Self::end) when it has its answer.
@@ -66,19 +73,13 @@ impl<Q: Query> ReadsElsewhere<Q> {
         payer: &mut Payer<impl Replies<Query = Q>>,
         now: Instant,
     ) -> Option<Waiting<Q>> {
-        let mut is_late = |it: &mut Waiting<Q>| {
-            let wait = Wait { arrived: it.arrived, now };
-            it.read.owed.must_be_shed(&mut self.congestion, wait, WAIT_TOLERATED)
-        };
-        while let Some(late) = self.waiting.pop_front_if(&mut is_late) {
-            payer.shed(late.read.owed);
-        }
+        self.refused.drain(..).for_each(|owed| payer.shed(owed));
         let has_room = |in_flight: usize| match in_flight {
             ..READS_IN_FLIGHT_MIN => true,
             READS_IN_FLIGHT_MAX.. => false,
             _ => payer.debts.has_room_for(READS_IN_FLIGHT_MAX * READ_BYTES),
         };
-        let next = self.waiting.pop_front_if(|_| has_room(self.in_flight))?;
+        let next = has_room(self.in_flight).then(|| self.waiting.pop(now))??;
         self.in_flight += 1;
         Some(next)
     }

@@ -12,6 +12,7 @@ use crate::{Owed, Served};
 pub(crate) struct Closure<F, T> {
     pub read: Arc<F>,
     pub bytes_of: Option<fn(&T) -> usize>,
+    pub must_wait: bool,
 }
 
 enum Outcome<T> {
@@ -90,6 +91,10 @@ where
 
     fn gives_way(&self, _: Option<usize>) -> bool {
         false
+    }
+
+    fn must_wait(&self) -> bool {
+        self.must_wait
     }
 
     fn key(&self) -> Option<impl AsRef<[u8]>> {

@@ -8,8 +8,9 @@ use stratum_host::Instant;
 use stratum_stack::{BriefReader, Database, Failure, Handle, HeldView, View};
 
 use super::{Group, Read, Source, Stage, Work};
-use crate::Served;
 use crate::limits::{late, over_budget};
+use crate::warming::ColdReads;
+use crate::{Kind, Served};
 
 /// Fewer would wait less for each other, and cost more hand-offs.
 const COLD_READS_A_THREAD: usize = 8;
@@ -29,13 +30,10 @@ impl<D: Database, W: Work> Aside<D, W> {
     /// Gives one for each thread that is to warm these reads of `group`.
     pub(super) fn cold(
         group: &Group<D, W>,
-        mut reads: VecDeque<Read<W>>,
-    ) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let count = reads.len().min(COLD_READS_A_THREAD);
-            (count > 0)
-                .then(|| Self::Cold(group.with(Stage::Warmed, reads.drain(..count).collect())))
-        })
+        reads: VecDeque<Read<W>>,
+    ) -> impl Iterator<Item = Self> + use<D, W> {
+        let mut cold = (!reads.is_empty()).then(|| group.with(Stage::Warmed, reads));
+        std::iter::from_fn(move || cold.as_mut()?.take(COLD_READS_A_THREAD).map(Self::Cold))
     }
 
     pub(super) fn long(group: &Group<D, W>, view: View, read: Read<W>) -> Self {
@@ -54,8 +52,14 @@ impl<D: Database, W: Work> Aside<D, W> {
     ) -> impl Future<Output = Back<D, W>> + Send {
         match self {
             Self::Cold(group) => {
-                let warming = served.warm(group.reads.len(), warmer(&group));
-                let warming = warming.map(|warmed| Ok(warmed.is_some()));
+                let first = &group.reads[0].work;
+                let reads = ColdReads {
+                    kind: Kind::of_read(first.gives_way(None)),
+                    count: group.reads.len(),
+                    arrived: group.arrived(served.host().now()),
+                    must_wait: first.must_wait(),
+                };
+                let warming = served.warm(reads, warmer(&group)).map(Ok);
                 Either::Left(
                     async move { Back::Warmed(group, by(&served, deadline, warming).await) },
                 )

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use stratum_host::Instant;
 use stratum_stack::{Database, Failure, Fault, Handle, HeldView, Position, View};
 use stratum_types::LogId;
 
@@ -17,7 +18,7 @@ pub(crate) enum Source {
 }
 
 /// What is known of a group's reads.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
     Untried,
     /// Their rows have been brought into memory.
@@ -45,6 +46,21 @@ impl Source {
 impl<D: Database, W: Work> Group<D, W> {
     pub(super) fn with(&self, stage: Stage, reads: VecDeque<Read<W>>) -> Self {
         Self { replica: self.replica.clone(), source: self.source.clone(), stage, reads }
+    }
+
+    /// Splits off up to `count` of its first reads, if any are left.
+    pub(super) fn take(&mut self, count: usize) -> Option<Self> {
+        let reads = match self.reads.len() {
+            0 => return None,
+            left if left <= count => std::mem::take(&mut self.reads),
+            _ => self.reads.drain(..count).collect(),
+        };
+        Some(self.with(self.stage, reads))
+    }
+
+    /// When its first read reached the node.
+    pub(super) fn arrived(&self, now: Instant) -> Instant {
+        self.reads.front().and_then(|read| read.owed.arrived).unwrap_or(now)
     }
 
     /// Fails all of the reads if there is none. Those that it may not answer are taken out: a shard

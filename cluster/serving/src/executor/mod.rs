@@ -10,12 +10,12 @@
 mod alone;
 mod aside;
 mod group;
+mod large;
 
 use std::cell::LazyCell;
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use stratum_host::{Congestion, Host, Instant, Wait};
+use stratum_host::Host;
 use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, Place, Slow, View};
 use stratum_types::LogId;
 
@@ -23,13 +23,14 @@ pub(crate) use self::alone::Closure;
 pub(crate) use self::aside::{Aside, Back};
 pub(crate) use self::group::Source;
 use self::group::{Group, Stage};
+use self::large::Large;
 use crate::Owed;
 use crate::limits::{SMALL_BYTES_MAX, TURN_BYTES_MAX, is_turn_full};
 
-/// With this many waiting, it has no room for more reads.
-const SLOW_WAITING_MAX: usize = 2048;
+/// With this many waiting, it has no room for more calls of any kind. Only a burst brings so many,
+/// since an overload is refused sooner.
+const SLOW_WAITING_MAX: usize = 16_384;
 const LARGE_A_TURN_MAX: usize = 128;
-const LARGE_WAIT_TOLERATED: Duration = Duration::from_millis(50);
 const PREFETCHED_TOGETHER: usize = 16;
 
 /// A [`Query`](crate::Query), or a [`Closure`] that never leaves this node.
@@ -43,6 +44,11 @@ pub(crate) trait Work: Clone + Send + Sync + 'static {
 
     /// Whether it lets small reads go first, before it has run or once it has kept so many bytes.
     fn gives_way(&self, bytes_kept: Option<usize>) -> bool;
+
+    /// Whether it outwaits an overloaded disk, since its caller cannot be told to back off.
+    fn must_wait(&self) -> bool {
+        false
+    }
 
     /// A key that it will get.
     fn key(&self) -> Option<impl AsRef<[u8]>>;
@@ -70,11 +76,10 @@ pub(crate) trait Outlet<W: Work> {
 
 pub(crate) struct Executor<D: Database, W> {
     small: VecDeque<Group<D, W>>,
-    /// With when they were set aside.
-    large: VecDeque<(Group<D, W>, Instant)>,
-    /// The reads that are large or cold, also those that are on another thread.
-    slow_waiting: usize,
-    congestion: Congestion,
+    /// From the first large read on. Most lone reads need none, and are then small futures.
+    large: Option<Box<Large<D, W>>>,
+    /// How many reads are being warmed.
+    cold: usize,
     /// Large reads wait until it is answered.
     awaits_long_read: bool,
     /// For the caller to [start](Aside::start), and to give [back](Self::resume) when it has ended.
@@ -85,9 +90,9 @@ pub(crate) struct Executor<D: Database, W> {
 
 impl<D: Database, W> Default for Executor<D, W> {
     fn default() -> Self {
-        let (small, large, slow_waiting, congestion, awaits_long_read) = Default::default();
+        let (small, large, cold, awaits_long_read) = Default::default();
         let (aside, moved) = Default::default();
-        Self { small, large, slow_waiting, congestion, awaits_long_read, aside, moved }
+        Self { small, large, cold, awaits_long_read, aside, moved }
     }
 }
 
@@ -97,24 +102,26 @@ impl<D: Database, W: Work> Executor<D, W> {
     }
 
     pub fn has_room(&self) -> bool {
-        self.small.is_empty() && self.slow_waiting < SLOW_WAITING_MAX
+        self.small.is_empty() && self.cold + self.large_count() < SLOW_WAITING_MAX
+    }
+
+    fn large_count(&self) -> usize {
+        self.large.as_ref().map_or(0, |large| large.count())
     }
 
     /// Whether there is nothing to do until something comes back.
     pub fn is_idle(&self) -> bool {
-        self.small.is_empty() && (self.large.is_empty() || self.awaits_long_read)
+        self.small.is_empty() && (self.large_count() == 0 || self.awaits_long_read)
     }
 
     /// Warmed reads are answered as large ones are, so none is set aside as cold twice.
     pub fn resume(&mut self, back: Back<D, W>, outlet: &mut impl Outlet<W>, host: &Host) {
         match back {
-            Back::Warmed(group, Ok(true)) => {
-                self.large.push_back((group, host.now()));
-            }
             Back::Warmed(mut group, is_warm) => {
-                self.slow_waiting -= group.reads.len();
+                self.cold -= group.reads.len();
                 match is_warm {
-                    Ok(_) => group.shed(outlet),
+                    Ok(true) => self.large.get_or_insert_default().offer(group, outlet, host.now()),
+                    Ok(false) => group.shed(outlet),
                     Err(late) => group.fail(&late, outlet),
                 }
             }
@@ -156,10 +163,11 @@ impl<D: Database, W: Work> Executor<D, W> {
                     }
                 }
             }
-            self.slow_waiting += large.len() + long.len() + cold.len();
+            self.cold += cold.len();
             for (stage, reads) in [(Stage::Untried, large), (Stage::Long, long)] {
                 if !reads.is_empty() {
-                    self.large.push_back((group.with(stage, reads), host.now()));
+                    let large = self.large.get_or_insert_default();
+                    large.offer(group.with(stage, reads), outlet, host.now());
                 }
             }
             self.aside.extend(Aside::cold(group, cold));
@@ -170,16 +178,11 @@ impl<D: Database, W: Work> Executor<D, W> {
     /// Adds as much again as a turn of small answers may have.
     pub fn answer_large(&mut self, outlet: &mut impl Outlet<W>, host: &Host) {
         let (bytes_max, mut left) = (outlet.waiting().1 + TURN_BYTES_MAX, LARGE_A_TURN_MAX);
-        while let Some((group, arrived)) = self.large.front_mut().filter(|_| !self.awaits_long_read)
+        let Some(large) = &mut self.large else { return };
+        while !self.awaits_long_read
+            && let Some(group) = large.front(host.now())
         {
-            self.slow_waiting -= group.reads.len();
-            let wait = Wait { arrived: *arrived, now: host.now() };
-            let is_late = |read: &Read<W>| {
-                read.owed.must_be_shed(&mut self.congestion, wait, LARGE_WAIT_TOLERATED)
-            };
-            if group.reads.front().is_some_and(is_late) {
-                group.shed(outlet);
-            } else if let Some(view) = group.view(outlet, &mut self.moved) {
+            if let Some(view) = group.view(outlet, &mut self.moved) {
                 let (mut reader, mut cold) = (BriefReader::new(view.clone()), VecDeque::new());
                 while left > 0
                     && outlet.waiting().1 < bytes_max
@@ -202,11 +205,10 @@ impl<D: Database, W: Work> Executor<D, W> {
                         }
                     }
                 }
-                self.slow_waiting += cold.len();
+                self.cold += cold.len();
                 self.aside.extend(Aside::cold(group, cold));
             }
-            self.slow_waiting += group.reads.len();
-            if self.large.pop_front_if(|(group, _)| group.reads.is_empty()).is_none() {
+            if !large.finish_front() {
                 return;
             }
         }

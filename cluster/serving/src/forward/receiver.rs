@@ -21,9 +21,9 @@ use stratum_types::{NodeId, wire};
 
 use super::messages::{Batch, Jobs, Outcomes, lane};
 use super::{has_room, until_room};
-use crate::Served;
 use crate::job::{Job, Target};
 use crate::limits::{TURN_BYTES_MAX, over_budget};
+use crate::{Kind, Served};
 
 /// A job is held as it was decoded, and again as a proposal or as a copy for another thread.
 const COPIES: usize = 2;
@@ -69,7 +69,9 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
             client => served.shared.budget.open_account(client),
         };
         let bytes = BATCH_BYTES + COPIES * jobs.encoded.len();
-        let charge = served.admit().and_then(|()| account.try_hold(bytes).map_err(over_budget));
+        let kind = if J::IS_WRITE { Kind::Write } else { Kind::of_read(IS_LARGE) };
+        let admitted = served.admit_many(kind, jobs.count as usize);
+        let charge = admitted.and_then(|()| account.try_hold(bytes).map_err(over_budget));
         let charge = match charge {
             Ok(charge) => charge,
             Err(why) => return responder.reply(&refuse_all::<J::Output>(jobs.count, why)),

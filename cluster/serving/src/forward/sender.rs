@@ -4,9 +4,7 @@
 //! queued by then, on any thread, is one batch. So a lone job waits for nothing, and batches grow
 //! with the load. Clients take turns, and share no batch, since it is refused or evicted whole.
 
-use std::collections::btree_map::{Entry, OccupiedEntry};
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
-use stratum_host::{Counter, Host, Instant};
+use stratum_host::{Counter, FairQueue, Flow, Host, Instant, Offer, Spared};
 use stratum_net::{CallError, Handler, Health, Peers};
 use stratum_stack::{ClientId, Failure};
 use stratum_types::NodeId;
@@ -24,7 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::messages::{Batch, Jobs, Outcomes, lane};
 use super::until_room;
-use crate::limits::{PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget};
+use crate::limits::{CALL_OVERHEAD, PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget};
 
 /// The receiver begins all of a batch in one turn, and each of these may read many rows at once.
 const LARGE_JOBS_MAX: usize = 32;
@@ -41,18 +39,11 @@ pub(crate) struct Sender<T> {
     is_for_writes: bool,
     /// A way is here exactly while a task is about to make its next batch. Callers' accounts pay
     /// for what is queued, and their deadlines end it.
-    queues: Mutex<BTreeMap<Way, Line<T>>>,
+    queues: Mutex<BTreeMap<Way, FairQueue<Queued<T>>>>,
     /// Where the outcomes of each batch in flight go.
     in_flight: Mutex<BTreeMap<u64, mpsc::UnboundedSender<Bytes>>>,
     last_batch: AtomicU64,
     batches: Counter,
-}
-
-/// The jobs that wait for one way.
-struct Line<T> {
-    /// None is empty.
-    by_payer: BTreeMap<ClientId, VecDeque<Queued<T>>>,
-    last_served: ClientId,
 }
 
 struct Queued<T> {
@@ -109,9 +100,10 @@ impl<T: Wire> Sender<T> {
         let caller = Caller { account: account.clone(), told };
         let mut queues = self.queues.lock();
         let is_first = !queues.contains_key(&way);
-        let new_line = || Line { by_payer: BTreeMap::new(), last_served: ClientId::default() };
-        let queue = queues.entry(way).or_insert_with(new_line).by_payer.entry(account.payer());
-        queue.or_default().push_back(Queued { encoded, deadline, caller });
+        let flow = Flow { kind: 0, client: account.payer() };
+        let offer = Offer { flow, cost: CALL_OVERHEAD + encoded.len(), arrived: self.host.now() };
+        let queue = queues.entry(way).or_insert_with(|| FairQueue::new(Spared::ALL));
+        queue.push(offer, Queued { encoded, deadline, caller });
         drop(queues);
         if is_first {
             self.start_turn(way);
@@ -130,7 +122,7 @@ impl<T: Wire> Sender<T> {
         let is_open = self.host.timeout(PATIENCE, self.is_open((node, IS_LARGE))).await == Ok(true);
         if !is_open {
             let line = self.queues.lock().remove(&(node, IS_LARGE));
-            let queued = line.into_iter().flat_map(|line| line.by_payer.into_values()).flatten();
+            let queued = line.into_iter().flat_map(|mut line| line.withdraw(|_| true));
             return turn_away(queued.map(|it| it.caller));
         }
         let mut batches = self.take_batches((node, IS_LARGE));
@@ -218,34 +210,26 @@ impl<T: Wire> Sender<T> {
     /// Takes a turn's worth of the jobs that are still wanted, as a batch for each client.
     fn take_batches(&self, way @ (_, is_large): Way) -> Vec<Vec<Queued<T>>> {
         let jobs_max = if is_large { LARGE_JOBS_MAX } else { TURN_REPLIES_MAX };
-        let has_room = |jobs, bytes| jobs < jobs_max && bytes < TURN_BYTES_MAX;
-        let (mut batches, mut jobs, mut bytes, mut queues) = (Vec::new(), 0, 0, self.queues.lock());
-        let line = queues.get_mut(&way).expect("only the task of a way removes it");
-        while has_room(jobs, bytes)
-            && let Some(mut queue) = line.next_queue()
+        let (mut jobs, mut bytes, now, mut queues) = (0, 0, self.host.now(), self.queues.lock());
+        let queue = queues.get_mut(&way).expect("only the task of a way removes it");
+        let mut batches = BTreeMap::<ClientId, Vec<_>>::new();
+        while jobs < jobs_max
+            && bytes < TURN_BYTES_MAX
+            && let Some(queued) = queue.pop(now)
         {
-            let mut batch = Vec::new();
-            while has_room(jobs, bytes)
-                && let Some(queued) = queue.get_mut().pop_front()
-            {
-                if !queued.caller.told.is_closed() {
-                    (jobs, bytes) = (jobs + 1, bytes + queued.encoded.len());
-                    batch.push(queued);
-                }
+            if !queued.caller.told.is_closed() {
+                (jobs, bytes) = (jobs + 1, bytes + queued.encoded.len());
+                batches.entry(queued.caller.account.payer()).or_default().push(queued);
             }
-            if queue.get().is_empty() {
-                queue.remove();
-            }
-            batches.extend(Some(batch).filter(|batch| !batch.is_empty()));
         }
-        batches
+        batches.into_values().collect()
     }
 
     /// Has another task take what is left. That comes only after this one's batches are in the network's
     /// queue, so that two do not count on the same room.
     fn pass_on(self: &Arc<Self>, way: Way) {
         let mut queues = self.queues.lock();
-        if queues[&way].by_payer.is_empty() {
+        if queues[&way].is_empty() {
             queues.remove(&way);
         } else {
             drop(queues);
@@ -284,17 +268,6 @@ impl<T: Wire> Sender<T> {
                 Ok(charge) => Delivery::Answered(outcome, Some(charge)),
                 Err(why) => Delivery::Answered(Err(over_budget(why)), None),
             });
-        }
-    }
-}
-
-impl<T> Line<T> {
-    fn next_queue(&mut self) -> Option<OccupiedEntry<'_, ClientId, VecDeque<Queued<T>>>> {
-        let later = self.by_payer.range((Excluded(self.last_served), Unbounded)).next();
-        self.last_served = *later.or(self.by_payer.first_key_value())?.0;
-        match self.by_payer.entry(self.last_served) {
-            Entry::Occupied(queue) => Some(queue),
-            Entry::Vacant(_) => unreachable!("it was just found"),
         }
     }
 }

@@ -10,23 +10,25 @@ use futures::Stream;
 use prost::{DecodeError, Message};
 use stratum_frontend::{Requests, permit_of, requests_of};
 use stratum_host::Instant;
-use stratum_serving::{Backlog, Replies};
-use stratum_table_api::Batch;
+use stratum_serving::{Backlog, Kind, Replies};
 use stratum_table_api::limits::{MESSAGE_BYTES_MAX, WRITE_BYTES_MAX};
 use stratum_table_api::pb::{Call, Code, Failure};
+use stratum_table_api::{Batch, fields};
 use tonic::{Status, Streaming};
 
 use super::exchange::Exchange;
-use super::plain_get::PlainGet;
+use super::plain_get::{CALL_TAG, PlainGet};
 use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
 const TURN_CALLS_MAX: usize = 1024;
 const TURN_BYTES_MAX: usize = 1 << 20;
-/// Refusing a call costs next to nothing, as long as it is not decoded.
+/// Refusing a call, or passing over it, costs next to nothing, as long as it is not decoded.
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.
 const CALL_OVERHEAD_MAX: usize = 16;
+const CALL_SCAN: u32 = 3;
+const CALL_WRITE: u32 = 4;
 
 pub(super) struct Pipeline {
     backlog: Backlog<Requests, Status>,
@@ -47,8 +49,9 @@ struct TagOnly {
 impl Pipeline {
     pub fn new(frontend: Arc<Frontend>, request: tonic::Request<Streaming<Batch>>) -> Self {
         let permit = permit_of(&request);
-        let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), permit.account());
         let exchange = Exchange::new(frontend, permit.clone());
+        let messages = requests_of(&request, MESSAGE_BYTES_MAX);
+        let backlog = Backlog::new(messages, sort_calls, exchange.served());
         Self { exchange, backlog, is_busy: false, wide_write: None }
     }
 
@@ -88,7 +91,7 @@ impl Pipeline {
     /// Pending only if there is nothing to send and nothing more to do.
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
         let now = self.exchange.served().host().now();
-        self.is_busy |= !self.backlog.fill(now, context);
+        self.is_busy |= !self.backlog.fill(self.exchange.served(), now, context);
         let wanted_calls = self.exchange.wants_calls();
         if wanted_calls && let Err(error) = self.take_calls(now) {
             self.backlog.end_with(Failure::malformed(&error).into());
@@ -103,11 +106,13 @@ impl Pipeline {
     fn take_calls(&mut self, now: Instant) -> Result<(), DecodeError> {
         let Self { backlog, exchange, wide_write, is_busy } = self;
         let (mut served, mut bytes, mut shed, mut is_full) = (0, 0, 0, false);
-        while !is_full && let Some(message) = backlog.front(now, || exchange.served().must_shed()) {
+        while !is_full && let Some(message) = backlog.front(now) {
             exchange.arrived = message.arrived;
             let mut rest = &message.calls[..];
             while !is_full && let Some(call) = Batch::take_item(&mut rest)? {
-                if message.is_shed {
+                if message.kind.is_some_and(|kind| kind != kind_of(call)) {
+                    shed += 1;
+                } else if message.is_shed {
                     shed += 1;
                     exchange.outbox.shed(TagOnly::decode(call)?.tag);
                 } else {
@@ -127,6 +132,25 @@ impl Pipeline {
         }
         *is_busy |= is_full;
         Ok(())
+    }
+}
+
+/// A message with more calls than a turn may refuse is taken to have some of every kind.
+fn sort_calls(mut message: &[u8], note: &mut dyn FnMut(Kind, usize)) {
+    for _ in 0..TURN_SHED_MAX {
+        let Ok(Some(call)) = Batch::take_item(&mut message) else { return };
+        note(kind_of(call), call.len());
+    }
+    Kind::ALL.into_iter().for_each(|kind| note(kind, message.len()));
+}
+
+/// It goes by the field after the tag, where protobuf libraries put the request.
+fn kind_of(mut call: &[u8]) -> Kind {
+    fields::take_integer(CALL_TAG, &mut call);
+    if fields::take(CALL_WRITE, &mut call).is_some() {
+        Kind::Write
+    } else {
+        Kind::of_read(fields::take(CALL_SCAN, &mut call).is_some())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use stratum_table_api::fields;
 
-const CALL_TAG: u32 = 1;
+pub(super) const CALL_TAG: u32 = 1;
 const CALL_GET: u32 = 2;
 const GET_TABLE: u32 = 1;
 const GET_KEY: u32 = 2;

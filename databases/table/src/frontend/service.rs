@@ -12,10 +12,11 @@ use stratum_frontend::{
     Lasting, admit_lasting, adopt_framed, encode_protobuf, permit_of, stream_replies,
 };
 use stratum_layers::sessions::SessionId;
+use stratum_serving::Kind;
 use stratum_serving::{Frontends, Replies};
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
-use stratum_table_api::pb::{self, Code, call};
+use stratum_table_api::pb::{self, call};
 use stratum_table_api::shallow::table_store_server::TableStore;
 use stratum_table_api::shallow::{self, reply};
 use tonic::{Request, Response, Status, Streaming};
@@ -221,10 +222,7 @@ impl Service {
     }
 
     fn check_load(&self) -> Result<(), pb::Failure> {
-        match self.0.served.must_shed() {
-            true => Err(Code::Overloaded.because("overloaded; back off")),
-            false => Ok(()),
-        }
+        self.0.served.admit(Kind::LargeRead).map_err(translate)
     }
 
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
@@ -232,7 +230,9 @@ impl Service {
         let mut exchange = Exchange::new(self.0.clone(), permit_of(&request).clone());
         let request = request.into_inner();
         let is_read = !request.is_write();
-        if self.0.served.must_shed() {
+        let is_scan = matches!(request, call::Request::Scan(_));
+        let kind = if is_read { Kind::of_read(is_scan) } else { Kind::Write };
+        if self.0.served.admit(kind).is_err() {
             exchange.outbox.shed(0);
         } else {
             exchange.admit(0, request.encoded_len(), request);

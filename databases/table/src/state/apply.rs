@@ -55,6 +55,14 @@ impl Database for Table {
         }
     }
 
+    /// Writes of several rows are one kind, and so are those that read their row.
+    fn kind_of(command: &Command) -> u8 {
+        let Command::Write { mutations, .. } = command else { return 0 };
+        let [Mutation { if_version, change, .. }] = &mutations[..] else { return 2 };
+        let is_edit = matches!(change, Some(Change::Add { .. } | Change::Update { .. }));
+        u8::from(if_version.is_some() || is_edit)
+    }
+
     fn place_of(command: &Command) -> Option<Place> {
         command.place()
     }

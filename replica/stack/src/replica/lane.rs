@@ -93,7 +93,7 @@ impl Lane {
     pub fn take_batch(&mut self, weight_max: usize, now: Instant) -> Vec<Proposal> {
         let count = self.next_batch(weight_max).count();
         let mut batch = Vec::with_capacity(count);
-        for proposal in std::iter::from_fn(|| self.commands.pop(now)).take(count) {
+        for proposal in self.commands.pop_many(count, now) {
             let is_wanted = proposal.0.terms.is_wanted(now);
             if is_wanted { &mut batch } else { &mut self.unwanted }.push(proposal);
         }

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-const PLAYING_TIME: Duration = Duration::from_millis(4);
+pub(super) const PLAYING_TIME: Duration = Duration::from_millis(4);
 pub(super) const WEIGHT_MIN: usize = 32 << 10;
 pub(super) const WEIGHT_MAX: usize = 1 << 20;
 /// How much of the past is kept at each apply batch.
-const MEMORY: f64 = 0.9;
+pub(super) const MEMORY: f64 = 0.9;
 
 /// The size of some commands, in which even the smallest counts for something.
 pub(super) const fn weight(commands: usize, bytes: usize) -> usize {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_host::{CongestionWindow, Flight, Instant};
 use stratum_types::NodeId;
 
+use super::apply_pace::ApplyPace;
 use super::batch_size::{self, BatchSize};
 use super::slack::Slack;
 
@@ -35,6 +36,8 @@ pub(super) enum Limit {
     Batching,
     /// For earlier entries to be committed and applied.
     InFlight,
+    /// For the player to have [time](super::apply_pace) for more.
+    Apply,
     /// For room in the congestion window, since the log takes no more without a queue.
     Log,
     /// For a share of the bulk that the whole node may have in flight.
@@ -47,12 +50,13 @@ pub(super) enum Limit {
 
 impl Limit {
     /// In the order of the variants.
-    pub const NAMES: [&str; 6] = ["batching", "in_flight", "log", "node", "slack", "rest"];
+    pub const NAMES: [&str; 7] = ["batching", "in_flight", "apply", "log", "node", "slack", "rest"];
 }
 
 /// Each class is counted by itself, so that a large command leaves room for small ones.
 #[derive(Default)]
 pub(super) struct Credit {
+    pub apply_pace: ApplyPace,
     pub batch_size: BatchSize,
     pub slack: Slack,
     window: CongestionWindow,
@@ -113,6 +117,7 @@ impl Credit {
     pub fn release(&mut self, class: Class, flight: Flight, was_applied: bool, now: Instant) {
         if was_applied {
             self.window.note_committed(flight, now);
+            self.apply_pace.note_own(flight.bytes);
         }
         self.entries_in_flight[class as usize] -= 1;
         self.bytes_in_flight[class as usize] -= flight.bytes;
@@ -124,7 +129,9 @@ impl Credit {
 
     /// For each apply batch, whoever proposed its entries.
     pub fn note_applied(&mut self, commands: usize, bytes: usize, took: Duration, now: Instant) {
-        self.batch_size.note_applied(batch_size::weight(commands, bytes), took);
+        let weight = batch_size::weight(commands, bytes);
+        self.apply_pace.note_applied(weight, bytes, took);
+        self.batch_size.note_applied(weight, took);
         self.slack.note_applied(bytes, now);
     }
 

@@ -1,5 +1,6 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
+mod apply_pace;
 mod barriers;
 mod batch_size;
 mod costly;

@@ -129,7 +129,12 @@ impl Scheduler {
         {
             return Err(Wait { limit: Limit::Batching, until });
         }
+        if let Some(until) = self.credit.apply_pace.wait_until(now) {
+            return Err(Wait { limit: Limit::Apply, until });
+        }
+        let weight_before = self.common.weight();
         let commands = self.common.take_batch(weight_max, now);
+        self.credit.apply_pace.note_sent(weight_before - self.common.weight(), now);
         self.pace.begin_round(now, commands.len());
         Ok(Batch { class: Class::Common, commands })
     }

@@ -19,6 +19,7 @@ lint:
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/generate-docs
+	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/floods
 	! gofmt -l testing clients/go | grep .
 	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done
 	go vet -C clients/go ./...

@@ -287,6 +287,47 @@ impl Layer for Slow {
     }
 }
 
+/// Makes such an entry seem to take a second to store.
+struct SlowToStore(SimMachine, AtomicU64);
+
+impl Layer for SlowToStore {
+    const NAME: &'static str = "slow_to_store";
+    type Header = ();
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&()));
+    }
+
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
+        let mark = txn.mark();
+        let outcome = rest.apply(txn)?;
+        self.1.store((txn.writes_since(mark).count() >= COSTLY as usize).into(), Relaxed);
+        Ok(outcome)
+    }
+
+    fn save(&self, _: &mut LayerTxn) {
+        self.0.advance_clocks(Duration::from_secs(self.1.swap(0, Relaxed)));
+    }
+}
+
+#[test]
+fn the_rest_after_a_long_entry_counts_the_time_to_store_it_and_begins_then() {
+    let sim = Sim::new(0);
+    let world = sim.clone();
+    let stack = move |parts: Parts| {
+        let slow = SlowToStore(world.machine(&parts.peers.me().to_string()), AtomicU64::new(0));
+        Stack::over(parts).layer(|_| slow).serve(Toil)
+    };
+    sim.run(async {
+        let shard = TestShard::start(&sim, 1, stack).await;
+        let toil = shard.database::<Toil>(1);
+        toil.propose(&Command::Put(COSTLY)).await.unwrap().unwrap();
+        let stored = sim.elapsed();
+        toil.propose(&Command::Put(COSTLY)).await.unwrap().unwrap();
+        assert!(sim.elapsed() - stored > Duration::from_secs(1), "{:?}", sim.elapsed() - stored);
+    });
+}
+
 #[test]
 fn every_node_rests_after_a_long_costly_entry_and_small_writes_go_on_meanwhile() {
     for (took, rest) in [(100, 0), (600, 1000), (2000, 1500)] {

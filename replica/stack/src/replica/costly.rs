@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{Instant, Timing};
+use stratum_host::{Host, Instant, Timing};
 
 use super::credit::{Class, Limit};
 use super::inbox::Ticket;
@@ -40,7 +40,7 @@ pub(super) type Turn = u64;
 /// When a node may next send a large costly entry. All its replicas share one.
 ///
 /// Such an entry may take a second and hundreds of megabytes, on each replica, and a table's owner
-/// chooses how many shards it has. So a node sends none while it sends or applies another, or rests
+/// chooses how many shards it has. So a node sends none while it sends, applies or stores another, or rests
 /// after one. Two nodes may still send at the same moment. Only clients that have sent long entries
 /// wait for the rest, or else one of them with many shards would win every turn.
 #[derive(Clone, Default)]
@@ -48,7 +48,10 @@ pub struct CostlyPace(Arc<Mutex<Pace>>);
 
 #[derive(Default)]
 struct Pace {
-    busy_until: Instant,
+    /// Until then, an entry that this node has sent may be on its way.
+    sending_until: Instant,
+    /// When each of the large entries that are being applied or stored was begun.
+    under_way: Vec<Instant>,
     rests_until: Instant,
     /// When each client's last long entry from this node was applied. It goes by name, since a client
     /// can get another number by connecting anew, or through another node.
@@ -60,15 +63,26 @@ impl CostlyPace {
         let mut pace = self.0.lock();
         pace.long_entries.retain(|_, applied| now < *applied + LONG_ENTRY_REMEMBERED);
         let must_rest = now < pace.rests_until && pace.long_entries.contains_key(client);
-        let is_free = now >= pace.busy_until && !must_rest;
+        // No longer, since an entry may hang.
+        pace.under_way.retain(|&began| now < began + Timing::CALL);
+        let is_free = now >= pace.sending_until && pace.under_way.is_empty() && !must_rest;
         if is_free {
-            pace.busy_until = now + COMMIT_TIME;
+            pace.sending_until = now + COMMIT_TIME;
         }
         is_free
     }
 
-    fn set_busy_until(&self, then: Instant) {
-        self.0.lock().busy_until = then;
+    fn note_begun(&self, now: Instant) {
+        let mut pace = self.0.lock();
+        pace.sending_until = now;
+        pace.under_way.push(now);
+    }
+
+    fn note_stored(&self, began: Instant) {
+        let under_way = &mut self.0.lock().under_way;
+        if let Some(index) = under_way.iter().position(|&it| it == began) {
+            under_way.swap_remove(index);
+        }
     }
 
     /// The `sender` is known only to the node that sent the entry.
@@ -108,33 +122,15 @@ impl Replica {
         txn.put_value(COSTLY_TURN, &(next + 1));
         txn.end_batch();
         txn.meter.begin_entry(Budget::Costly);
-        let (began, pace) = (host.now(), &self.shared.costly_pace);
-        let is_large = entry.bytes().len() >= LARGE_BYTES_MIN;
+        let (began, is_large) = (host.now(), entry.bytes().len() >= LARGE_BYTES_MIN);
         if is_large {
-            // No longer, since it may hang.
-            pace.set_busy_until(began + 2 * COMMON_REST_MAX);
+            self.shared.costly_pace.note_begun(began);
         }
         let outcome = entry.apply(txn)?;
-        let (was_full, now) = (txn.meter.is_step_done(), host.now());
-        let rest =
-            ((now - began).saturating_sub(USUAL_TIME_MAX) * REST_FACTOR).min(COMMON_REST_MAX);
-        if is_large {
-            if !rest.is_zero() {
-                let sender = inbox
-                    .with_costly(|it| it.large_sender.clone().filter(|_| inbox.issued(ticket)));
-                // Nodes wake at different times, so that the later ones find the first one's entry.
-                pace.note_long_entry(sender, now, host.jitter(rest));
-            }
-            pace.set_busy_until(now);
-        }
+        let (is_own, was_full) = (inbox.issued(ticket), txn.meter.is_step_done());
         inbox.with_costly(|costly| {
             costly.next_turn = next + 1;
-            if inbox.issued(ticket) {
-                costly.note_applied(was_full, now - began, now);
-            }
-            if !rest.is_zero() {
-                costly.rest_until(now + rest);
-            }
+            costly.unstored = Some(Unstored { began, is_large, is_own, was_full });
         });
         Ok(outcome)
     }
@@ -153,6 +149,15 @@ pub(super) struct Costly {
     batch_weight: usize,
     /// Whose large command is in the batch that is in flight.
     large_sender: Option<String>,
+    unstored: Option<Unstored>,
+}
+
+/// A costly entry that has been applied. It ends its apply batch, which is stored next.
+struct Unstored {
+    began: Instant,
+    is_large: bool,
+    is_own: bool,
+    was_full: bool,
 }
 
 impl Costly {
@@ -180,14 +185,27 @@ impl Costly {
             .map(|it| it.sender().into())
     }
 
-    fn rest_until(&mut self, then: Instant) {
-        self.rests_until = self.rests_until.max(then);
-    }
-
-    /// This replica's own entry has had its turn.
-    fn note_applied(&mut self, was_full: bool, took: Duration, now: Instant) {
-        let weight = if was_full { self.sent_weight / 2 } else { self.sent_weight * 2 };
-        self.batch_weight = weight.min(batch_size::WEIGHT_MAX);
-        self.rests_until = now + (took * REST_FACTOR).min(REST_MAX);
+    /// Begins the rests that a costly entry has earned, if the batch that is now stored had one.
+    pub fn note_stored(&mut self, pace: &CostlyPace, host: &Host) {
+        let Some(Unstored { began, is_large, is_own, was_full }) = self.unstored.take() else {
+            return;
+        };
+        let now = host.now();
+        let took = now - began;
+        if is_own {
+            let weight = if was_full { self.sent_weight / 2 } else { self.sent_weight * 2 };
+            self.batch_weight = weight.min(batch_size::WEIGHT_MAX);
+            self.rests_until = now + (took * REST_FACTOR).min(REST_MAX);
+        }
+        let rest = (took.saturating_sub(USUAL_TIME_MAX) * REST_FACTOR).min(COMMON_REST_MAX);
+        self.rests_until = self.rests_until.max(now + rest);
+        if is_large {
+            if !rest.is_zero() {
+                // Nodes wake at different times, so that the later ones find the first one's entry.
+                let sender = self.large_sender.clone().filter(|_| is_own);
+                pace.note_long_entry(sender, now, host.jitter(rest));
+            }
+            pace.note_stored(began);
+        }
     }
 }

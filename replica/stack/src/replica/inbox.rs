@@ -157,7 +157,9 @@ impl Inbox {
     }
 
     pub(super) fn note_applied(&self, commands: usize, bytes: usize, took: Duration) {
-        self.with_credit(|credit| credit.note_applied(commands, bytes, took, self.host.now()));
+        let Scheduler { credit, costly, costly_pace, .. } = &mut self.queues.lock().scheduler;
+        credit.note_applied(commands, bytes, took, self.host.now());
+        costly.note_stored(costly_pace, &self.host);
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {

@@ -54,7 +54,7 @@ pub(super) struct Scheduler {
     share: Option<Share>,
     host: Host,
     share_granted: Arc<Notify>,
-    costly_pace: CostlyPace,
+    pub costly_pace: CostlyPace,
 }
 
 impl Scheduler {

@@ -158,7 +158,7 @@ impl Inbox {
 
     pub(super) fn note_applied(&self, commands: usize, bytes: usize, took: Duration) {
         let Scheduler { credit, costly, costly_pace, .. } = &mut self.queues.lock().scheduler;
-        credit.note_applied(commands, bytes, took, self.host.now());
+        credit.note_applied(commands, bytes, took);
         costly.note_stored(costly_pace, &self.host);
     }
 

@@ -18,7 +18,7 @@ const BLOCK_BYTES: usize = 16 << 10;
 /// A file's index and filter are read in parts of this size. Every read needs the list of those
 /// parts, which has a key for each. So a store of long keys has larger parts, or else its lists would
 /// take megabytes, and soon not fit in the cache.
-const INDEX_PART_BYTES: usize = 128 << 10;
+const INDEX_PART_BYTES: usize = 4 << 10;
 const INDEX_PART_BYTES_FOR_LONG_KEYS: usize = 1 << 20;
 /// So many tombstones among twice as many entries make a run.
 const RUN_TOMBSTONES: usize = 16 << 10;
@@ -186,6 +186,20 @@ mod tests {
     fn bytes_read() -> usize {
         let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
         counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn a_get_reads_little_more_than_a_block_though_the_filters_outgrow_the_cache() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(128 << 10));
+        let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        let keys = Vec::from_iter((0..400_000_u32).map(u32::to_be_bytes));
+        store.write(&mut keys.iter().map(|key| (&key[..], Some(&[0; 20][..])))).unwrap();
+        let (snapshot, before) = (store.snapshot(), bytes_read());
+        for number in 0..1000 {
+            assert!(snapshot.get(&keys[number * 247_213 % keys.len()]).unwrap().is_some());
+        }
+        let each = (bytes_read() - before) / 1000;
+        assert!(each < 2 * BLOCK_BYTES, "each get read {each} bytes");
     }
 
     #[test]

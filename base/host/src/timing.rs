@@ -12,6 +12,8 @@ impl Timing {
     pub const CALL: Duration = Duration::from_secs(3);
     /// An overloaded queue takes no call that would wait longer, so that it leaves time to do the call.
     pub const QUEUE_WAIT_MAX: Duration = Self::CALL.checked_div(3).unwrap();
+    /// A read that has waited this long in an overload is refused, so that its caller tries another node.
+    pub const STALE: Duration = Self::QUEUE_WAIT_MAX.checked_div(4).unwrap();
     /// An overloaded queue keeps this much more work than it takes to keep its server busy.
     pub const QUEUE_WAIT_TARGET: Duration = Duration::from_millis(5);
     /// A queue with no more work than this is not overloaded.

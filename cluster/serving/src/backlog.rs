@@ -102,7 +102,8 @@ impl<S: Stream<Item = Result<Bytes, E>> + Unpin, E> Backlog<S, E> {
     pub fn front(&mut self, now: Instant) -> Option<&mut Part> {
         self.drop_finished();
         while self.next.is_empty() {
-            self.next.push_back(self.waiting.pop(now)?);
+            let stale = self.waiting.pop_stale(now).map(|part| Part { is_shed: true, ..part });
+            self.next.push_back(stale.or_else(|| self.waiting.pop(now))?);
             self.drop_finished();
         }
         self.next.front_mut()

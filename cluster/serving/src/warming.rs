@@ -18,8 +18,8 @@ const THREADS_MAX: usize = 32;
 const THREADS_WITHOUT_DISK_MAX: usize = 3;
 /// A get that takes less did not wait for a disk.
 const DISK_TIME_MIN: Duration = Duration::from_micros(60);
-/// Reads are refused after this long, as when the disk hangs, so that their callers try another node.
-const WAIT_MAX: Duration = Timing::QUEUE_WAIT_MAX.checked_div(4).unwrap();
+/// It holds also when the disk hangs, which is no overload.
+const WAIT_MAX: Duration = Timing::STALE;
 const SPARED: Spared = Spared { flow_cost: 16, queue_cost: 512 };
 
 pub(crate) struct Warming(Arc<Mutex<State>>);

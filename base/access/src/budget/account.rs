@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
-use stratum_host::{Host, Instant, Owner, Timing, assert_not_control};
+use stratum_host::{Host, Owner, assert_not_control};
 use stratum_types::ClientId;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
 use super::Client;
 use super::pool::Counted;
@@ -104,10 +104,10 @@ impl Account {
     /// client has, such work then takes half of one thread at most. A wait that is given up costs
     /// nothing.
     pub async fn pace(&self, host: &Host, work: Duration) {
-        if let Some(connection) = &self.0 {
-            connection.client.wait_for_pace(host, 2 * work).await;
+        match &self.0 {
+            Some(connection) => connection.client.pacer.wait(host, 2 * work).await,
+            None => stratum_host::yield_now().await,
         }
-        stratum_host::yield_now().await;
     }
 
     /// Runs `work`, and the rest of its task, in this client's share of the threads. Wrap each task
@@ -181,28 +181,6 @@ impl Account {
             let Balance { held, is_evicted } = *connection.balance.lock();
             !is_evicted && connection.client.pools().iter().all(|pool| pool.has_room(held, more))
         })
-    }
-}
-
-impl Client {
-    /// It waits in a task, so that a caller which is not being polled holds up no other.
-    async fn wait_for_pace(self: &Arc<Self>, host: &Host, time: Duration) {
-        let is_due = |until: &Instant, now| *until - now <= Timing::QUEUE_WAIT_TOLERATED;
-        if let Ok(mut until) = self.paced_until.try_lock()
-            && is_due(&until, host.now())
-        {
-            return *until = host.now().max(*until) + time;
-        }
-        let (client, clock, (paid, told)) = (self.clone(), host.clone(), oneshot::channel());
-        let _task = host.spawn(async move {
-            let mut until = client.paced_until.lock().await;
-            if !is_due(&until, clock.now()) {
-                clock.sleep_until(*until).await;
-            }
-            *until = clock.now().max(*until) + time;
-            let _ = paid.send(());
-        });
-        let _ = told.await;
     }
 }
 

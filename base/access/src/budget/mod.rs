@@ -12,6 +12,7 @@
 //! `journal/decisions/speed/admission.md` has the reasons.
 
 mod account;
+mod pacer;
 mod pool;
 
 use std::collections::BTreeMap;
@@ -19,11 +20,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use stratum_host::Instant;
 use stratum_types::ClientId;
 use tokio::sync::Notify;
 
 pub use self::account::{Account, Charge, OverBudget, SMALL_BYTES_MAX};
+use self::pacer::Pacer;
 use self::pool::Pool;
 
 #[derive(Clone, Copy, Debug)]
@@ -57,8 +58,7 @@ struct Client {
     name: String,
     node: Arc<Node>,
     pool: Pool,
-    /// When its paced steps will have had their time. They wait in turn for the lock.
-    paced_until: tokio::sync::Mutex<Instant>,
+    pacer: Pacer,
 }
 
 impl Default for Budget {
@@ -102,7 +102,7 @@ impl Budget {
                 name: name.into(),
                 node: self.0.clone(),
                 pool: Pool::new(self.0.client_bytes),
-                paced_until: tokio::sync::Mutex::default(),
+                pacer: Pacer::default(),
             });
             clients.insert(name.into(), Arc::downgrade(&client));
             client

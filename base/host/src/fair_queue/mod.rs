@@ -69,6 +69,7 @@ pub struct FairQueue<T> {
 struct Item<T> {
     flow: Flow,
     cost: usize,
+    arrived: Instant,
     work: T,
 }
 
@@ -146,7 +147,7 @@ impl<T> FairQueue<T> {
         self.arrivals += 1;
         self.cost += cost;
         self.detector.note_offered(cost, arrived);
-        self.items.insert((served_by, self.arrivals), Item { flow, cost, work });
+        self.items.insert((served_by, self.arrivals), Item { flow, cost, arrived, work });
     }
 
     /// In the order in which they will be served, each with its cost.
@@ -169,11 +170,21 @@ impl<T> FairQueue<T> {
     }
 
     fn pop_placed(&mut self, now: Instant) -> Option<(Place, T)> {
-        let (place, Item { flow, cost, work }) = self.items.pop_first()?;
+        let (place, Item { flow, cost, work, .. }) = self.items.pop_first()?;
         self.virtual_now = self.virtual_now.max(place.0);
         self.forget(flow, cost);
         self.detector.note_served(cost, self.cost, now);
         Some((place, work))
+    }
+
+    /// Takes the next work, to refuse it, if it is left from before a great overload was found. To serve
+    /// all of that would keep newer work out for seconds.
+    pub fn pop_stale(&mut self, now: Instant) -> Option<T> {
+        self.detector.overload_at(now)?;
+        let next = self.items.first_entry().filter(|it| now - it.get().arrived > Timing::STALE)?;
+        let Item { flow, cost, work, .. } = next.remove();
+        self.forget(flow, cost);
+        Some(work)
     }
 
     /// Takes out the work that is not to be served after all, as when its caller has gone.

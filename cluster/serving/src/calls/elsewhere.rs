@@ -74,6 +74,9 @@ impl<Q: Query> ReadsElsewhere<Q> {
         now: Instant,
     ) -> Option<Waiting<Q>> {
         self.refused.drain(..).for_each(|owed| payer.shed(owed));
+        while let Some(stale) = self.waiting.pop_stale(now) {
+            payer.shed(stale.read.owed);
+        }
         let has_room = |in_flight: usize| match in_flight {
             ..READS_IN_FLIGHT_MIN => true,
             READS_IN_FLIGHT_MAX.. => false,

@@ -102,7 +102,9 @@ impl<D: Database, W: Work> Executor<D, W> {
     }
 
     pub fn has_room(&self) -> bool {
-        self.small.is_empty() && self.cold + self.large_count() < SLOW_WAITING_MAX
+        self.small.is_empty()
+            && self.cold + self.large_count() < SLOW_WAITING_MAX
+            && !self.large.as_ref().is_some_and(|large| large.has_enough_of_burst())
     }
 
     fn large_count(&self) -> usize {
@@ -180,7 +182,7 @@ impl<D: Database, W: Work> Executor<D, W> {
         let (bytes_max, mut left) = (outlet.waiting().1 + TURN_BYTES_MAX, LARGE_A_TURN_MAX);
         let Some(large) = &mut self.large else { return };
         while !self.awaits_long_read
-            && let Some(group) = large.front(host.now())
+            && let Some(group) = large.front(outlet, host.now())
         {
             if let Some(view) = group.view(outlet, &mut self.moved) {
                 let (mut reader, mut cold) = (BriefReader::new(view.clone()), VecDeque::new());

@@ -11,7 +11,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::{Notify, oneshot};
 
 use super::costly::{Costly, CostlyPace, Turn};
-use super::credit::{Class, Credit};
+use super::credit::Class;
 use super::scheduler::{Scheduler, Step};
 use crate::{Failure, FailureKind, Format, Outcome, Proposal, ReplyTo};
 
@@ -143,10 +143,6 @@ impl Inbox {
 
     pub(super) fn with_costly<T>(&self, change: impl FnOnce(&mut Costly) -> T) -> T {
         change(&mut self.queues.lock().scheduler.costly)
-    }
-
-    pub(super) fn with_credit(&self, change: impl FnOnce(&mut Credit)) {
-        change(&mut self.queues.lock().scheduler.credit);
     }
 
     /// Other nodes' commands wait for a round at the leader, so they are not held up here as well.

@@ -16,12 +16,14 @@ use stratum_stack::{Dataset, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::{Backups, clock_of};
-use crate::Purpose;
 use crate::map::{ClusterRecord, Dropped, Key, Lineage, ShardRecord};
+use crate::{Instance, Purpose};
 
 const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
 const HEAD: &str = "map-head";
+/// So that clearing a dropped shard's objects does not hold up the next copy for long.
+const DELETES_PER_LOOK: usize = 50;
 /// How far shards' clocks may be from the one that timed a look.
 pub const MARGIN: Duration = Duration::from_millis(500);
 
@@ -71,6 +73,16 @@ pub(super) struct MapHistory {
     pub epochs: Vec<Epoch>,
     /// What became of the newest copy, if it is not among them.
     pub loss: Option<BackupError>,
+}
+
+impl SavedMap {
+    /// A named one, with its shard.
+    pub fn instance(&self, name: &str) -> Option<(LogId, &Instance)> {
+        self.shards.iter().find_map(|(&shard, saved)| match &saved.purpose {
+            Purpose::Instance(it) if it.name == name && !it.is_default() => Some((shard, it)),
+            _ => None,
+        })
+    }
 }
 
 impl SavedShard {
@@ -236,14 +248,33 @@ impl Backups {
         vault.put(HEAD, &last).await?;
         // A copy is needed for the moments up to the next, however long none could be made.
         if let [[oldest], _, ..] = numbers[..]
-            && MapCopy::first_of(vault, &numbers[1..])
-                .await?
-                .is_some_and(|next| next.from + MARGIN + schedule.keep < before)
+            && let Some(next) = MapCopy::first_of(vault, &numbers[1..]).await?
+            && next.from + MARGIN + schedule.keep < before
         {
             // It harms no restore if this fails, and the shards' own deletes will tell of it.
-            let _ = vault.delete(&Vault::name(FOLDER, &[oldest])).await;
+            let _ = self.expire_copy(vault, oldest, &next.map).await;
         }
         Ok(true)
+    }
+
+    /// A dropped shard has no replica to delete its objects, so they go with the last copy that has it.
+    async fn expire_copy(
+        &self,
+        vault: &Vault,
+        number: u64,
+        next: &SavedMap,
+    ) -> Result<(), BackupError> {
+        let copy = unless_damaged(MapCopy::read(vault, number).await)?;
+        let mut shards = copy.map_or(Vec::new(), |it| it.map.shards.into_keys().collect());
+        shards.retain(|it| {
+            !next.shards.contains_key(it) && self.node.map().dropped_shards.contains(it)
+        });
+        for shard in shards {
+            if !vault.delete_below(&shard.to_string(), DELETES_PER_LOOK).await? {
+                return Ok(());
+            }
+        }
+        vault.delete(&Vault::name(FOLDER, &[number])).await
     }
 
     /// The map as it is now, unless it is half-way through a change.
@@ -252,8 +283,7 @@ impl Backups {
         self.node.refresh_map().await.map_err(unavailable)?;
         let saved = {
             let map = self.node.map();
-            let stacked =
-                map.shards.iter().filter(|(_, it)| matches!(it.purpose, Purpose::Databases(_)));
+            let stacked = map.shards.iter().filter(|(_, it)| it.holds_rows());
             let shards = stacked.map(|(&id, record)| Some((id, SavedShard::of(record)?))).collect();
             let datasets = map.datasets.iter().map(|(database, datasets)| {
                 let datasets = datasets.iter().map(|(name, it)| (name.clone(), Dataset::clone(it)));
@@ -307,7 +337,8 @@ mod tests {
             let vault = Vault::new(Arc::<MemoryArchive>::default(), BackupId(7));
             for &(number, from, until) in copies {
                 let (shards, datasets, dropped, grants, token_floor) = Default::default();
-                let (cluster, last_dataset_id) = (ClusterRecord { shards_per_dataset: 1 }, 0);
+                let (cluster, last_dataset_id) =
+                    (ClusterRecord { shards_per_dataset: 1, apart_from_home: Vec::new() }, 0);
                 let map = SavedMap {
                     cluster,
                     shards,

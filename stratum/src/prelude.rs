@@ -12,6 +12,7 @@ pub use axum::{Json, Router};
 pub use bytes::Bytes;
 pub use serde::{Deserialize, Serialize};
 pub use serde_json::json;
+pub use stratum_layers::jobs::Job;
 pub use stratum_layers::time::Timer;
 pub use stratum_serving::{Cause, KeyRange, Listing, Query, Served, Watchable};
 pub use stratum_stack::{

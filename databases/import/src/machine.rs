@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
 use stratum_stack::{Abort, Addressed, Fault, Priority, Read, Txn, WallTime};
@@ -18,9 +19,7 @@ const PROGRESS: &[u8] = b"i";
 /// Followed by a serial number.
 const DEFERRED: &[u8] = b"id";
 const AFTER_DEFERRED: &[u8] = b"ie";
-const TIMER: Bytes = Bytes::from_static(b"import");
-/// Puts each step in an entry of its own, so that other commands come between.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
+const JOB: Bytes = Bytes::from_static(b"import");
 const ROWS_PER_STEP_MAX: usize = 2048;
 
 /// Each names the source that it is for.
@@ -194,8 +193,7 @@ impl<R: Rows> Import<'_, R> {
             self.enter(None)?;
         } else {
             let command = Addressed::to::<R::Database>(&R::Database::command_for(Step::Continue));
-            let txn = self.rows.txn();
-            txn.ask(Timer::Set { key: TIMER, at: txn.now() + STEP_PAUSE, command });
+            Job::ask_for_next(self.rows.txn(), JOB, command);
         }
         match is_done && is_discarding {
             true => self.rows.txn().delete(PROGRESS),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use stratum_host::{Task, real};
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::quota::Quota;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::time::Time;
@@ -53,6 +54,7 @@ async fn start(log: &FakeLog, node: NodeId) -> (Handle<Table>, Task, tempfile::T
     let stack = Stack::over(parts)
         .layer(Checksum::new)
         .layer(Time::new)
+        .layer(Jobs::new)
         .layer(Batching::new)
         .layer(Sessions::new)
         .layer(Quota::new)

@@ -4,6 +4,7 @@
 pub mod batching;
 pub mod checksum;
 pub mod fencing;
+pub mod jobs;
 pub mod lease;
 pub mod liveness;
 pub mod observe;

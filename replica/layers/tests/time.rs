@@ -5,11 +5,11 @@ use std::time::Duration;
 use common::Command::{self, Cancel, Regret, Ring, Set};
 use common::{Bells, assert_replicas_agree, rings, send};
 use futures::future::join_all;
-use stratum_host::sim::{Sim, SimMachine};
+use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
-use stratum_layers::time::{Time, Timer};
+use stratum_layers::time::Time;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Abort, Addressed, Database, FailureKind, Stack, Txn};
+use stratum_stack::{FailureKind, Stack};
 use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -57,9 +57,7 @@ fn one_wrong_wall_clock_moves_time_neither_way_even_at_the_leader() {
     });
 }
 
-/// A known issue. Timers have no owner, and fire in the order of their times, 256 in an entry.
 #[test]
-#[should_panic(expected = "the bystander's timer is 2 s late")] // known issue
 fn a_timer_does_not_wait_for_a_crowd_that_was_due_just_before() {
     const COMMIT_TIME: Duration = Duration::from_millis(10);
     with_replicas(1, async |sim, shard| {
@@ -277,69 +275,5 @@ fn two_replicas_that_start_with_wall_clocks_that_disagree_wait_for_a_third() {
         shard.restart(3).await;
         sim.sleep(SECOND * 2).await;
         assert!(error(sim, &shard, 2).await < SECOND / 10);
-    });
-}
-
-/// Two kinds of work in steps, each with so many to go. Those that are not rushed seem to take time.
-struct Steps(SimMachine);
-
-const COSTLY_STEP: Duration = Duration::from_millis(50);
-
-impl Database for Steps {
-    const NAME: &'static str = "steps";
-    type Command = (bool, u32);
-    type Reply = ();
-    type Rejection = ();
-    type Event = ();
-
-    fn apply(
-        &self,
-        txn: &mut Txn,
-        (is_rushed, left): (bool, u32),
-        _: &mut Vec<()>,
-    ) -> Result<(), Abort<()>> {
-        let Some(left) = left.checked_sub(1) else { return Ok(()) };
-        let (key, at) = (vec![is_rushed.into()].into(), txn.now() + SECOND / 1000);
-        let command = Addressed::to::<Self>(&(is_rushed, left));
-        if is_rushed {
-            txn.ask(Timer::Rush { key, at, command });
-        } else {
-            self.0.advance_clocks(COSTLY_STEP);
-            txn.ask(Timer::Set { key, at, command });
-        }
-        Ok(())
-    }
-}
-
-#[test]
-fn rushed_ticks_are_few_while_they_fire_costly_steps_of_other_work_and_end_with_their_own() {
-    let sim = Sim::new(0);
-    let machine = sim.machine("n1");
-    let stack = move |parts| {
-        Stack::over(parts).layer(Time::new).layer(Batching::new).serve(Steps(machine.clone()))
-    };
-    sim.run(async {
-        let shard = TestShard::start(&sim, 1, stack).await;
-        sim.sleep(SECOND).await;
-        shard.log.delay_appends(NodeId(1));
-        let steps = shard.database::<Steps>(1);
-        let _sent = [false, true].map(|is_rushed| steps.propose(&(is_rushed, 300)).into_future());
-        let mut most = 0;
-        for round in 0..12 {
-            sim.sleep(SECOND).await;
-            let tail = shard.log.tail();
-            shard.log.land_appends(NodeId(1));
-            shard.log.delay_appends(NodeId(1));
-            let ticks = (tail.0..shard.log.tail().0).count() as u32;
-            // Before that, no costly step has fired.
-            most = if round < 2 { 0 } else { most.max(ticks) };
-        }
-        assert!(most > 2 && COSTLY_STEP * most < SECOND, "a write waited behind {most} ticks");
-
-        shard.log.land_appends(NodeId(1));
-        sim.sleep(SECOND * 60).await;
-        let tail = shard.log.tail();
-        sim.sleep(SECOND * 60).await;
-        assert_eq!(shard.log.tail(), tail);
     });
 }

@@ -13,8 +13,8 @@ use tokio::sync::watch;
 
 use crate::replica::{READY_CHECK, Shared};
 use crate::{
-    Condition, DiskQuota, Entries, Failure, Fault, Format, Layer, Log, Outcome, Proposal, Service,
-    Tag, Trimmed, View, skip,
+    Addressed, Condition, DiskQuota, Entries, Failure, Fault, Format, JobRows, Layer, Log, Outcome,
+    Proposal, Service, Tag, Trimmed, View, skip,
 };
 
 /// Given to a layer or a service when it is made.
@@ -132,6 +132,19 @@ impl<L: Layer> Context<L> {
         while levels().is_some_and(|levels| levels.check_ready().is_err()) {
             self.host().sleep(READY_CHECK).await;
         }
+    }
+
+    /// The first rows from one key and until another that the job with this `step` wants. *Slow.*
+    pub fn find_job_rows(
+        &self,
+        view: View,
+        step: &Addressed,
+        range: (&[u8], &[u8]),
+    ) -> Result<JobRows, Fault> {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade);
+        levels
+            .ok_or_else(|| Fault::Fatal("it is not running".into()))?
+            .find_job_rows(view, step, range)
     }
 
     /// Like [`view`](Self::view), if `vouches` says so while that view is still the latest.

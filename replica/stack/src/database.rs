@@ -82,6 +82,12 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
+    /// Whether the job that has this step need visit a row. It is asked outside apply, so rows that
+    /// clients add to the job's range cannot keep it from ending. A row that is not wanted never is again.
+    fn job_wants(_step: &Self::Command, _key: &[u8], _value: &[u8]) -> bool {
+        true
+    }
+
     /// Whether no command has changed anything of a dataset on this shard. Without this, a restore
     /// may list an empty dataset that was created a few seconds after its moment.
     fn is_untouched(_view: &View, _dataset: DatasetId) -> Result<bool, Fault> {

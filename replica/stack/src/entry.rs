@@ -11,7 +11,7 @@ use stratum_types::wire;
 
 use crate::replica::Levels;
 use crate::review::{Judgement, Review};
-use crate::{Applied, Database, Effect, Failure, Fault, LayerTxn, Skip, Sweep, skip};
+use crate::{Applied, Database, Effect, Failure, Fault, JobRows, LayerTxn, Skip, Sweep, skip};
 
 /// The short form of a layer's or a database's name, which begins its headers and its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -120,6 +120,14 @@ impl<'a> Entry<'a> {
         Entry { has_proposer: false, ..Entry::new(&command.0, self.levels, self.skips) }
     }
 
+    /// Like [`apply`](Self::apply), for a step that [takes](crate::Txn::next_job_row) some of `rows`.
+    pub fn apply_to_rows(self, txn: &mut LayerTxn, rows: &mut JobRows) -> Applied {
+        txn.job_rows = Some(std::mem::take(rows));
+        let applied = self.apply(txn);
+        *rows = txn.job_rows.take().unwrap_or_default();
+        applied
+    }
+
     /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it
     /// has come, unless it is done.
     pub fn sweep(&self, txn: &mut LayerTxn, from: Sweep) -> Result<Option<Sweep>, Fault> {
@@ -145,7 +153,7 @@ pub(crate) fn unreadable(why: impl std::fmt::Display) -> Fault {
 /// A command together with the database that it is for. A layer can keep one, as a timer does,
 /// and [`revive`](Entry::revive) it without knowing what it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Addressed(Bytes);
+pub struct Addressed(pub(crate) Bytes);
 
 impl Addressed {
     pub fn to<D: Database>(command: &D::Command) -> Self {

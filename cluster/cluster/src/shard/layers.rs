@@ -3,6 +3,7 @@
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
 use stratum_layers::fencing::Fencing;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
@@ -35,6 +36,7 @@ pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings)
         .layer(Checksum::new)
         .layer(DiskPressure::new)
         .layer(Time::new)
+        .layer(Jobs::new)
         .layer(Split::new)
         .layer(Liveness::new)
         .layer(Batching::new)

@@ -152,10 +152,12 @@ impl Version {
         span: &Span,
     ) -> impl Iterator<Item = Result<(Bytes, Self), Fault>> + use<'a, R> {
         let (from, until) = current_rows(span);
-        state.skim(&from, Some(&until)).map(|row| {
-            let (row, version) = row?;
-            Ok((row.slice(1..), wire::decode(&version)?))
-        })
+        state.skim(&from, Some(&until)).map(|row| Self::from_row(row?))
+    }
+
+    /// A key and its version, from that key's row.
+    pub fn from_row((row, version): (Bytes, Bytes)) -> Result<(Bytes, Self), Fault> {
+        Ok((row.slice(1..), wire::decode(&version)?))
     }
 
     /// There is none once the version has been swept away.
@@ -239,7 +241,7 @@ fn current_row(key: &[u8]) -> Vec<u8> {
     [&[CURRENT], key].concat()
 }
 
-fn current_rows(span: &Span) -> (Vec<u8>, Vec<u8>) {
+pub(crate) fn current_rows(span: &Span) -> (Vec<u8>, Vec<u8>) {
     (current_row(&span.from), span.until.as_deref().map_or(vec![CURRENT + 1], current_row))
 }
 

@@ -18,14 +18,14 @@ pub enum Command {
     },
     Revoke(LeaseId),
     Compact(Revision),
-    /// Frees a little of what was compacted. A timer sends it.
+    /// Frees a little of what was compacted. It is the step of a job, as is the next.
     Sweep,
-    /// Deletes more keys of a lease that has ended. A timer sends it.
+    /// Deletes more keys of a lease that has ended.
     Detach {
         id: LeaseId,
         from: Bytes,
     },
-    /// Records more of a large deletion. A timer sends it.
+    /// Records more of a large deletion. A timer sent it before the third format.
     Record {
         from: Bytes,
     },
@@ -40,6 +40,10 @@ pub enum Command {
         spans: Vec<Span>,
     },
     Import(stratum_import::Step<super::Record>),
+    /// The step of the job that records a large deletion.
+    RecordHidden {
+        deleted_at: Revision,
+    },
 }
 
 /// Every replica keeps each lease in memory. The limits are a node's setting, so they come with the

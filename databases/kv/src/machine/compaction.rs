@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv, STEP_PAUSE};
+use super::{Command, Edit, Kv};
 use crate::Refusal::{Compacted, FutureRevision};
 use crate::history::{Change, Deletion, Revision, Stamp, Totals, weight};
 use crate::refusal::Checked;
@@ -15,6 +16,7 @@ use crate::refusal::Checked;
 const STEP_WEIGHT: usize = 192 << 10;
 /// Lets events that are on their way to watchers still find their previous values.
 const GRACE: Duration = Duration::from_secs(1);
+const SWEEP: Bytes = Bytes::from_static(b"sweep");
 
 impl Edit<'_> {
     pub(super) fn compact(&mut self, revision: Revision) -> Checked {
@@ -30,7 +32,8 @@ impl Edit<'_> {
     pub(super) fn compact_up_to(&mut self, revision: Revision) {
         // To set the timer again would put off a sweep that is due.
         if self.totals.swept.revision >= self.totals.compacted {
-            self.sweep_after(GRACE);
+            let (at, command) = (self.txn.now() + GRACE, Addressed::to::<Kv>(&Command::Sweep));
+            self.txn.ask(Timer::Set { key: SWEEP, at, command });
         }
         self.totals.compacted = revision;
     }
@@ -51,7 +54,7 @@ impl Edit<'_> {
             rest.revision > compacted
         };
         if !is_done {
-            self.sweep_after(STEP_PAUSE);
+            Job::ask_for_next(self.txn, SWEEP, Addressed::to::<Kv>(&Command::Sweep));
         }
         Ok(())
     }
@@ -72,10 +75,5 @@ impl Edit<'_> {
             step.push(change);
         }
         Ok((step, Stamp::first_of(end)))
-    }
-
-    fn sweep_after(&mut self, pause: Duration) {
-        let (at, command) = (self.txn.now() + pause, Addressed::to::<Kv>(&Command::Sweep));
-        self.txn.ask(Timer::Set { key: Bytes::from_static(b"sweep"), at, command });
     }
 }

@@ -3,22 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
 use stratum_stack::{Addressed, Fault, Format, View};
 
-use super::{Command, Edit, Event, Kv, STEP_PAUSE, header};
+use super::{Command, Edit, Event, Kv, header};
 use crate::Refusal::DeletionUnderWay;
-use crate::history::{Change, Deletion, Lease, LeaseId, Span, Version, scan};
+use crate::history::{Change, Deletion, Lease, LeaseId, Span, Version, current_rows, scan};
 use crate::pb;
 use crate::refusal::Checked;
 
-/// So many are deleted in the ordinary way, and are one step of a larger deletion.
+/// So many are deleted in the ordinary way. Before the third format, they were also one step of a larger deletion.
 const KEYS_AT_ONCE: usize = 2000;
-/// A step that records less than one in so many of the keys that it reads has hardly got on.
-const READ_PER_RECORDED_MAX: usize = 8;
 const BOUND_BYTES_MAX: usize = 1024;
-/// A lease's timer has the eight bytes of its ID for a key, so no other key may be that long.
-const TIMER: &[u8] = b"large deletion";
+/// A lease's job has the eight bytes of its ID for a key, so no other key may be that long.
+const JOB: &[u8] = b"large deletion";
 const TIMER_IN_FIRST_FORMAT: &[u8; 8] = b"deletion";
 const LEASE_OF_THAT_TIMER: LeaseId = LeaseId::from_be_bytes(*TIMER_IN_FIRST_FORMAT);
 
@@ -49,13 +48,35 @@ impl Edit<'_> {
         let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
         self.events.push(Arc::new(Event { change, value: None }));
         self.totals.revision = self.next.revision;
-        self.go_on_later(span.from.clone(), Deletion { span, next: self.next }, false);
+        self.go_on_later(span.from.clone(), Deletion { span, next: self.next });
         let (header, deleted) = (header(self.totals.revision), count as i64);
         Ok(Some(pb::DeleteResponse { header, deleted, prev_kvs: Vec::new() }))
     }
 
+    pub(super) fn record_hidden(&mut self) -> Checked {
+        let Some(mut deletion) = Deletion::load(self.txn)? else {
+            self.txn.ask(Job::Cancel { key: Bytes::from_static(JOB) });
+            return Ok(());
+        };
+        while let Some(row) = self.txn.next_job_row()? {
+            let (key, version) = Version::from_row(row)?;
+            self.record_if_hidden(&mut deletion, key, version);
+        }
+        if self.txn.is_job_done() {
+            Deletion::erase(self.txn)
+        } else {
+            deletion.save(self.txn)
+        }
+        Ok(())
+    }
+
+    /// The step of earlier formats. In the third it hands the rest over to a job.
     pub(super) fn record_deletions(&mut self, from: Bytes) -> Checked {
         let Some(mut deletion) = Deletion::load(self.txn)? else { return Ok(()) };
+        if self.txn.format() >= Format::Third {
+            self.go_on_later(from, deletion);
+            return Ok(());
+        }
         let rest = Span { from, ..deletion.span.clone() };
         let (mut rows, mut has_all) = (Vec::new(), true);
         for row in Version::all_stored(self.txn, &rest) {
@@ -69,11 +90,9 @@ impl Edit<'_> {
         // first format leaves one in any case, and so never ends while new keys keep coming.
         let may_end = has_all && self.txn.format() >= Format::Second;
         let last = if may_end { rows.len() } else { rows.len().saturating_sub(1) };
-        let (read, first_index) = (rows.len(), deletion.next.index);
         for (done, (key, version)) in rows.into_iter().enumerate() {
             if done > 0 && (done == last || self.txn.is_step_over()) {
-                let recorded = (deletion.next.index - first_index) as usize;
-                self.go_on_later(key, deletion, read > recorded * READ_PER_RECORDED_MAX);
+                self.go_on_later(key, deletion);
                 return Ok(());
             }
             self.record_if_hidden(&mut deletion, key, version);
@@ -89,7 +108,7 @@ impl Edit<'_> {
             self.detach_later(LEASE_OF_THAT_TIMER, Bytes::from_static(&[0]));
         }
         if let Some(deletion) = Deletion::load(self.txn)? {
-            self.go_on_later(deletion.span.from.clone(), deletion, false);
+            self.go_on_later(deletion.span.from.clone(), deletion);
         }
         Ok(())
     }
@@ -117,15 +136,21 @@ impl Edit<'_> {
         is_hidden
     }
 
-    fn go_on_later(&mut self, from: Bytes, deletion: Deletion, is_rushed: bool) {
+    fn go_on_later(&mut self, from: Bytes, deletion: Deletion) {
         deletion.save(self.txn);
-        let (at, command) =
-            (self.txn.now() + STEP_PAUSE, Addressed::to::<Kv>(&Command::Record { from }));
-        let key = if self.txn.format() >= Format::Second { TIMER } else { TIMER_IN_FIRST_FORMAT };
+        let key = if self.txn.format() >= Format::Second { JOB } else { TIMER_IN_FIRST_FORMAT };
         let key = Bytes::from_static(key);
-        self.txn.ask(match is_rushed {
-            true => Timer::Rush { key, at, command },
-            false => Timer::Set { key, at, command },
-        });
+        if self.txn.format() < Format::Third {
+            return Job::ask_for_next(
+                self.txn,
+                key,
+                Addressed::to::<Kv>(&Command::Record { from }),
+            );
+        }
+        let (from, until) = current_rows(&Span { from, ..deletion.span });
+        let [from, until] = [from, until].map(|row| Bytes::copy_from_slice(&row));
+        let step =
+            Addressed::to::<Kv>(&Command::RecordHidden { deleted_at: deletion.next.revision });
+        self.txn.ask(Job::Over { key, step, from, until });
     }
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
-use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv, LeaseQuota, STEP_PAUSE};
+use super::{Command, Edit, Kv, LeaseQuota};
 use crate::Refusal::{Denied, LeaseExists, LeaseNotFound, TooManyLeases};
 use crate::history::{Lease, LeaseId, Span, Version};
 use crate::refusal::Checked;
@@ -107,6 +107,6 @@ impl Edit<'_> {
     pub(super) fn detach_later(&mut self, id: LeaseId, from: Bytes) {
         let key = Bytes::copy_from_slice(&id.to_be_bytes());
         let command = Addressed::to::<Kv>(&Command::Detach { id, from });
-        self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
+        Job::ask_for_next(self.txn, key, command);
     }
 }

@@ -13,13 +13,14 @@ mod range;
 mod writes;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
 use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Tag, Txn};
+use stratum_types::wire;
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
 pub use self::import::Record;
@@ -30,10 +31,6 @@ use crate::history::{Change, Lease, RANGED, Revision, Stamp, Totals, Version};
 use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
-
-/// Puts each step of a long piece of work in an entry of its own, so that other commands come
-/// between.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kv;
@@ -47,7 +44,7 @@ impl Kv {
 
 impl Database for Kv {
     const NAME: &'static str = "kv";
-    const NEEDS: &'static [&'static str] = &[Time::NAME, Liveness::NAME];
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Liveness::NAME];
 
     type Command = Command;
     type Reply = Reply;
@@ -61,6 +58,11 @@ impl Database for Kv {
             Command::Import(step) => step.priority(),
             _ => Priority::Cleanup,
         }
+    }
+
+    fn job_wants(step: &Command, _: &[u8], value: &[u8]) -> bool {
+        let Command::RecordHidden { deleted_at } = step else { return true };
+        !wire::decode::<Version>(value).is_ok_and(|it| it.modified.revision >= *deleted_at)
     }
 
     /// Clients fence with revisions, and a watch that had seen a lost one would skip new ones.
@@ -87,6 +89,7 @@ impl Database for Kv {
             Command::Sweep => edit.sweep()?,
             Command::Detach { id, from } => edit.detach(id, from)?,
             Command::Record { from } => edit.record_deletions(from)?,
+            Command::RecordHidden { .. } => edit.record_hidden()?,
             Command::Resume => edit.resume()?,
             Command::RevokeWithin { id, prefixes, spans } => {
                 edit.revoke_within(id, &prefixes, &spans)?;

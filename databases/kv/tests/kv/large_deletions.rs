@@ -136,9 +136,7 @@ fn it_ends_soon_though_its_keys_are_long() {
     });
 }
 
-/// An open bug: see `journal/bugs/databases/deletion-outrun-by-writers.md`.
 #[test]
-#[should_panic = "it records one key in each step"] // known issue
 fn it_ends_soon_though_it_has_thousands_more_long_keys_than_a_step_reads() {
     simulate(async |rig| {
         let long_key = |n| Request::Put(put(format!("{n:<5000}"), ""));

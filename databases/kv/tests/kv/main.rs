@@ -23,6 +23,7 @@ use stratum_host::sim::Sim;
 use stratum_kv::frontend::{Auth, Frontend, Settings};
 use stratum_kv::{Kv, pb};
 use stratum_layers::batching::Batching;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::time::Time;
@@ -59,6 +60,7 @@ fn simulate_in(format: Format, test: impl AsyncFnOnce(Rig)) {
                 .service(Snapshot::with(Default::default()))
                 .layer(DiskPressure::new)
                 .layer(Time::new)
+                .layer(Jobs::new)
                 .layer(Liveness::new)
                 .layer(Batching::new)
                 .layer(Quota::new)

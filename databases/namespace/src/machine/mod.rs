@@ -18,6 +18,7 @@ pub use command::{
 use foldhash::HashSet;
 pub use import::{NodeRecord, Record, is_system_node};
 pub(crate) use roots::{CONFIG, planted_children};
+use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
@@ -33,7 +34,8 @@ pub struct Namespace;
 
 impl Database for Namespace {
     const NAME: &'static str = "namespace";
-    const NEEDS: &'static [&'static str] = &[Time::NAME, Liveness::NAME, Sessions::NAME];
+    const NEEDS: &'static [&'static str] =
+        &[Time::NAME, Jobs::NAME, Liveness::NAME, Sessions::NAME];
 
     type Command = Command;
     type Reply = Reply;

@@ -1,18 +1,14 @@
 //! Opening, moving and ending sessions. The liveness layer decides when one has been silent.
 
-use std::time::Duration;
-
+use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::sessions;
-use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
 use super::{Command, Connect, Edit, Event, Namespace};
 use crate::model::{Checked, Code, ConnectionEpoch, SessionId, Zxid};
 use crate::tree::{Node, Session, ephemerals};
 
-/// Puts each step in an entry of its own, so that other commands come between.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// More than a step can delete.
 const PATHS_LISTED_MAX: usize = 4096;
 
@@ -74,10 +70,10 @@ impl Edit<'_> {
             Session::set_ending(self.txn, session, rest.is_some());
         }
         if let Some(from) = rest {
-            // The keys of other timers are paths, which never begin with a zero.
+            // It was once the key of a timer, beside paths, which never begin with a zero.
             let key = [&[0][..], &session.0.to_be_bytes()].concat().into();
             let command = Addressed::to::<Namespace>(&Command::Clear { session, from });
-            self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
+            Job::ask_for_next(self.txn, key, command);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use stratum_layers::jobs::Jobs;
 use stratum_layers::time::Time;
 use stratum_stack::{
     Abort, Applied, Configurable, Database, DatasetId, Encoded, Fault, Freed, Layer, Place,
@@ -17,7 +18,7 @@ use super::features::{self, Followers};
 use super::head::Head;
 use super::{
     Change, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow, Written, chores,
-    expiry,
+    expiry, index,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
@@ -31,7 +32,7 @@ pub struct Table;
 impl Database for Table {
     const NAME: &'static str = "table";
     const IS_SHARDED: bool = true;
-    const NEEDS: &'static [&'static str] = &[Time::NAME, Freed::SERVICE];
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Freed::SERVICE];
 
     type Command = Command;
     type Reply = Written;
@@ -101,6 +102,8 @@ fn apply<B: AsRef<[u8]>>(
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
         Command::Chore { table } => chores::run(txn, table)?,
+        Command::Sweep { table } => chores::sweep(txn, table)?,
+        Command::Build { table, index } => index::build(txn, table, index)?,
     }
     Ok(Written::default())
 }

@@ -1,14 +1,15 @@
-//! A table's background work: expiring rows, building indexes, trimming the feed, and
-//! freeing what was dropped. A timer in the log runs a bounded share of it at a time, so every
-//! replica does the same, and a table with nothing to do has no timer.
+//! A table's background work. A timer in the log expires rows and trims the feed, a bounded share at a
+//! time, and a table with nothing to do has no timer. It also starts the jobs that build indexes and free
+//! what was dropped. Before the third format it did their work too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
-use stratum_stack::{Addressed, DatasetId, Direction, Fault, Freed, Read, Txn, WallTime};
+use stratum_stack::{Addressed, DatasetId, Direction, Fault, Format, Freed, Read, Txn, WallTime};
 
 use super::features::Features;
 use super::keys::Space;
@@ -106,19 +107,60 @@ impl Chores {
         Ok(trimming.oldest.is_none())
     }
 
+    /// Says whether the chores must go on with it.
+    fn keep_sweeping(&mut self, txn: &mut Txn, table: DatasetId) -> Result<bool, Fault> {
+        if txn.format() < Format::Third {
+            return self.sweep_some(txn).map(|()| !self.sweeps.is_empty());
+        }
+        if let Some((from, until)) = self.sweeps.front().cloned() {
+            let key = Bytes::copy_from_slice(&Space::Chores.of(table));
+            txn.ask(Job::Over {
+                key,
+                step: Addressed::to::<Table>(&Command::Sweep { table }),
+                from,
+                until,
+            });
+        }
+        Ok(false)
+    }
+
     fn sweep_some(&mut self, txn: &mut Txn) -> Result<(), Fault> {
-        let Some((from, until)) = self.sweeps.pop_front() else { return Ok(()) };
+        let Some((from, until)) = self.sweeps.front().cloned() else { return Ok(()) };
         let Share { rows, next } = Share::of(txn, &from, &until)?;
-        rows.iter().for_each(|(key, _)| txn.delete(key));
-        self.swept_bytes +=
-            rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() as u64;
+        rows.into_iter().for_each(|row| self.delete(txn, row));
         match next {
-            Some(next) => self.sweeps.push_front((next, until)),
-            None if self.sweeps.is_empty() => txn.ask(Freed(std::mem::take(&mut self.swept_bytes))),
-            None => {}
+            Some(next) => self.sweeps[0].0 = next,
+            None => self.end_sweep(txn),
         }
         Ok(())
     }
+
+    fn delete(&mut self, txn: &mut Txn, (key, value): (Bytes, Bytes)) {
+        txn.delete(&key);
+        self.swept_bytes += (key.len() + value.len()) as u64;
+    }
+
+    fn end_sweep(&mut self, txn: &mut Txn) {
+        self.sweeps.pop_front();
+        if self.sweeps.is_empty() {
+            txn.ask(Freed(std::mem::take(&mut self.swept_bytes)));
+        }
+    }
+}
+
+/// One step of the first of the table's sweeps.
+pub(super) fn sweep(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
+    let mut chores = Chores::read(txn, table)?;
+    while let Some(row) = txn.next_job_row()? {
+        chores.delete(txn, row);
+    }
+    if txn.is_job_done() {
+        chores.end_sweep(txn);
+        chores.run_by(txn, table, txn.now());
+    } else {
+        txn.put_value(&Space::Chores.of(table), &chores);
+    }
+    Ok(())
 }
 
 /// Makes sure that the chores run at `at`, or before.
@@ -133,13 +175,13 @@ pub(super) fn wake_by(txn: &mut Txn, table: DatasetId, at: WallTime) -> Result<(
 pub(super) fn run(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
     let (mut chores, mut features) = (Chores::read(txn, table)?, Features::read(txn, table)?);
     let is_dropped = txn.ownership().has_dropped(table);
-    if !is_dropped || chores.discard_some_of_feed(txn, table)? {
-        chores.sweep_some(txn)?;
-    }
-    let mut wanted = vec![(!chores.sweeps.is_empty()).then_some(txn.now())];
+    let has_feed_left = is_dropped && !chores.discard_some_of_feed(txn, table)?;
+    let goes_on =
+        if has_feed_left { !chores.sweeps.is_empty() } else { chores.keep_sweeping(txn, table)? };
+    let mut wanted = vec![goes_on.then_some(txn.now())];
     if !is_dropped {
         wanted.push(expiry::expire_some(txn, table, &mut chores.expired_before)?);
-        wanted.push(index::build_some(txn, table, &mut features)?);
+        wanted.push(index::keep_building(txn, table, &mut features)?);
         wanted.push(feed::trim_some(txn, table, &features)?);
         features.write(txn, table);
     }

@@ -7,6 +7,7 @@ use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHA
 use stratum_table_api::partition_hash;
 use stratum_types::wire::Few;
 
+use super::index::IndexId;
 use super::{ColumnNames, Columns, Settings};
 
 /// Its strings of bytes are `B`s, and its mutations an `M`.
@@ -21,6 +22,10 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     Chore { table: DatasetId },
     /// Begins to delete a table that is dropped.
     Discard { table: DatasetId },
+    /// The step of the job that deletes the keys of a dropped index or table.
+    Sweep { table: DatasetId },
+    /// The step of the job that gives a new index the rows that were there first.
+    Build { table: DatasetId, index: IndexId },
 }
 
 /// A command whose bytes are still those of its entry.

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_layers::jobs::Job;
 use stratum_serving::{KeyRange, Listing, ShardQuery};
 use stratum_stack::{
-    Abort, DatasetId, Failure, FailureKind, Fault, Read, Slice, Txn, View, WallTime,
+    Abort, Addressed, DatasetId, Failure, FailureKind, Fault, Format, Read, Slice, Txn, View,
+    WallTime,
 };
 use stratum_table_api::limits::INDEXED_BYTES_MAX;
 use stratum_table_api::pb::value::Kind;
@@ -16,7 +18,7 @@ use stratum_table_api::pb::value::Kind;
 use super::chores::Share;
 use super::features::Features;
 use super::keys::{self, Address, Key, PREFIX_BYTES, Space};
-use super::{StoredRow, Table};
+use super::{Command, StoredRow, Table};
 
 /// Each shard gives these out by itself. An index that is dropped and made again has another.
 pub type IndexId = u64;
@@ -98,8 +100,72 @@ pub(super) fn update(
     }
 }
 
-/// Indexes some of the rows that were there first, and says when to go on.
-pub(super) fn build_some(
+/// Sees to it that each new index gets the rows that were there first. Says when to be called again.
+pub(super) fn keep_building(
+    txn: &mut Txn,
+    table: DatasetId,
+    features: &mut Features,
+) -> Result<Option<WallTime>, Fault> {
+    if txn.format() < Format::Third {
+        return build_some(txn, table, features);
+    }
+    for (&index, address) in &features.building {
+        let [from, until] = rows_from(txn, table, address).map(|key| Bytes::copy_from_slice(&key));
+        let step = Addressed::to::<Table>(&Command::Build { table, index });
+        txn.ask(Job::Over { key: job_key(table, index), step, from, until });
+    }
+    Ok(None)
+}
+
+/// One step of the job for an index.
+pub(super) fn build(txn: &mut Txn, table: DatasetId, id: IndexId) -> Result<(), Fault> {
+    let mut features = Features::read(txn, table)?;
+    if txn.ownership().has_dropped(table) || !features.building.contains_key(&id) {
+        txn.ask(Job::Cancel { key: job_key(table, id) });
+        return Ok(());
+    }
+    let [first, until] = rows_from(txn, table, &[]);
+    while !txn.is_disk_full()
+        && let Some(row) = txn.next_job_row()?
+    {
+        // After a split, some are the other half's.
+        if (&first[..]..&until[..]).contains(&&row.0[..]) {
+            add_entry(txn, table, &features, id, row);
+        }
+    }
+    if txn.is_job_done() {
+        features.building.remove(&id);
+        features.write(txn, table);
+    }
+    Ok(())
+}
+
+fn job_key(table: DatasetId, id: IndexId) -> Bytes {
+    Bytes::copy_from_slice(&prefix(table, id))
+}
+
+/// The bounds of this shard's rows, from an address on.
+fn rows_from(txn: &Txn, table: DatasetId, address: &[u8]) -> [Key; 2] {
+    let (first, until) = keys::rows_of(table, &txn.ownership().hashes(table));
+    [first.max(Space::Rows.key(table, &[address])), until]
+}
+
+fn add_entry(
+    txn: &mut Txn,
+    table: DatasetId,
+    features: &Features,
+    id: IndexId,
+    (key, row): (Bytes, Bytes),
+) {
+    let column = features.indexes.iter().find(|(_, it)| **it == id).map(|(name, _)| name);
+    if let Some(value) = column.and_then(|name| value_in(&StoredRow(row), name, INDEXED_BYTES_MAX))
+    {
+        txn.put(&entry(table, id, &value, &key[PREFIX_BYTES..]), Bytes::new());
+    }
+}
+
+/// A chore's share of the building, before the third format.
+fn build_some(
     txn: &mut Txn,
     table: DatasetId,
     features: &mut Features,
@@ -108,16 +174,9 @@ pub(super) fn build_some(
         return Ok(Some(txn.now() + DISK_FULL_PAUSE));
     }
     let Some((id, from)) = features.building.pop_first() else { return Ok(None) };
-    let column = features.indexes.iter().find(|(_, it)| **it == id).map(|(name, _)| name);
-    let (first, until) = keys::rows_of(table, &txn.ownership().hashes(table));
-    let Share { rows, next } =
-        Share::of(txn, &first.max(Space::Rows.key(table, &[&from])), &until)?;
-    for (key, row) in rows {
-        let row = StoredRow(row);
-        if let Some(value) = column.and_then(|name| value_in(&row, name, INDEXED_BYTES_MAX)) {
-            txn.put(&entry(table, id, &value, &key[PREFIX_BYTES..]), Bytes::new());
-        }
-    }
+    let [from, until] = rows_from(txn, table, &from);
+    let Share { rows, next } = Share::of(txn, &from, &until)?;
+    rows.into_iter().for_each(|row| add_entry(txn, table, features, id, row));
     features.building.extend(next.map(|next| (id, next.slice(PREFIX_BYTES..))));
     Ok((!features.building.is_empty()).then_some(txn.now()))
 }

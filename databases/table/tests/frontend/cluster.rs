@@ -12,6 +12,7 @@ use stratum_access::{Budget, Entrance};
 use stratum_client::{Client, Settings};
 use stratum_host::{Host, Task};
 use stratum_layers::batching::Batching;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
@@ -291,6 +292,7 @@ fn start_replica(
     };
     let stack = Stack::over(parts)
         .layer(Time::new)
+        .layer(Jobs::new)
         .layer(Split::new)
         .service(Reclaim::new)
         .layer(Batching::new);

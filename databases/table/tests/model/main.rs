@@ -11,6 +11,7 @@ use futures::future::join_all;
 use prost::Message;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::quota::DiskPressure;
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
@@ -65,6 +66,7 @@ async fn start_in(sim: &Sim, format: Format) -> TestShard {
             .newest_format(format)
             .layer(DiskPressure::new)
             .layer(Time::new)
+            .layer(Jobs::new)
             .service(Reclaim::new)
             .layer(Batching::new)
             .serve(Table)

@@ -1,40 +1,38 @@
 //! Gives every replica the same [`Txn::now`], and [timers](Timer) that fire in the log.
 
 mod clock;
+mod queue;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
-use futures::future::join3;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Failure, Fault, Layer, LayerTxn, Position, Proposal, Read,
+    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Proposal, Read,
     Roles, Rule, Tag, View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
 
 use self::clock::{Clock, ReadRunningClock, ReadWallClock};
+use self::queue::Queue;
 
 const NOW: &[u8] = b"now";
 /// Followed by the asker and its key. The value is when the timer is due, and its command.
 const TIMER: &[u8] = b"t";
 
-const TIMERS_PER_TICK_MAX: usize = 256;
+/// These decide what an entry does, so changing one needs a new format.
+const TIMERS_PER_TURN_MAX: usize = 256;
+const OVERTAKING_TIMERS_MAX: usize = 64;
+/// Timers keep their order until the first of their database is this late.
+const LATENESS_IN_ORDER_MAX: Duration = Duration::from_millis(100);
 /// How late the leader proposes a tick, so that timers which are close together share one.
 const LEADER_DELAY: Duration = Duration::from_millis(10);
 /// How late any other replica does, in case the leader has not.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
-/// For a [`Timer::Rush`]. Together they must get further than all the writes that are in flight.
-const RUSHED_TICKS_IN_FLIGHT_MAX: usize = 128;
-/// But there are fewer if they would take longer to apply, since others wait for them all.
-const RUSHED_TIME_IN_FLIGHT_MAX: Duration = Duration::from_millis(500);
-/// The log's time has no finer grain, so a tick that came sooner would find nothing due.
-const RUSHED_PAUSE_MIN: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
 /// A timer may be set for any time at all, and a sleep may not.
@@ -48,13 +46,6 @@ pub enum Timer {
     /// Applies `command` once, in a later entry whose time is `at` or after. It replaces any
     /// timer with the same key.
     Set {
-        key: Bytes,
-        at: WallTime,
-        command: Addressed,
-    },
-    /// The same as `Set`, in the state too. It is for work in steps that has a long way to go, and that
-    /// clients can add to: until it fires, the leader ticks often, and without waiting for each tick.
-    Rush {
         key: Bytes,
         at: WallTime,
         command: Addressed,
@@ -80,7 +71,6 @@ pub struct Time {
     /// The first timer may be due sooner than was thought.
     rescheduled: Notify,
     stamped: Notify,
-    rushed: Notify,
 }
 
 #[derive(Default)]
@@ -89,14 +79,9 @@ struct State {
     saved: WallTime,
     /// Where the store was when it was loaded, and its time there.
     loaded: (Position, WallTime),
-    /// Every timer's row, by when it is due.
-    timers: BTreeSet<(WallTime, Bytes)>,
+    timers: Queue,
     /// This node's own, and no part of the replicated state.
     clock: Clock,
-    /// Nor are these: the row of the last [`Timer::Rush`] while that is set, and how long ticks
-    /// have lately taken. A rushed tick also fires the steps of any other work that are due.
-    rushed: Option<Bytes>,
-    tick_took: Duration,
 }
 
 impl Time {
@@ -112,7 +97,6 @@ impl Time {
             state: Mutex::default(),
             rescheduled: Notify::new(),
             stamped: Notify::new(),
-            rushed: Notify::new(),
         }
     }
 
@@ -143,32 +127,50 @@ impl Time {
         self.context.host().advance_logical_time(state.now);
     }
 
+    /// Each database has a turn, so none waits for another's timers. One that has a backlog also fires the
+    /// last few that came due, so a timer does not wait for a crowd that was due before it.
     fn fire_due_timers(&self, txn: &mut LayerTxn, tick: &Entry) -> Result<(), Fault> {
-        let began = self.context.host().now();
-        for _ in 0..TIMERS_PER_TICK_MAX {
-            let first = self.state.lock().timers.first().cloned();
-            let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
+        if txn.format() < Format::Third {
+            return self.fire(txn, tick, TIMERS_PER_TURN_MAX, Queue::first);
+        }
+        let (owners, now) = (self.state.lock().timers.owners(), txn.now());
+        for owner in owners {
+            self.fire(txn, tick, TIMERS_PER_TURN_MAX, |it| it.first_of(owner))?;
+            let first = self.state.lock().timers.first_of(owner).map(|(at, _)| *at);
+            if first.is_some_and(|at| at + LATENESS_IN_ORDER_MAX < now) {
+                self.fire(txn, tick, OVERTAKING_TIMERS_MAX, |it| it.last_due_of(owner, now))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn fire(
+        &self,
+        txn: &mut LayerTxn,
+        tick: &Entry,
+        timers_max: usize,
+        next: impl Fn(&Queue) -> Option<&(WallTime, Bytes)>,
+    ) -> Result<(), Fault> {
+        let work_before = txn.entry_work();
+        for _ in 0..timers_max {
+            let next = next(&self.state.lock().timers).cloned();
+            let Some((_, row)) = next.filter(|(at, _)| *at <= txn.now()) else { break };
             let lost = || Fault::Damaged("the store has lost a timer".into());
             let command = self.remove_timer(txn, row)?.ok_or_else(lost)?;
             let _nobody_waits = tick.revive(&command).apply(txn)?;
             // The command may have cancelled a timer that is due in this same tick.
             self.serve_asks(txn)?;
-            if txn.is_entry_full() {
+            if txn.has_done_enough_since(work_before) {
                 break;
             }
         }
-        let (took, mut state) = (self.context.host().now() - began, self.state.lock());
-        // Costly ticks may come by turns with cheap ones.
-        state.tick_took = took.max(state.tick_took * 3 / 4);
         Ok(())
     }
 
     fn remove_timer(&self, txn: &mut LayerTxn, row: Bytes) -> Result<Option<Addressed>, Fault> {
         let Some((at, command)) = txn.get_value(&row)? else { return Ok(None) };
         txn.delete(&row);
-        let mut state = self.state.lock();
-        state.rushed.take_if(|rushed| *rushed == row);
-        state.timers.remove(&(at, row));
+        self.state.lock().timers.remove(at, row);
         Ok(Some(command))
     }
 
@@ -202,34 +204,6 @@ impl Time {
                 }
             }
         }
-    }
-
-    async fn keep_rushing(&self) {
-        loop {
-            self.rushed.notified().await;
-            let _it_is_woken_again_by_the_next_step = self.rush().await;
-        }
-    }
-
-    /// Ticks for as long as one [`Timer::Rush`] follows another.
-    async fn rush(&self) -> Result<(), Failure> {
-        let mut in_flight = VecDeque::new();
-        while self.leads()
-            && self.state.lock().rushed.is_some()
-            && let Some(now) = self.best_known()
-        {
-            in_flight.push_back(self.context.propose(&Header::Tick(now)));
-            // The steps leave half of the player's time to others.
-            let took = self.state.lock().tick_took;
-            self.context.host().sleep(RUSHED_PAUSE_MIN.max(2 * took)).await;
-            while (in_flight.len() >= RUSHED_TICKS_IN_FLIGHT_MAX
-                || took * in_flight.len() as u32 >= RUSHED_TIME_IN_FLIGHT_MAX)
-                && let Some(oldest) = in_flight.pop_front()
-            {
-                oldest.await?;
-            }
-        }
-        Ok(())
     }
 
     async fn keep_reading_wall_clocks(&self) {
@@ -289,16 +263,16 @@ impl Layer for Time {
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
-        let mut timers = BTreeSet::new();
+        let mut timers = Queue::default();
         for row in view.with_prefix(TIMER) {
             let (row, value) = row?;
             let (at, _): (WallTime, Addressed) = wire::decode(&value)?;
-            timers.insert((at, row));
+            timers.insert(at, row);
         }
         let now = Self::stored_in(view)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
-        (state.loaded, state.rushed) = ((view.position(), now), None);
+        state.loaded = (view.position(), now);
         self.follow_log(&mut state);
         self.rescheduled.notify_one();
         Ok(())
@@ -328,20 +302,16 @@ impl Time {
 
     fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
         for (asker, timer) in txn.take_asks() {
-            let (Timer::Set { key, .. } | Timer::Rush { key, .. } | Timer::Cancel { key }) = &timer;
+            let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
             let row = row_of(asker, key);
             self.remove_timer(txn, row.clone())?;
-            if let Timer::Rush { .. } = timer {
-                self.state.lock().rushed = Some(row.clone());
-                self.rushed.notify_one();
-            }
-            if let Timer::Set { at, command, .. } | Timer::Rush { at, command, .. } = timer {
+            if let Timer::Set { at, command, .. } = timer {
                 txn.put_value(&row, &(at, command));
                 let mut state = self.state.lock();
                 if state.timers.first().is_none_or(|(first, _)| at < *first) {
                     self.rescheduled.notify_one();
                 }
-                state.timers.insert((at, row));
+                state.timers.insert(at, row);
             }
         }
         Ok(())
@@ -357,6 +327,6 @@ impl Time {
             let running = time.state.lock().clock.by_wall_clocks(time.context.host().now());
             responder.reply(&running);
         });
-        join3(self.keep_ticking(), self.keep_rushing(), self.keep_reading_wall_clocks()).await;
+        futures::join!(self.keep_ticking(), self.keep_reading_wall_clocks());
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use super::progress::Progress;
 use super::sweep::Finding;
 use crate::entry::unreadable;
+use crate::job_rows::JobFilter;
 use crate::roles::Hooks;
 use crate::rules::{Declared, Kind};
 use crate::{
@@ -130,6 +131,9 @@ impl Level {
 pub(crate) trait Machine: Any + Send + Sync {
     fn apply(&self, txn: &mut LayerTxn, entry: Entry) -> Applied;
     fn load(&self, view: &View) -> Result<(), Fault>;
+    fn job_filter(&self, step: &[u8]) -> Result<JobFilter, Fault> {
+        Ok(Box::new(|_, _| true))
+    }
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
     /// While muted it drops its events.

@@ -14,6 +14,7 @@ use crate::change_log;
 use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
+use crate::job_rows::JobFilter;
 use crate::review::Review;
 use crate::state::{Overrun, work};
 use crate::testing::{Observed, Observer};
@@ -168,6 +169,11 @@ impl<D: Database> Machine for Served<D> {
 
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::of::<D>(ownership, key)
+    }
+
+    fn job_filter(&self, step: &[u8]) -> Result<JobFilter, Fault> {
+        let step = wire::decode_as::<D::Command, D::Command>(step).map_err(unreadable)?;
+        Ok(Box::new(move |key, value| D::job_wants(&step, key, value)))
     }
 
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {

@@ -18,7 +18,7 @@ pub use self::for_layers::{LayerTxn, Tally};
 use self::writes::Writes;
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
-use crate::{Fault, Format, Ownership, Read, Tag, View, Work};
+use crate::{Fault, Format, JobRows, Ownership, Read, Tag, View, Work};
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
 /// memory. The second bounds what later entries' ranges pass without being metered for it.
@@ -42,6 +42,8 @@ pub struct Txn {
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     /// Those that the current command has put in a change log.
     pub(crate) logged_keys: Vec<Bytes>,
+    /// While the step of a job is being applied.
+    pub(crate) job_rows: Option<JobRows>,
     position: Position,
     now: WallTime,
     is_disk_full: bool,
@@ -146,7 +148,7 @@ impl Txn {
     }
 
     /// For work that cannot be refused, such as the end of a session. A command from a timer or an
-    /// expiry is never stopped by the meter, so it must stop here, and set a timer for the rest.
+    /// expiry is never stopped by the meter, so it must stop here, and leave the rest to a job.
     pub fn is_step_over(&self) -> bool {
         self.meter.spent_by_command() >= work::STEP
     }
@@ -210,6 +212,7 @@ impl Txn {
             range_cache: RefCell::default(),
             asks: Vec::new(),
             logged_keys: Vec::new(),
+            job_rows: None,
             now: WallTime::default(),
             is_disk_full: false,
             batch_ends: false,

@@ -8,6 +8,7 @@ use stratum_access::{Budget, Entrance, MemoryLimits};
 use stratum_host::Task;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::quota::Quota;
@@ -29,6 +30,7 @@ pub fn stack(parts: Parts) -> Stack {
         .service(Snapshot::with(snapshot::Settings::default()))
         .layer(Lease::with(lease::Settings::default()))
         .layer(Time::new)
+        .layer(Jobs::new)
         .layer(Liveness::new)
         .layer(Batching::new)
         .layer(Sessions::new)

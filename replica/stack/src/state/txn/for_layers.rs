@@ -11,7 +11,7 @@ use stratum_types::{Mark, SegmentId};
 
 use super::{Savepoint, Txn};
 use crate::state::{FORMAT, OWNERSHIP, PLAYER, work};
-use crate::{Failure, FailureKind, Fault, Format, Ownership, Tag, View};
+use crate::{Failure, FailureKind, Fault, Format, Ownership, Tag, View, Work};
 
 /// A [`Txn`], and what only a layer may do with one. A database is given the `Txn` alone, and has
 /// no way back from that:
@@ -63,7 +63,17 @@ impl LayerTxn {
     /// Whether this entry's commands have done enough. A layer that [revives](crate::Entry::revive)
     /// commands then leaves the rest for another entry.
     pub fn is_entry_full(&self) -> bool {
-        self.txn.meter.spent_by_entry() >= work::ENTRY_SLACK
+        self.has_done_enough_since(0)
+    }
+
+    /// What this entry's commands have done so far.
+    pub fn entry_work(&self) -> Work {
+        self.txn.meter.spent_by_entry()
+    }
+
+    /// Like [`is_entry_full`](Self::is_entry_full), for one of a few turns that share an entry.
+    pub fn has_done_enough_since(&self, entry_work: Work) -> bool {
+        self.entry_work() - entry_work >= work::ENTRY_SLACK
     }
 
     /// For a layer that gives an answer of its own, and changes nothing for it. The failure is the

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
-use stratum_stack::{Condition, Database, Failure, FailureKind, Handle, Place};
+use stratum_stack::{Database, Failure, FailureKind, Handle, Place, Status};
 use stratum_types::LogId;
 use stratum_types::wire::Wire;
 
@@ -165,8 +165,8 @@ impl<D: Database> Served<D> {
         let shard = parent.read_stale().ok()?.ownership().child(place)?;
         let child = self.shared.directory.replica(shard)?;
         self.host().mark("serving.followed_split");
-        let is_begun = |now: &Condition| now.view().is_ok_and(|it| !it.ownership().is_undivided());
-        let begun = async { child.replica().condition().wait_for(is_begun).await.is_ok() };
+        let is_begun = |now: &Status| now.view().is_ok_and(|it| !it.ownership().is_undivided());
+        let begun = async { child.replica().status().wait_for(is_begun).await.is_ok() };
         (self.host().timeout(CHILD_WAIT_MAX, begun).await == Ok(true)).then_some(child)
     }
 

@@ -12,8 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Applied, Condition, Context, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
-    Position, Read, Roles, Rule, Slice, Sweep, View,
+    Applied, Context, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn, Position, Read,
+    Roles, Rule, Slice, Status, Sweep, View,
 };
 use stratum_types::{LogId, Mark, SegmentId};
 use tokio::sync::watch;
@@ -99,15 +99,15 @@ impl Split {
     /// Waits until this replica stands at a fork. It stays there until it is told to
     /// [`go_on`](Self::go_on), after a restart too.
     pub async fn until_forking(&self) -> (Fork, Position) {
-        let (mut due, mut condition) = (self.due.subscribe(), self.context.condition());
+        let (mut due, mut status) = (self.due.subscribe(), self.context.status());
         loop {
             let _ = due.wait_for(Option::is_some).await;
             let Some((fork, position)) = due.borrow().clone() else { continue };
-            let is_there = |now: &Condition| now.view().is_ok_and(|it| it.position() == position);
+            let is_there = |now: &Status| now.view().is_ok_and(|it| it.position() == position);
             tokio::select! {
                 biased;
                 _ = due.changed() => {}
-                _ = condition.wait_for(is_there) => return (fork, position),
+                _ = status.wait_for(is_there) => return (fork, position),
             }
         }
     }

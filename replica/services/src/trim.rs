@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Position, Priority, Rule, Service};
+use stratum_stack::{Context, Position, Priority, ReplicaState, Rule, Service};
 use stratum_types::NodeId;
 
 use crate::snapshot::Snapshot;
@@ -144,7 +144,9 @@ impl Trim {
             !view.ownership().has_dependant || released_at == Some(view.position())
         });
         let flushed = position.filter(|_| counts);
-        let pinned = self.context.pinned();
+        // Room may be long in coming, and the log must not fill the other disks meanwhile.
+        let needs_no_log = self.context.status().borrow().state() == ReplicaState::NeedsRoom;
+        let pinned = self.context.pinned().or(needs_no_log.then_some(Position::MAX));
         let own = position.unwrap_or(loaded_at);
         // A replica that plays needs its own part of the log too, and a pin earns it no more time.
         let is_pinned = pinned.is_some() && self.context.view().is_err();

@@ -43,7 +43,7 @@ async fn stored_mark(shard: &TestShard, node: u32) -> Mark {
 }
 
 fn condition(shard: &TestShard, node: u32) -> Condition {
-    shard.replica(node).condition().borrow().clone()
+    shard.replica(node).status().borrow().condition().clone()
 }
 
 /// Only n3 flushes five entries. The log then loses them, and takes `others` instead.
@@ -106,7 +106,7 @@ fn a_mismatched_store_stays_until_its_replacement_has_come() {
         (1..=2).for_each(|node| shard.machine(node).kill());
         shard.restart(3).await;
         sim.sleep(WHILE).await;
-        assert!(matches!(condition(&shard, 3), Condition::NeedsSnapshot(_)));
+        assert!(matches!(condition(&shard, 3), Condition::NeedsSnapshot { .. }));
         assert_eq!(stored_mark(&shard, 3).await, lost);
 
         // A recovery that begins now may still choose it.

@@ -1,7 +1,7 @@
 //! What a layer may do outside `apply`, and what a service may do.
 
 use std::marker::PhantomData;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,10 +11,10 @@ use stratum_store::{Incoming, Store};
 use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::watch;
 
-use crate::replica::{READY_CHECK, Shared};
+use crate::replica::{Event, READY_CHECK, Shared};
 use crate::{
-    Addressed, Condition, DiskQuota, Entries, Failure, Fault, Format, JobRows, Layer, Log, Outcome,
-    Proposal, Service, Tag, Trimmed, View, skip,
+    Addressed, DiskQuota, Entries, Failure, Fault, Format, JobRows, Layer, Log, Outcome, Proposal,
+    Service, Status, Tag, Trimmed, View, skip,
 };
 
 /// Given to a layer or a service when it is made.
@@ -53,8 +53,8 @@ impl<T> Context<T> {
     }
 
     /// Changes with every apply batch that is played, and when the replica stops or resumes.
-    pub fn condition(&self) -> watch::Receiver<Condition> {
-        self.shared.condition.subscribe()
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.shared.status.subscribe()
     }
 
     /// When this replica last tried its store again after [damage](Fault::Damaged), if it ever has.
@@ -65,12 +65,12 @@ impl<T> Context<T> {
     /// Whether that damage may have left wrong rows, and the layers have yet to
     /// [examine](crate::Roles::examines) the store. Until then it plays, and nobody gets a view.
     pub fn is_unaudited(&self) -> bool {
-        self.shared.is_unaudited.load(SeqCst)
+        self.shared.is_unaudited()
     }
 
     /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).
     pub fn is_stepped_down(&self) -> bool {
-        self.shared.is_stepped_down.load(Relaxed)
+        self.shared.status.borrow().is_stepped_down()
     }
 
     /// Makes the player ask again whether to [hold](crate::Roles::holds_apply) apply back.
@@ -184,12 +184,12 @@ impl<S: Service> Context<S> {
         levels.is_some_and(|it| it.switched_on(&it.hooks.examine).next().is_some())
     }
 
-    /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which
+    /// Replaces the state of a replica that [needs a snapshot](crate::Condition::NeedsSnapshot), which
     /// then plays on.
     pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
         let shared = self.shared.clone();
         let installing =
-            move || checkpoint.install().map(|()| shared.is_unaudited.store(false, SeqCst));
+            move || checkpoint.install().map(|()| shared.tell(Event::Unaudited(false)));
         self.shared.rescue(installing).await
     }
 
@@ -204,12 +204,17 @@ impl<S: Service> Context<S> {
     }
 
     /// Says that no other replica has a store to give. One that [needs a
-    /// snapshot](Condition::NeedsSnapshot) since it met [damage](Fault::Damaged) tries its own again.
+    /// snapshot](crate::Condition::NeedsSnapshot) since it met [damage](Fault::Damaged) tries its own again.
     pub fn note_no_donor(&self) {
         self.shared.no_donor.notify_waiters();
     }
 
-    /// Empties the store of a replica that [needs a snapshot](Condition::NeedsSnapshot), to make
+    /// Says whether the snapshot that this replica needs is too large for its disk.
+    pub fn set_lacks_room(&self, lacks_room: bool) {
+        self.shared.tell(Event::LacksRoom(lacks_room));
+    }
+
+    /// Empties the store of a replica that [needs a snapshot](crate::Condition::NeedsSnapshot), to make
     /// room for another.
     pub async fn discard_store(&self) -> Result<(), Fault> {
         self.shared.discard_store().await
@@ -235,10 +240,9 @@ impl<S: Service> Context<S> {
     /// which it did. An entry that no replica has applied may yet be [skipped](crate::Skip).
     pub async fn read_applied(&self, from: Position, bytes_max: usize) -> Result<Entries, Trimmed> {
         loop {
-            let mut condition = self.condition();
-            let is_past = |now: &Condition| now.view().is_ok_and(|view| view.position() > from);
-            let view =
-                condition.wait_for(is_past).await.ok().and_then(|it| it.view().ok().cloned());
+            let mut status = self.status();
+            let is_past = |now: &Status| now.view().is_ok_and(|view| view.position() > from);
+            let view = status.wait_for(is_past).await.ok().and_then(|it| it.view().ok().cloned());
             let view = view.expect("it was just seen playing");
             let until = view.position();
             let skips = self.host().unblock(move || skip::stored(&view)).await;

@@ -165,8 +165,10 @@ fn a_damaged_store_stays_condemned_across_a_restart() {
         sim.host().sleep(Duration::from_secs(1)).await;
         shard.restart(1).await;
         sim.host().sleep(Duration::from_secs(1)).await;
-        let condition = shard.replica(1).condition().borrow().clone();
-        assert!(matches!(condition, Condition::NeedsSnapshot(why) if why == "a test says so"));
+        let condition = shard.replica(1).status().borrow().condition().clone();
+        assert!(
+            matches!(condition, Condition::NeedsSnapshot { cause, .. } if cause.to_string() == "a test says so")
+        );
     });
 }
 
@@ -178,7 +180,7 @@ fn a_replica_that_is_ahead_of_its_log_stops() {
         shard.log.lose_last_entry();
         assert!(counters.read().await.is_err());
         sim.host().sleep(Duration::from_secs(1)).await;
-        assert!(matches!(*shard.replica(1).condition().borrow(), Condition::Halted(_)));
+        assert!(matches!(shard.replica(1).status().borrow().condition(), Condition::Halted(_)));
     });
 }
 

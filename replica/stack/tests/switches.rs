@@ -60,7 +60,7 @@ fn a_layer_goes_on_only_once_every_replica_has_it() {
         // A replica that is put back to the old build stops, and gives no wrong answer.
         upgraded.store(2, Relaxed);
         shard.restart(3).await;
-        let mut condition = shard.replica(3).condition();
-        condition.wait_for(|it| matches!(it, Condition::Halted(_))).await.unwrap();
+        let mut status = shard.replica(3).status();
+        status.wait_for(|it| matches!(it.condition(), Condition::Halted(_))).await.unwrap();
     });
 }

@@ -48,8 +48,13 @@ async fn start(sim: &Sim) -> TestShard {
 }
 
 async fn why_halted(shard: &TestShard) -> String {
-    let mut condition = shard.replica(1).condition();
-    match &*condition.wait_for(|now| matches!(now, Condition::Halted(_))).await.unwrap() {
+    let mut status = shard.replica(1).status();
+    match status
+        .wait_for(|now| matches!(now.condition(), Condition::Halted(_)))
+        .await
+        .unwrap()
+        .condition()
+    {
         Condition::Halted(why) => why.clone(),
         _ => unreachable!(),
     }
@@ -147,7 +152,7 @@ async fn start_old(sim: &Sim) -> (TestShard, Arc<Mutex<BTreeSet<u32>>>) {
 /// The format that a command through this node leaves its shard in.
 async fn format_after_a_command(shard: &TestShard, node: u32) -> Format {
     shard.database::<Counters>(node).propose(&ONE).await.unwrap().unwrap();
-    shard.replica(node).condition().borrow().view().unwrap().format()
+    shard.replica(node).status().borrow().view().unwrap().format()
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Node {
     fn figures(&self, shard: LogId) -> Option<ReplicaFigures> {
         let hosted = self.hosted_shard(shard)?;
         let replica = hosted.replica.ok()??;
-        let applied = replica.condition().borrow().view().ok()?.position();
+        let applied = replica.status().borrow().view().ok()?.position();
         let observer = replica.layer::<Observe>();
         let describe = |name: &str, is_database, is_on| {
             let work = observer.as_ref().and_then(|it| it.work_of(name));

@@ -181,10 +181,11 @@ impl Backups {
 
     /// The first release's backups do not say when a shard split by its own clock.
     async fn check_children(&self, replica: &Replica) -> Result<(), AdminError> {
-        let (shard, mut condition) = (replica.shard(), replica.condition());
+        let (shard, mut status) = (replica.shard(), replica.status());
         let record = self.node.read_shard(shard).await.map_err(unavailable)?;
         let known = record.map_or(Vec::new(), |record| record.lineage.children);
-        let loaded = condition.wait_for(|now| !matches!(now, Condition::Loading)).await.ok();
+        let loaded =
+            status.wait_for(|now| !matches!(now.condition(), Condition::Loading)).await.ok();
         let children = loaded.and_then(|now| Some(now.view().ok()?.ownership().children()));
         match children.into_iter().flatten().find(|child| !known.contains(child)) {
             None => Ok(()),

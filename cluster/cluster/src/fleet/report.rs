@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::Backup;
-use stratum_stack::{Condition, Format, Headroom, Priority, Replica, StuckEntry};
+use stratum_stack::{Format, Headroom, Priority, Replica, ReplicaState, Status, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -69,6 +69,8 @@ pub(crate) struct Report {
     pub has_disk_failed: bool,
     /// The highest priority that the shard has no disk space for.
     pub refused: Option<Priority>,
+    /// Of its replica. There is none while any node has a format before the third.
+    pub state: Option<ReplicaState>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -113,7 +115,7 @@ impl Node {
             },
             shards: hosted
                 .into_iter()
-                .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
+                .map(|(shard, hosted)| (shard, report(hosted, has_failed, is_understood)))
                 .collect(),
         }
     }
@@ -122,7 +124,11 @@ impl Node {
 impl Report {
     /// Why its replica has halted, if it has.
     pub fn halt(&self) -> Option<&str> {
-        self.outage.as_deref().filter(|why| why.contains(Condition::HAS_STOPPED))
+        self.outage.as_deref().filter(|why| match self.state {
+            Some(state) => state == ReplicaState::Halted,
+            // During an upgrade from a142a9c6, only these words tell.
+            None => why.contains("has stopped: "),
+        })
     }
 
     /// A mere log server can vouch only for a bare log.
@@ -131,11 +137,11 @@ impl Report {
     }
 }
 
-fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
+fn report(hosted: Hosted, has_disk_failed: bool, is_state_understood: bool) -> Report {
     let outage = hosted.outage();
     let Hosted { log, quota, replica, load, stall } = hosted;
-    let has_no_store =
-        replica.as_ref().map_or(true, |it| it.as_ref().is_some_and(Replica::lacks_room));
+    let state = replica.iter().flatten().next().map(|it| it.status().borrow().state());
+    let has_no_store = replica.is_err() || state == Some(ReplicaState::NeedsRoom);
     let (status, has_disk_failed) = (log.status(), has_disk_failed || has_no_store);
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let awaits_audit = replica.iter().flatten().any(Replica::awaits_audit);
@@ -143,8 +149,8 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
     let problem = match status.awaiting.or(playing.as_ref().err().cloned()).or(stall) {
         // The operator must hear of it, whatever else is awaited.
-        Some(other) if awaits_audit && other != Replica::AWAITS_AUDIT => {
-            Some(format!("{other}; {}", Replica::AWAITS_AUDIT))
+        Some(other) if awaits_audit && other != Status::AWAITS_AUDIT => {
+            Some(format!("{other}; {}", Status::AWAITS_AUDIT))
         }
         problem => problem,
     };
@@ -156,12 +162,12 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
         stuck,
         has_disk_failed,
         refused: quota.refused(),
+        state: state.filter(|_| is_state_understood),
     }
 }
 
 fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
-    let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
-    replica.check_in_service().map_err(|why| why.message)?;
+    let applied = replica.status().borrow().served_view().map_err(|why| why.message)?.position();
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
         applied,

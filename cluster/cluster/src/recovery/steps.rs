@@ -78,7 +78,7 @@ impl Node {
         let playing = async {
             loop {
                 let position = replica.play_out().await?;
-                if split.child_due().is_none() || replica.condition().borrow().view().is_err() {
+                if split.child_due().is_none() || replica.status().borrow().view().is_err() {
                     return Ok(position);
                 }
                 self.host().sleep(FORK_CHECK).await;

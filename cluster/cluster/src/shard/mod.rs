@@ -44,7 +44,7 @@ pub(crate) struct Hosted {
 
 impl Hosted {
     fn is_rebuilding(&self) -> bool {
-        matches!(&self.replica, Ok(Some(replica)) if replica.condition().borrow().view().is_err())
+        matches!(&self.replica, Ok(Some(replica)) if replica.status().borrow().view().is_err())
     }
 }
 

@@ -47,7 +47,7 @@ impl Hosted {
         let of_replica = match &self.replica {
             Err(why) => Some(why.clone()),
             Ok(None) => None,
-            Ok(Some(replica)) => match replica.condition().borrow().view() {
+            Ok(Some(replica)) => match replica.status().borrow().view() {
                 Err(why) => Some(why.message),
                 // A replica that has just started finds this out only when it reads the log.
                 Ok(view) => (view.position() < trimmed)
@@ -74,7 +74,7 @@ impl Hosted {
 
     fn playing(&self) -> Option<(&Replica, Position)> {
         let replica = self.replica.as_ref().ok()?.as_ref()?;
-        let applied = replica.condition().borrow().view().ok()?.position();
+        let applied = replica.status().borrow().view().ok()?.position();
         Some((replica, applied))
     }
 

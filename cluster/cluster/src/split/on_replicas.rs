@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::{Fork, Split};
-use stratum_stack::{Condition, Replica};
+use stratum_stack::{Replica, Status};
 use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
@@ -44,8 +44,8 @@ impl Node {
             }
             SplitStep::Fork(fork) => self.soon(layer.fork(fork)).await?.map_err(unavailable),
             SplitStep::Secure(start) => {
-                let is_begun = |now: &Condition| now.view().is_ok_and(|it| it.position() >= start);
-                self.soon(async { replica.condition().wait_for(is_begun).await.is_ok() }).await?;
+                let is_begun = |now: &Status| now.view().is_ok_and(|it| it.position() >= start);
+                self.soon(async { replica.status().wait_for(is_begun).await.is_ok() }).await?;
                 replica.flush().await.map_err(unavailable)?;
                 // It may have been found damaged meanwhile.
                 replica.catch_up().await.map(drop).map_err(unavailable)

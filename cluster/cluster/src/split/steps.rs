@@ -55,7 +55,7 @@ impl Node {
         replica: &Replica,
     ) -> Option<()> {
         // The plan is still the parent's after this, so no later fork lies before that position.
-        let position = replica.condition().borrow().view().ok()?.position();
+        let position = replica.status().borrow().view().ok()?.position();
         let (record, fork) = (self.record_child(plan).await.ok()??, &plan.fork);
         let secure = SplitStep::Secure(fork.start);
         self.on_quorum(fork.child, &record, secure, Duration::ZERO).await.ok()?;

@@ -75,8 +75,7 @@ impl Node {
     fn fitness(&self, shard: Option<LogId>) -> Fitness {
         let is_prompt = self.host().disk_pace() == DiskPace::Prompt;
         let makes_progress = |shard| {
-            let plays =
-                self.replica(shard).is_some_and(|it| it.condition().borrow().view().is_ok());
+            let plays = self.replica(shard).is_some_and(|it| it.status().borrow().view().is_ok());
             plays && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
         };
         let has_lost = !self.loglets().losses().borrow().is_empty();

@@ -96,14 +96,14 @@ impl Node {
         let mut has_failed = is_hung;
         for (shard, hosted) in &hosted {
             let Ok(Some(replica)) = &hosted.replica else { continue };
-            let condition = replica.condition();
+            let status = replica.status();
             // Such a replica refuses its clients already, and the log must be kept for it.
             let awaits_store = matches!(
-                *condition.borrow(),
-                Condition::NeedsSnapshot(_) | Condition::Loading | Condition::Mismatched(_)
+                status.borrow().condition(),
+                Condition::NeedsSnapshot { .. } | Condition::Loading | Condition::Mismatched(_)
             );
             let is_stuck = stepped_down.contains(shard) && !awaits_store;
-            replica.set_stepped_down(is_stuck && condition.borrow().view().is_ok());
+            replica.set_stepped_down(is_stuck && status.borrow().view().is_ok());
             has_failed |= is_stuck;
         }
         let stalls = &mut *self.stalls().lock();
@@ -122,8 +122,7 @@ impl Node {
         let mut progress = BTreeMap::new();
         for (&shard, hosted) in hosted.iter().filter(|(shard, _)| self.is_replica_of(**shard)) {
             let replica = hosted.replica.as_ref().ok().and_then(Option::as_ref);
-            let applied =
-                replica.and_then(|it| Some(it.condition().borrow().view().ok()?.position()));
+            let applied = replica.and_then(|it| Some(it.status().borrow().view().ok()?.position()));
             let has_work = applied.is_none() || replica.is_some_and(|it| !it.lag().is_zero());
             let before = self.stalls().lock().progress.get(&shard).copied();
             // A disk may hang for reads alone, and then entries are still applied.

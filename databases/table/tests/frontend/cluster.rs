@@ -228,7 +228,7 @@ impl Cluster {
             child.until_needs_snapshot_or_at(start).await;
             assert!(parent.replica().fork(position, &child, fork.starting_mark()).await);
             layer.go_on(position);
-            child.condition().wait_for(|now| now.view().is_ok()).await.unwrap();
+            child.status().wait_for(|now| now.view().is_ok()).await.unwrap();
             node.directory.replicas.lock().insert(fork.child, child.database().unwrap());
             node.players.push(player);
         }

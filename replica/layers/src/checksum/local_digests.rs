@@ -46,11 +46,11 @@ pub(super) struct State {
 
 impl LocalDigests {
     pub fn reply_to(&self, question: Question) -> DigestReply {
-        let applied = match &*self.context.condition().borrow() {
+        let applied = match self.context.status().borrow().condition() {
             Condition::Playing(view) => view.position(),
             Condition::Loading => Position::ZERO,
             // It will not pass through that position, so nobody need wait for it.
-            Condition::Mismatched(_) | Condition::NeedsSnapshot(_) | Condition::Halted(_) => {
+            Condition::Mismatched(_) | Condition::NeedsSnapshot { .. } | Condition::Halted(_) => {
                 Position(u64::MAX)
             }
         };

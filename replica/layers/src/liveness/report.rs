@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use stratum_host::{FutureSet, Instant};
 use stratum_net::{Message, Request};
-use stratum_stack::{Condition, Database, Failure, FailureKind, Format, Position, Tag};
+use stratum_stack::{Database, Failure, FailureKind, Format, Position, Status, Tag};
 
 use super::clock::{OUTAGE, TICK_MAX};
 use super::{Key, Liveness};
@@ -187,10 +187,9 @@ impl Liveness {
             calling.await.inspect(|_| self.state.lock().hear_from_leader(host.now())).ok()?
         };
         // A renewal may have come too late, and then the frontend must know of the expiry.
-        let has_applied =
-            |now: &Condition| now.view().is_ok_and(|v| v.position() >= receipt.position);
-        let mut condition = self.context.condition();
-        let applying = async { condition.wait_for(has_applied).await.is_ok() };
+        let has_applied = |now: &Status| now.view().is_ok_and(|v| v.position() >= receipt.position);
+        let mut status = self.context.status();
+        let applying = async { status.wait_for(has_applied).await.is_ok() };
         host.timeout(OUTAGE, applying).await.ok()?.then_some(receipt)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stratum_stack::{Condition, Position, WallTime};
+use stratum_stack::{Position, Status, WallTime};
 use stratum_types::LogId;
 
 use super::objects::Fork;
@@ -48,9 +48,9 @@ impl Backup {
         position: Position,
         time: WallTime,
     ) -> Result<(), BackupError> {
-        let mut condition = self.context.condition();
-        let is_there = |now: &Condition| now.view().is_ok_and(|view| view.position() >= position);
-        let playing = condition.wait_for(is_there).await.ok();
+        let mut status = self.context.status();
+        let is_there = |now: &Status| now.view().is_ok_and(|view| view.position() >= position);
+        let playing = status.wait_for(is_there).await.ok();
         let children = playing.and_then(|now| Some(now.view().ok()?.ownership().children()));
         for child in children.expect("it was just seen playing") {
             if noted.children.insert(child) {

@@ -114,8 +114,8 @@ impl Donor {
             return Err(format!("{NO_STORE}: its own has met damage, and is being audited"));
         }
         // One that is loading, or that has stepped down, has a store all the same.
-        let refusal = |why| match *self.context.condition().borrow() {
-            Condition::NeedsSnapshot(_) | Condition::Halted(_) => format!("{NO_STORE}: {why}"),
+        let refusal = |why| match self.context.status().borrow().condition() {
+            Condition::NeedsSnapshot { .. } | Condition::Halted(_) => format!("{NO_STORE}: {why}"),
             Condition::Playing(_) | Condition::Loading | Condition::Mismatched(_) => {
                 format!("{why}")
             }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stratum_stack::{Condition, Position};
+use stratum_stack::{Position, Status};
 use stratum_types::NodeId;
 
 use super::Snapshot;
@@ -33,17 +33,18 @@ struct NoSnapshot {
     /// False only if no replica that answered has a store, and most are known to have none. The
     /// damage may be real, so silence is no reason to serve from this one again.
     may_have_donor: bool,
+    lacks_room: bool,
 }
 
 impl Snapshot {
     pub(super) async fn fetch_whenever_needed(&self) {
-        let mut condition = self.context.condition();
-        let needs_snapshot = |now: &Condition| matches!(now, Condition::NeedsSnapshot(_));
+        let mut status = self.context.status();
+        let needs_snapshot = |now: &Status| now.needs_snapshot();
         let (host, mut rest) = (self.context.host(), Duration::ZERO);
         loop {
             let outrun_to = tokio::select! {
                 biased;
-                _ = condition.wait_for(needs_snapshot) => None,
+                _ = status.wait_for(needs_snapshot) => None,
                 position = self.until_outrun(rest) => Some(position),
             };
             let began = host.now();
@@ -51,7 +52,7 @@ impl Snapshot {
                 None => tokio::select! {
                     biased;
                     () = self.rescue_at_last() => {}
-                    _ = condition.wait_for(|now| !needs_snapshot(now)) => {}
+                    _ = status.wait_for(|now| !needs_snapshot(now)) => {}
                 },
                 Some(position) => {
                     self.overtake(position).await;
@@ -116,9 +117,9 @@ impl Snapshot {
 
     async fn rescue_at_last(&self) {
         let (host, mut complaint) = (self.context.host(), String::new());
-        let (began, mut _needs_no_log) = (host.now(), None);
+        let began = host.now();
         let mut own_store_due = began + OWN_STORE_PAUSE;
-        while let Err(NoSnapshot { why, may_have_donor }) =
+        while let Err(NoSnapshot { why, may_have_donor, lacks_room }) =
             self.fetch_from_any(Reason::NoStore, Position::ZERO).await
         {
             // A node that is cut off from its log could not serve anyway.
@@ -127,8 +128,7 @@ impl Snapshot {
                 self.context.note_no_donor();
                 own_store_due = host.now() + OWN_STORE_PAUSE;
             }
-            // Room may be long in coming, and the log must not fill the other disks meanwhile.
-            _needs_no_log = why.contains(NO_ROOM).then(|| self.context.pin(Position::MAX));
+            self.context.set_lacks_room(lacks_room);
             if why != complaint && host.now() - began > QUIET_WAIT {
                 tracing::warn!("no snapshot yet: {why}");
                 complaint = why;
@@ -139,12 +139,14 @@ impl Snapshot {
 
     async fn fetch_from_any(&self, reason: Reason, at_least: Position) -> Result<(), NoSnapshot> {
         let (log, mut refusals, mut has_donor) = (self.context.log(), Vec::new(), false);
+        let mut lacks_room = false;
         let mut awaited = log.members().replicas;
         let replicas = awaited.len();
         awaited.retain(|&node| node != self.context.me() && !log.is_given_up(node));
         for donor in self.donors() {
             let borrow = Borrow(log.trimmed().max(at_least), self.room_at_best(reason));
             let answer = self.context.peers().call(donor, &borrow, BORROW_WAIT).await;
+            lacks_room |= matches!(&answer, Ok(Err(why)) if why == NO_ROOM);
             match &answer {
                 Ok(Err(why)) if why.starts_with(NO_STORE) => awaited.retain(|&it| it != donor),
                 answer => has_donor |= answer.is_ok(),
@@ -162,7 +164,11 @@ impl Snapshot {
         }
         refusals.sort();
         let why = format!("no other replica could give one ({})", refusals.join("; "));
-        Err(NoSnapshot { why, may_have_donor: has_donor || awaited.len() * 2 >= replicas })
+        Err(NoSnapshot {
+            why,
+            may_have_donor: has_donor || awaited.len() * 2 >= replicas,
+            lacks_room,
+        })
     }
 
     /// In random order, but with the leader, which is the busiest, last. A replica that a move has

@@ -1,11 +1,10 @@
 //! Starting another shard's replica on this node from this one's state.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use stratum_types::{Mark, Position};
 
-use super::{Condition, Replica};
+use super::{Event, Replica, Status};
 use crate::state::{CURSOR, cursor};
 use crate::{Fault, Layer, LayerTxn, Tag};
 
@@ -57,10 +56,9 @@ impl Replica {
     /// A new child shard needs a snapshot as soon as it has looked at its log, and can then be
     /// forked into.
     pub async fn until_needs_snapshot_or_at(&self, start: Position) {
-        let is_begun = |now: &Condition| now.view().is_ok_and(|view| view.position() >= start);
-        let is_ready =
-            |now: &Condition| is_begun(now) || matches!(now, Condition::NeedsSnapshot(_));
-        let _ = self.condition().wait_for(is_ready).await;
+        let is_begun = |now: &Status| now.view().is_ok_and(|view| view.position() >= start);
+        let is_ready = |now: &Status| is_begun(now) || now.needs_snapshot();
+        let _ = self.status().wait_for(is_ready).await;
     }
 
     async fn try_fork(&self, position: Position, child: &Self, start: Mark) -> Result<bool, Fault> {
@@ -84,8 +82,8 @@ impl Replica {
         let _unreplaced = self.shared.replacing_store.lock().await;
         // A store that awaits an audit forks too, since that audit's entry lies beyond the fork. The
         // copy has its mark, and awaits an audit of its own.
-        let view = self.shared.condition.borrow().view().cloned();
-        let is_stepped_down = self.shared.is_stepped_down.load(SeqCst);
+        let view = self.shared.status.borrow().view().cloned();
+        let is_stepped_down = self.shared.status.borrow().is_stepped_down();
         let Some(view) = view.ok().filter(|view| view.position() == position && !is_stepped_down)
         else {
             return Ok(false);
@@ -102,10 +100,10 @@ impl Replica {
 
     /// Replaces the store of `child` by this one with `txn`, if `child` still needs a snapshot.
     async fn copy_into(&self, child: &Self, txn: LayerTxn) -> Result<(), Fault> {
-        let is_unaudited = self.shared.is_unaudited.load(SeqCst);
+        let is_unaudited = self.shared.is_unaudited();
         let (origin, copy) = (Arc::clone(&self.shared.store), Arc::clone(&child.shared));
         let forking = move || {
-            copy.is_unaudited.store(is_unaudited, SeqCst);
+            copy.tell(Event::Unaudited(is_unaudited));
             copy.store.fork_from(&*origin, &mut txn.changes())
         };
         child.shared.rescue(forking).await

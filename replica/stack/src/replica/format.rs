@@ -10,7 +10,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::switches::HasLayer;
-use super::{Condition, Replica, Shared};
+use super::{Condition, Replica, Shared, Status};
 use crate::entry::unreadable;
 use crate::state::FORMAT;
 use crate::{Fault, LayerTxn, Read, View};
@@ -73,7 +73,7 @@ impl Shared {
     }
 
     fn shown_format(&self) -> Format {
-        match &*self.condition.borrow() {
+        match self.status.borrow().condition() {
             Condition::Playing(view) => view.format(),
             _ => Format::First,
         }
@@ -128,10 +128,9 @@ impl Replica {
     }
 
     pub(super) async fn agree_on_newest_format(self) {
-        let (formats, mut condition) = (&self.shared.formats, self.condition());
+        let (formats, mut status) = (&self.shared.formats, self.status());
         let newest = formats.lock().newest;
-        let is_raised =
-            |now: &Condition| matches!(now, Condition::Playing(view) if view.format() >= newest);
+        let is_raised = |now: &Status| matches!(now.condition(), Condition::Playing(view) if view.format() >= newest);
         let holding_commands = async {
             self.shared.peers.host().sleep(ANSWER_WAIT).await;
             formats.lock().is_asking = false;
@@ -139,7 +138,7 @@ impl Replica {
         };
         tokio::select! {
             biased;
-            _ = condition.wait_for(is_raised) => {}
+            _ = status.wait_for(is_raised) => {}
             () = self.until_replicas_have(newest) => {}
             () = holding_commands => {}
         }

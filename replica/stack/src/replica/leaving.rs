@@ -1,21 +1,20 @@
 //! A replica whose node is about to stop. It plays on to the end, but takes no new work.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use super::Replica;
+use super::{Event, Replica};
 
 const SETTLE_CHECK: Duration = Duration::from_millis(5);
 
 impl Replica {
     /// Asks frontends to send their clients elsewhere. Whatever still comes is served.
     pub fn announce_leaving(&self) {
-        self.shared.is_leaving.store(true, SeqCst);
+        self.shared.tell(Event::Leaving);
         self.shared.left.notify_waiters();
     }
 
     pub fn is_leaving(&self) -> bool {
-        self.shared.is_leaving.load(SeqCst)
+        self.shared.status.borrow().is_leaving()
     }
 
     pub async fn until_leaving(&self) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use stratum_types::Mark;
 
 use super::player::Stop;
-use super::{Condition, Replica, Shared};
+use super::{Event, Replica, Shared, SnapshotCause};
 use crate::{Fault, View};
 
 const RECHECK_PAUSE: Duration = Duration::from_millis(100);
@@ -37,9 +37,9 @@ impl Replica {
     pub(super) async fn settle_mismatch(&self, mark: Mark) -> Result<(), Fault> {
         let (host, log) = (self.shared.peers.host(), &self.shared.log);
         host.mark("stack.mismatched");
-        self.shared.stop(Condition::Mismatched(mark));
+        self.shared.stop(Event::Mismatched(mark));
         if !self.is_mismatch_final(mark).await {
-            self.shared.stop(Condition::Loading);
+            self.shared.stop(Event::Unloaded);
             return Ok(());
         }
         let why = format!("its store, at {mark}, is from a history that the log does not have");
@@ -55,7 +55,7 @@ impl Replica {
         };
         tokio::select! {
             biased;
-            () = self.until_rescued(why) => Ok(()),
+            () = self.until_rescued(SnapshotCause::BadStore(why)) => Ok(()),
             () = until_reconsidered => self.shared.rescue(|| Ok(())).await,
         }
     }

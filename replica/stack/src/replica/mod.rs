@@ -24,6 +24,7 @@ mod scheduler;
 mod served;
 mod shared;
 mod shortcut;
+mod status;
 mod step_down;
 mod stuck;
 mod sweep;
@@ -47,8 +48,9 @@ pub use self::rebuild::Rebuild;
 pub use self::salvage::StoredState;
 pub use self::served::Encoded;
 pub(crate) use self::served::Served;
-pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
+pub(crate) use self::status::Event;
+pub use self::status::{Condition, ReplicaState, SnapshotCause, Status};
 pub use self::stuck::StuckEntry;
 pub(crate) use self::sweep::Finding;
 pub use self::sweep::Sweep;
@@ -72,7 +74,7 @@ impl Replica {
         let host = replica.shared.peers.host();
         let loaded = replica.load_if_matched();
         if let Ok(view) = &loaded {
-            replica.shared.resume(view.clone());
+            replica.shared.tell(Event::Loaded(view.clone()));
         }
         let mut tasks = vec![
             host.spawn(replica.clone().keep_playing(loaded)),
@@ -90,7 +92,7 @@ impl Replica {
         let shared = replica.shared.clone();
         let running = Task::stopped_by(move || {
             drop((tasks, serving));
-            shared.stop(Condition::Halted("it was shut down".into()));
+            shared.stop(Event::Halted("it was shut down".into()));
             shared.barriers.abandon();
             shared.stuck.lock().clear();
             shared.inbox.close();
@@ -147,13 +149,13 @@ impl Replica {
     }
 
     /// Changes with every apply batch that is played, and when the replica stops or resumes.
-    pub fn condition(&self) -> watch::Receiver<Condition> {
-        self.shared.condition.subscribe()
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.shared.status.subscribe()
     }
 
     /// Says why a write would be refused just now, if it would.
     pub fn check_writable(&self) -> Result<(), Failure> {
-        self.shared.condition.borrow().check()?;
+        self.shared.status.borrow().check()?;
         self.shared.check_in_service()?;
         self.shared.log.check()
     }
@@ -161,13 +163,6 @@ impl Replica {
     /// About how long committed entries are waiting for the player, unless a layer holds it back.
     pub fn lag(&self) -> Duration {
         self.shared.lag.lock().at(self.shared.peers.host().now())
-    }
-
-    /// Whether it needs a snapshot that its disk has no room for. The snapshot service says so by
-    /// pinning the log's very end.
-    pub fn lacks_room(&self) -> bool {
-        self.shared.pins.lock().contains(&Position::MAX)
-            && matches!(*self.shared.condition.borrow(), Condition::NeedsSnapshot(_))
     }
 
     pub fn shard(&self) -> LogId {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -15,11 +15,11 @@ use stratum_store::Incoming;
 use stratum_types::{Mark, Position, SegmentId};
 use tokio::sync::Notify;
 
-use super::Replica;
 use super::inbox::Ticket;
 use super::lag::Lag;
 use super::stuck::Failed;
 use super::switches::Switches;
+use super::{Event, Replica};
 use crate::state::{Budget, CURSOR, Leftovers, OWNERSHIP, PLAYER, cursor};
 use crate::{
     Entry, FailureKind, Fault, Format, LayerTxn, Outcome, Read, Skip, Trimmed, View, skip,
@@ -73,7 +73,7 @@ impl Replica {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Mark::default(), PLAYER);
         let format = self.stored_format(&unplaced)?;
-        super::recovery::check_not_condemned(&unplaced, self.shared.is_unaudited.load(SeqCst))?;
+        super::recovery::check_not_condemned(&unplaced, self.shared.is_unaudited())?;
         let mut view = View::at_cursor(snapshot)?;
         view.format = format;
         view.ownership = unplaced.get_value(OWNERSHIP)?.map(Arc::new);
@@ -92,7 +92,7 @@ impl Replica {
         *self.shared.leftovers.lock() = Leftovers::default();
         skip::check_obeyed(&view, &self.shared.log.skips())?;
         for level in self.levels.iter() {
-            level.machine.set_muted(self.shared.is_unaudited.load(SeqCst));
+            level.machine.set_muted(self.shared.is_unaudited());
             level.machine.load(&view.clone().of(level.tag))?;
         }
         self.follow_switches(&view)?;
@@ -177,7 +177,7 @@ impl Replica {
             // What seemed to hang was only slow.
             self.shared.until_reported().now_or_never().map_or(Ok(()), Err)?;
             self.shared.stuck.lock().clear();
-            self.shared.resume(base);
+            self.shared.tell(Event::Loaded(base));
         }
         Ok((self.isolate(|replica| replica.show(batch)).await.map_err(Fault::from)?, entries))
     }

@@ -115,7 +115,7 @@ impl Replica {
             let (ticket, entry) = self.shared.inbox.launch(proposal, class, self.format_to_raise());
             // Another thread may have just stopped the replica, and abandoned all that was in flight
             // but this, which would then never be answered.
-            let mut is_playing = self.shared.condition.borrow().check();
+            let mut is_playing = self.shared.status.borrow().check();
             if class != Class::Urgent {
                 // It may have come after the others were refused, and a suspect store would answer it.
                 is_playing = is_playing.and_then(|()| self.check_in_service());
@@ -141,6 +141,6 @@ impl Replica {
         if proposal.has_attachments() {
             return Err(lacks_layer());
         }
-        self.shared.condition.borrow().check()
+        self.shared.status.borrow().check()
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stratum_types::{Mark, Position};
 use tokio::sync::MutexGuard;
 
-use super::{Condition, Replica};
+use super::{Condition, Event, Replica, Status};
 use crate::{
     DatasetId, DatasetState, Eras, Failure, Fault, LayerTxn, Tag, TokenFloor, View, WallTime,
 };
@@ -29,9 +29,9 @@ impl Replica {
     /// if the replica has got that far already.
     pub async fn rebuild(&self, start: Position) -> Result<Option<Rebuild<'_>>, Fault> {
         loop {
-            let _ = self.condition().wait_for(|now| settled(now, start).is_some()).await;
+            let _ = self.status().wait_for(|now| settled(now, start).is_some()).await;
             let _alone = self.shared.replacing_store.lock().await;
-            let Some(needs_store) = settled(&self.shared.condition.borrow(), start) else {
+            let Some(needs_store) = settled(&self.shared.status.borrow(), start) else {
                 continue;
             };
             let is_wanted = needs_store? && self.shared.log.trimmed() == start;
@@ -88,11 +88,11 @@ impl Replica {
 }
 
 /// Whether the replica needs a store, once that is clear.
-fn settled(condition: &Condition, start: Position) -> Option<Result<bool, Fault>> {
-    match condition {
+fn settled(status: &Status, start: Position) -> Option<Result<bool, Fault>> {
+    match status.condition() {
         Condition::Playing(view) => (view.position() >= start).then_some(Ok(false)),
         Condition::Loading | Condition::Mismatched(_) => None,
-        Condition::NeedsSnapshot(_) => Some(Ok(true)),
+        Condition::NeedsSnapshot { .. } => Some(Ok(true)),
         Condition::Halted(why) => Some(Err(Fault::Fatal(why.clone()))),
     }
 }
@@ -147,7 +147,7 @@ impl Rebuild<'_> {
             replica.begin_era_at(start, &eras, txn.changes()).map_err(Fault::from)
         })
         .await?;
-        self.replica.shared.condition.send_replace(Condition::Loading);
+        self.replica.shared.tell(Event::Rescued);
         Ok(())
     }
 

@@ -2,7 +2,6 @@
 //! the question is where a usable store comes from.
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use stratum_store::{Store, StoreError, is_bad_sector};
@@ -10,8 +9,7 @@ use stratum_types::Position;
 use tokio::sync::Notify;
 
 use super::player::Stop;
-use super::trimmed::TRIMMED_PAST;
-use super::{Condition, Replica};
+use super::{Condition, Event, Replica, ReplicaState, SnapshotCause};
 use crate::state::{CONDEMNED, PLAYER};
 use crate::{Fault, Read, View};
 
@@ -33,7 +31,7 @@ impl Replica {
             self.shared.stuck.lock().clear();
             if let Err(fault) = recovered {
                 tracing::error!(shard = %self.shared.shard, "the replica has stopped: {fault}");
-                self.shared.stop(Condition::Halted(fault.to_string()));
+                self.shared.stop(Event::Halted(fault.to_string()));
                 if let Fault::Disk(_) = fault {
                     self.shared.disk_failed.notify_one();
                 }
@@ -42,7 +40,7 @@ impl Replica {
             let replica = self.clone();
             loaded = self.shared.peers.host().unblock(move || replica.load_if_matched()).await;
             if let Ok(view) = &loaded {
-                self.shared.resume(view.clone());
+                self.shared.tell(Event::Loaded(view.clone()));
             }
         }
     }
@@ -60,13 +58,13 @@ impl Replica {
             }
             Stop::AwaitsSkip(skips) => {
                 self.until_skips_differ(&skips).await;
-                self.shared.stop(Condition::Loading);
+                self.shared.stop(Event::Unloaded);
                 Ok(())
             }
             Stop::Mismatched(mark) => self.settle_mismatch(mark).await,
             Stop::Overtaken(copy) => self.take_shortcut(copy).await,
             Stop::Trimmed => {
-                self.until_rescued(TRIMMED_PAST.into()).await;
+                self.until_rescued(SnapshotCause::Trimmed).await;
                 Ok(())
             }
             Stop::Fault(Fault::Damaged(why)) => self.replace_store(why, false).await,
@@ -79,7 +77,7 @@ impl Replica {
         let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
         tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");
         host.mark("stack.damaged");
-        self.shared.stop(Condition::Loading);
+        self.shared.stop(Event::Unloaded);
         let alone = self.shared.replacing_store.lock().await;
         // Where there are snapshots, the log may be about to be trimmed on this very store's word.
         let has_snapshots = self.levels.iter().any(|it| it.name == Condition::SNAPSHOT_SERVICE);
@@ -101,16 +99,16 @@ impl Replica {
         drop(alone);
         tokio::select! {
             biased;
-            () = self.until_rescued(why.clone()) => Ok(()),
+            () = self.until_rescued(SnapshotCause::BadStore(why.clone())) => Ok(()),
             () = self.shared.no_donor.notified(), if !has_diverged => self.retry_store(why).await,
         }
     }
 
-    pub(super) async fn until_rescued(&self, why: String) {
+    pub(super) async fn until_rescued(&self, cause: SnapshotCause) {
         self.shared.peers.host().mark("stack.needs_snapshot");
-        self.shared.stop(Condition::NeedsSnapshot(why));
-        let mut condition = self.shared.condition.subscribe();
-        let _ = condition.wait_for(|condition| matches!(condition, Condition::Loading)).await;
+        self.shared.stop(Event::StoreGivenUp(cause));
+        let mut status = self.shared.status.subscribe();
+        let _ = status.wait_for(|now| now.state() == ReplicaState::Loading).await;
     }
 
     /// A suspect store keeps its mark until it is audited, so a restart does not skip that.
@@ -120,7 +118,9 @@ impl Replica {
         self.shared.peers.host().mark("stack.store_retried");
         *self.shared.store_retried.lock() = Some(self.shared.peers.host().now());
         let is_suspect = !is_bad_sector(&why);
-        self.shared.is_unaudited.fetch_or(is_suspect, SeqCst);
+        if is_suspect {
+            self.shared.tell(Event::Unaudited(true));
+        }
         // After one bad read in a compaction, RocksDB takes no writes until it is opened again.
         let readying =
             move || if is_suspect { set_mark(&*store, Some(&why)) } else { store.flush() };
@@ -130,7 +130,7 @@ impl Replica {
     async fn play_and_audit(&self, view: View) -> Result<Infallible, Stop> {
         let audit_passed = Notify::new();
         let auditing = async {
-            if self.shared.is_unaudited.load(SeqCst) {
+            if self.shared.is_unaudited() {
                 // By layers that are switched off too, since this store is known to be suspect.
                 let findings = self.levels.hooks.examine.iter().map(|(_, examine)| examine());
                 match futures::future::try_join_all(findings).await {
@@ -156,7 +156,7 @@ impl Replica {
             level.machine.announce_gap(&view.clone().of(level.tag));
         }
         tracing::info!(shard = %self.shared.shard, "the store has passed its audit, and serves again");
-        self.shared.is_unaudited.store(false, SeqCst);
+        self.shared.tell(Event::Unaudited(false));
         Ok(())
     }
 }

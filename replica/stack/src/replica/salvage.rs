@@ -47,7 +47,7 @@ impl Replica {
         let (host, mut resumed_at) = (self.shared.peers.host(), None);
         loop {
             let mark = self.stored_mark().await?;
-            if let Condition::Halted(why) = &*self.shared.condition.borrow() {
+            if let Condition::Halted(why) = self.shared.status.borrow().condition() {
                 return Err(Fault::Fatal(why.clone()));
             }
             match host.timeout(ENTRY_WAIT, self.read_at(mark, 1)).await {
@@ -113,7 +113,7 @@ impl Replica {
         amend: impl FnOnce(&mut LayerTxn) + Send + 'static,
         datasets: BTreeMap<String, Vec<DatasetId>>,
     ) -> Result<(), Fault> {
-        let _ = self.condition().wait_for(|now| matches!(now, Condition::NeedsSnapshot(_))).await;
+        let _ = self.status().wait_for(|now| now.needs_snapshot()).await;
         let replica = self.clone();
         let amending = move || {
             let mut txn = LayerTxn::new(replica.stored()?, std::iter::empty());

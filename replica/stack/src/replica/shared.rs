@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stratum_host::{Counter, Instant, Metrics, Rounds};
 use stratum_net::Peers;
 use stratum_store::{Store, StoreError};
-use stratum_types::{LogId, Mark, NodeId, Position};
+use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::{Notify, watch};
 
 use super::Levels;
@@ -19,6 +19,7 @@ use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
 use super::shortcut::Shortcut;
+use super::status::{Condition, Event, Status};
 use super::stuck::Stuck;
 use crate::held_view::HeldViews;
 use crate::query::ReadTurns;
@@ -27,43 +28,6 @@ use crate::{CostlyPace, DiskQuota, Failure, FailureKind, Fault, Log, Parts, View
 
 /// A read that this replica cannot catch up to by then is better off at another.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
-
-#[derive(Clone)]
-pub enum Condition {
-    /// It has applied this much, and goes on.
-    Playing(View),
-    /// It is about to play from a new store.
-    Loading,
-    /// Its store has this mark, which the log's chain lacks. It waits to learn which of the two is
-    /// out of date.
-    Mismatched(Mark),
-    /// It needs another replica's state, for this reason.
-    NeedsSnapshot(String),
-    /// It needs an operator, for this reason.
-    Halted(String),
-}
-
-impl Condition {
-    /// The name of the service that gives a replica the snapshot that it needs.
-    pub const SNAPSHOT_SERVICE: &str = "snapshot";
-    /// Other nodes know a replica that has halted by these words.
-    pub const HAS_STOPPED: &str = "has stopped: ";
-
-    pub fn view(&self) -> Result<&View, Failure> {
-        let state = match self {
-            Self::Playing(view) => return Ok(view),
-            Self::Loading => "is loading its store".to_owned(),
-            Self::Mismatched(mark) => format!("has a store at {mark}, which its log does not show"),
-            Self::NeedsSnapshot(why) => format!("is waiting for a snapshot, since {why}"),
-            Self::Halted(why) => format!("{}{why}", Self::HAS_STOPPED),
-        };
-        Err(FailureKind::Unavailable.because(format!("this replica {state}; try another node")))
-    }
-
-    pub(super) fn check(&self) -> Result<(), Failure> {
-        self.view().map(drop)
-    }
-}
 
 pub(crate) struct Shared {
     pub shard: LogId,
@@ -79,7 +43,7 @@ pub(crate) struct Shared {
     pub(super) missing_databases: Mutex<BTreeMap<String, NodeId>>,
     /// Set when the replica starts.
     pub levels: OnceLock<Weak<Levels>>,
-    pub condition: watch::Sender<Condition>,
+    pub status: watch::Sender<Status>,
     pub barriers: Rounds<Result<Position, Failure>>,
     pub(super) behind: Behind,
     pub nudged: Notify,
@@ -93,9 +57,7 @@ pub(crate) struct Shared {
     pub(super) stuck: Mutex<Stuck>,
     pub(super) shortcut: Shortcut,
     pub pins: Mutex<Vec<Position>>,
-    pub is_leaving: AtomicBool,
     pub left: Notify,
-    pub is_stepped_down: AtomicBool,
     /// Whether it has read entries from below the log's trim point since it started.
     pub(super) has_played_trimmed: AtomicBool,
     pub disk_failed: Notify,
@@ -103,10 +65,7 @@ pub(crate) struct Shared {
     pub no_donor: Notify,
     /// When a store that had met damage was last tried again.
     pub store_retried: Mutex<Option<Instant>>,
-    /// That damage may have left wrong rows. So it plays, and serves nobody, until it is audited.
-    pub is_unaudited: AtomicBool,
-    /// A fault found outside the player, until the player has stopped for it.
-    fault: Mutex<Option<Fault>>,
+    /// The status has a fault. Like `left`, it spares its waiter a wake-up for each apply batch.
     reported: Notify,
     /// Held by whoever gives the store other contents, or needs it to keep them.
     pub(super) replacing_store: tokio::sync::Mutex<()>,
@@ -131,7 +90,7 @@ impl Shared {
             formats: Mutex::new(Formats::up_to(Format::NEWEST)),
             levels: OnceLock::new(),
             peers: peers.about(shard),
-            condition: watch::Sender::new(Condition::Loading),
+            status: watch::Sender::default(),
             barriers: Rounds::default(),
             behind: Behind::default(),
             nudged: Notify::new(),
@@ -139,15 +98,11 @@ impl Shared {
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
-            is_leaving: AtomicBool::new(false),
             left: Notify::new(),
-            is_stepped_down: AtomicBool::new(false),
             has_played_trimmed: AtomicBool::new(false),
             disk_failed: Notify::new(),
             no_donor: Notify::new(),
             store_retried: Mutex::default(),
-            is_unaudited: AtomicBool::new(false),
-            fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),
             counts: Counts::default(),
@@ -158,8 +113,20 @@ impl Shared {
     }
 
     pub fn view(&self) -> Result<View, Failure> {
-        self.check_in_service()?;
-        self.condition.borrow().view().cloned()
+        self.status.borrow().served_view().cloned()
+    }
+
+    /// Fails while it is stepped down, or its store awaits an audit.
+    pub fn check_in_service(&self) -> Result<(), Failure> {
+        self.status.borrow().check_in_service()
+    }
+
+    pub fn is_unaudited(&self) -> bool {
+        self.status.borrow().is_unaudited()
+    }
+
+    pub fn tell(&self, event: Event) {
+        self.status.send_if_modified(|status| status.handle(event));
     }
 
     /// The newest view, for a read that was to have one at `position`.
@@ -171,8 +138,7 @@ impl Shared {
 
     /// The view is held still meanwhile, so that it is the very one that is vouched for.
     pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
-        self.check_in_service().ok()?;
-        self.condition.borrow().view().ok().filter(|_| vouches()).cloned()
+        self.status.borrow().served_view().ok().filter(|_| vouches()).cloned()
     }
 
     /// A view with everything that was committed before this call.
@@ -191,7 +157,7 @@ impl Shared {
         let (applied, tail) = (mark.position, tail.await?);
         // The tail may come from a new chain that the player has yet to compare with its store.
         if self.is_mismatched(mark) {
-            Condition::Mismatched(mark).check()?;
+            Condition::Mismatched(mark).view()?;
         }
         if tail < applied {
             let fault = Fault::Fatal(format!(
@@ -205,11 +171,10 @@ impl Shared {
     }
 
     pub async fn catch_up_to(&self, tail: Position) -> Result<View, Failure> {
-        let mut condition = self.condition.subscribe();
-        let is_settled =
-            |now: &Condition| !matches!(now, Condition::Playing(view) if view.position() < tail);
+        let mut status = self.status.subscribe();
+        let is_settled = |now: &Status| !matches!(now.condition(), Condition::Playing(view) if view.position() < tail);
         let catching_up =
-            async { condition.wait_for(is_settled).await.ok().map(|now| now.view().cloned()) };
+            async { status.wait_for(is_settled).await.ok().map(|now| now.view().cloned()) };
         let caught_up = self.peers.host().timeout(CATCH_UP_WAIT_MAX, catching_up).await;
         caught_up.ok().flatten().unwrap_or_else(|| {
             Err(FailureKind::Unavailable.because("this replica is behind; try another node"))
@@ -221,20 +186,13 @@ impl Shared {
         if fault == Fault::OverBudget {
             return;
         }
-        self.condition.send_if_modified(|condition| {
-            let was_playing = matches!(condition, Condition::Playing(_));
-            if was_playing {
-                *self.fault.lock() = Some(fault);
-                *condition = Condition::Loading;
-            }
-            was_playing
-        });
+        self.tell(Event::Faulted(fault));
         self.reported.notify_one();
     }
 
     pub(super) async fn until_reported(&self) -> Fault {
         loop {
-            if let Some(fault) = self.fault.lock().take() {
+            if let Some(fault) = self.status.borrow().fault() {
                 return fault;
             }
             self.reported.notified().await;
@@ -245,28 +203,23 @@ impl Shared {
     /// the same instant: whoever sees the view finds them, and whoever sees them gets the view.
     pub(super) fn publish(&self, mut view: View, announce_events: impl FnOnce()) {
         // The old view is dropped afterwards. That may free much, and control work takes this lock.
-        self.condition.send_modify(|condition| {
-            if let Condition::Playing(shown) = condition {
+        self.status.send_modify(|status| {
+            if let Some(shown) = status.view_mut() {
                 announce_events();
                 std::mem::swap(shown, &mut view);
             }
         });
     }
 
-    pub(super) fn stop(&self, condition: Condition) {
-        self.condition.send_replace(condition);
+    pub(super) fn stop(&self, event: Event) {
+        self.tell(event);
         self.inbox.abandon_in_flight();
-    }
-
-    pub(super) fn resume(&self, view: View) {
-        *self.fault.lock() = None;
-        self.condition.send_replace(Condition::Playing(view));
     }
 
     /// Empties the store of a replica that needs a snapshot, and stays so.
     pub async fn discard_store(&self) -> Result<(), Fault> {
         let (_alone, store) = (self.replacing_store.lock().await, self.store.clone());
-        if matches!(*self.condition.borrow(), Condition::NeedsSnapshot(_)) {
+        if self.status.borrow().needs_snapshot() {
             self.peers.host().unblock(move || store.clear()).await?;
         }
         Ok(())
@@ -279,9 +232,9 @@ impl Shared {
         change: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
     ) -> Result<(), Fault> {
         let _alone = self.replacing_store.lock().await;
-        if matches!(*self.condition.borrow(), Condition::NeedsSnapshot(_)) {
+        if self.status.borrow().needs_snapshot() {
             self.peers.host().unblock(change).await?;
-            self.condition.send_replace(Condition::Loading);
+            self.tell(Event::Rescued);
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use stratum_store::Incoming;
 use stratum_types::{Mark, Position};
 use tokio::sync::Notify;
 
-use super::{Condition, Replica, Shared};
+use super::{Event, Replica, Shared};
 use crate::{Fault, View};
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ impl Replica {
     pub(super) async fn take_shortcut(&self, copy: Box<dyn Incoming>) -> Result<(), Fault> {
         let host = self.shared.peers.host();
         host.mark("stack.skipped_ahead");
-        self.shared.stop(Condition::Loading);
+        self.shared.stop(Event::Unloaded);
         let _alone = self.shared.replacing_store.lock().await;
         Ok(host.unblock(move || copy.install()).await?)
     }

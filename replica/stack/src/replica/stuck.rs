@@ -18,7 +18,7 @@ use stratum_types::{Position, wire};
 
 use super::progress::Point;
 use super::recovery::check_not_condemned;
-use super::{Condition, Replica};
+use super::{Event, Replica};
 use crate::state::{PLAYER, cursor};
 use crate::{Fault, Mark, Skip, View};
 
@@ -230,7 +230,7 @@ impl Replica {
         let mut entry = StuckEntry { skip, level: level.into(), panic, was_never_applied: false };
         let why = format!("{entry}; see docs/runbook.md#a-stuck-entry");
         tracing::error!(shard = %self.shared.shard, "the replica has stopped: {why}");
-        self.shared.stop(Condition::Halted(why));
+        self.shared.stop(Event::Halted(why));
         entry.was_never_applied = is_untouched && self.write_marker(position).await;
         let gauge = self.gauge(level);
         let mut stuck = self.shared.stuck.lock();

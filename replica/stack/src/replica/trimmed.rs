@@ -6,18 +6,16 @@ use std::time::Duration;
 
 use stratum_types::{Entries, Mark, Position};
 
-use super::{Condition, Replica};
+use super::{Condition, Replica, SnapshotCause};
 use crate::Trimmed;
 
 /// A layer may hold a trimmed entry back for good, as at a fork whose child shard was given up.
 const HOLD_MAX: Duration = Duration::from_secs(5);
 
-/// Why a replica needs a snapshot, when nothing is wrong with its store.
-pub(super) const TRIMMED_PAST: &str = "the log was trimmed past it";
-
 impl Replica {
     pub(super) fn has_given_up_at_trim(&self) -> bool {
-        matches!(&*self.shared.condition.borrow(), Condition::NeedsSnapshot(why) if why == TRIMMED_PAST)
+        let status = self.shared.status.borrow();
+        matches!(status.condition(), Condition::NeedsSnapshot { cause: SnapshotCause::Trimmed, .. })
     }
 
     /// Waits for the entries at the position of `mark`. The caller must compare their starting mark.

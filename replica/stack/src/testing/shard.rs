@@ -132,10 +132,9 @@ impl TestShard {
 
     /// Waits until a node has applied the whole log, and returns everything in its store.
     pub async fn contents(&self, node: u32) -> Vec<(Bytes, Bytes)> {
-        let mut condition = self.replica(node).condition();
+        let mut status = self.replica(node).status();
         let tail = self.log.tail();
-        let playing =
-            condition.wait_for(|now| now.view().is_ok_and(|view| view.position() >= tail));
+        let playing = status.wait_for(|now| now.view().is_ok_and(|view| view.position() >= tail));
         let playing = playing.await.expect("the replica is kept");
         let view = playing.view().expect("it was just seen playing");
         view.everything().collect::<Result<_, _>>().expect("a store in memory")

@@ -1353,7 +1353,7 @@ fn recover_both_halves(sim: &Sim, holder: NodeId) -> Result<(), String> {
                 }
                 let mut children = stage.ids.iter().filter_map(|&it| stage.replica(it, child_id));
                 let has_skipped = |it: Replica| {
-                    it.condition()
+                    it.status()
                         .borrow()
                         .view()
                         .is_ok_and(|it| it.position() > forked_at + 1_000_000)
@@ -3669,7 +3669,7 @@ impl Scene {
             loop {
                 match node
                     .replica(child)
-                    .filter(|it| it.condition().borrow().view().is_ok_and(|it| it.position().0 > 0))
+                    .filter(|it| it.status().borrow().view().is_ok_and(|it| it.position().0 > 0))
                 {
                     Some(replica) => return replica,
                     None => self.cluster.sim.sleep(ms(1) / 10).await,

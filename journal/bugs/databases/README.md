@@ -23,14 +23,14 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [E3: a watch died as too old, or could not resume](e3-watch-cannot-go-on.md)
 - [E4: a watch on an unreadable node was accepted, and never fired](e4-exists-watch-never-fired.md)
 - [E4: a ZooKeeper quota was accepted, and ignored](e4-quota-ignored.md)
-- [A large etcd deletion is outrun by fast writers, and crawls over long keys (mended in part)](deletion-outrun-by-writers.md)
+- [A large etcd deletion is outrun by fast writers, and crawls over long keys](deletion-outrun-by-writers.md)
 - [A ZooKeeper Connect that landed late took the session back](late-connect.md)
 - [Ranges among long keys halt the home shard (mended in part)](ranges-among-long-keys.md)
 - [After an upgrade, one small Txn among long keys halted the home shard](long-keys-after-an-upgrade.md)
 - [An etcd watcher was evicted for ever at a revision that only just fitted](watch-page-charged-twice.md)
 - [TTL nodes took memory with no bound](ttl-nodes-filled-memory.md)
 - [A get or a scan waited for ever on a disk that hangs](table-read-hung.md)
-- [A new index passes millions of deleted rows in one step (open)](index-among-deleted-rows.md)
+- [A new index passes millions of deleted rows in one step](index-among-deleted-rows.md)
 - [A watch passed millions of deleted keys on a thread that others need](watch-passed-tombstones.md)
 - [One small etcd write could hold the home shard for seconds](write-passes-tombstones.md)
 - [A ZooKeeper read on a disk that hangs waited for ever](zookeeper-read-hung.md)

@@ -1,4 +1,6 @@
-# A large etcd deletion is outrun by fast writers, and crawls over long keys (mended in part)
+# A large etcd deletion is outrun by fast writers, and crawls over long keys
+
+It was later mended by [the jobs layer](../../decisions/replica/background-jobs.md). What follows was written before that.
 
 ## How it showed
 In an attack on [D5's fix](d5-deletion-never-ended.md), on five processes. The keys are gone at once, and nothing is lost. But until the deletion

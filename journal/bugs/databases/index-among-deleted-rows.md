@@ -1,4 +1,6 @@
-# A new index passes millions of deleted rows in one step (open)
+# A new index passes millions of deleted rows in one step
+
+It was later mended by [the jobs layer](../../decisions/replica/background-jobs.md). What follows was written before that.
 
 ## How it showed
 In [the last search](../../searches/costly-inputs.md#the-last-search). A table's owner deleted rows at about 400,000 a second, and then made an index. A row need not exist to be deleted.

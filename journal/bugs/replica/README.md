@@ -30,7 +30,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A store that was tried again answered before its audit](retried-store-answered-unaudited.md)
 - [A store that was tried again was not audited, and could replace sound ones](retried-store-spread-its-damage.md)
 - [The control thread read rows after a skip](skip-read-on-control-thread.md)
-- [One client's timers make another's late (open)](timers-share-one-queue.md)
+- [One client's timers make another's late](timers-share-one-queue.md)
 - [Stores that were tried again during a split never served again](unaudited-stores-stuck-at-a-fork.md)
 - [Writes were stamped early, by up to a round trip](stamps-early-by-a-round-trip.md)
 - [Three restarted nodes served late, because they replayed up to a minute of log](replay-after-repeated-restarts.md)

@@ -1,4 +1,6 @@
-# One client's timers make another's late (open)
+# One client's timers make another's late
+
+It was later mended by [the jobs layer](../../decisions/replica/background-jobs.md). What follows was written before that.
 
 ## How it showed
 In [the last search](../../searches/costly-inputs.md#the-last-search). A client made its whole quota of 250,000 TTL nodes, all due in the same moment. Another's TTL node went 4.5 s late.

@@ -17,3 +17,4 @@
 - [Many snapshots at once](many-snapshots-at-once.md)
 - [A checksum that stays with each row](row-checksums.md)
 - [Leases are off by default](leases-off-by-default.md)
+- [One layer for background jobs](background-jobs.md)

@@ -6,13 +6,13 @@ use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use stratum_access::users::{KeyRange, Permission, Use, User, Users};
 use stratum_access::{Budget, Gate, Grant, Permit, Right};
-use stratum_kv::pb;
-use stratum_stack::Format;
+use stratum_kv::{Kv, pb};
+use stratum_stack::{Format, Read};
 use stratum_types::{NodeId, Principal};
 use tonic::Code::{PermissionDenied, ResourceExhausted, Unavailable};
 
 use crate::limits::put_many;
-use crate::{LEASES_MAX, Rig, everything, open_frontend, put, simulate, simulate_in};
+use crate::{LEASES_MAX, Rig, delete_everything, everything, open_frontend, put, simulate, simulate_in};
 
 async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
     Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)
@@ -121,6 +121,25 @@ fn a_deletion_or_a_lease_that_lost_its_timer_in_the_first_format_ends_after_an_u
             assert!(has_all_ended(&rig).await);
         });
     }
+}
+
+#[test]
+fn a_deletion_that_was_under_way_in_the_second_format_ends_after_an_upgrade() {
+    simulate_in(Format::Second, async |mut rig| {
+        put_many(&rig, 40_000, 0).await;
+        tokio::select! {
+            biased;
+            _ = rig.frontend.delete(delete_everything()) => unreachable!("it takes many steps"),
+            () = async { while count_at(&rig, 0).await > 0 {} } => {}
+        }
+        rig.upgrade().await;
+        let view = async || rig.shard.database::<Kv>(1).read().await.unwrap();
+        while view().await.format() < Format::NEWEST {}
+        let unrecorded = async || view().await.with_prefix(b"k").count();
+        assert!(unrecorded().await > 0);
+        rig.sim.sleep(SETTLING).await;
+        assert_eq!(unrecorded().await, 0);
+    });
 }
 
 async fn writer_of(prefixes: &[&str]) -> Permit {

@@ -1,6 +1,7 @@
 //! Work that takes many entries, and what is left in the store after it.
 
 use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,11 +12,12 @@ use stratum_stack::{Era, FailureKind, Format, Handle, Read, Skip, Tag};
 use stratum_table::frontend::Tables;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
+use stratum_types::NodeId;
 
 use crate::one_shard::{name, open};
 use crate::whole::all_pages;
 use crate::writes::TABLES;
-use crate::{start, start_in};
+use crate::{start, start_in, start_with};
 
 /// Several chores' worth.
 const ROWS: u64 = 2000;
@@ -31,12 +33,14 @@ struct Rig {
 }
 
 fn run(test: impl AsyncFn(Rig)) {
-    let sim = Sim::new(7);
-    sim.run(async {
-        let shard = start(&sim).await;
-        test(Rig::on(&sim, &shard)).await;
-        assert_eq!(shard.contents(1).await, shard.contents(2).await);
-    });
+    for format in [Format::PREVIOUS, Format::NEWEST] {
+        let sim = Sim::new(7);
+        sim.run(async {
+            let shard = start_in(&sim, format).await;
+            test(Rig::on(&sim, &shard)).await;
+            assert_eq!(shard.contents(1).await, shard.contents(2).await);
+        });
+    }
 }
 
 fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
@@ -63,6 +67,10 @@ impl Rig {
         let (view, feeds) = (self.replica.read().await.unwrap(), Tag::of("change logs").bytes());
         let in_feeds = view.everything().filter(|row| row.as_ref().unwrap().0.starts_with(&feeds));
         view.with_prefix(&[]).count() + in_feeds.count()
+    }
+
+    async fn until_keys_exceed(&self, count: usize) {
+        while self.replica.read().await.unwrap().with_prefix(&[]).count() <= count {}
     }
 
     async fn query(&self) -> Result<Vec<pb::Row>, Code> {
@@ -103,6 +111,55 @@ fn an_index_is_built_while_rows_change_and_leaves_nothing_when_dropped() {
         assert_eq!(rig.keys_after_a_while().await, 2 * ROWS as usize + RECORDS);
         rig.tables.drop_index(&rig.table, "v").await.unwrap();
         assert_eq!(rig.keys_after_a_while().await, ROWS as usize + RECORDS);
+    });
+}
+
+#[test]
+fn an_index_is_right_though_its_rows_change_after_a_step_has_found_their_keys() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let rig = Rig { replica: shard.database(2), ..Rig::on(&sim, &shard) };
+        rig.put((0..2 * ROWS).step_by(2), 0, 0).await;
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
+        rig.until_keys_exceed(ROWS as usize + RECORDS).await;
+        shard.log.delay_appends(NodeId(1));
+        sim.sleep(Duration::from_millis(100)).await;
+        rig.put((1..2 * ROWS).step_by(2), 1, 0).await;
+        rig.put((0..2 * ROWS).step_by(4), 2, 0).await;
+        rig.put((2..2 * ROWS).step_by(8), 3, 1).await;
+        sim.sleep(LONG / 5).await;
+        shard.log.land_appends(NodeId(1));
+        let left = (2 * ROWS - ROWS / 4) as usize;
+        assert_eq!(rig.keys_after_a_while().await, 2 * left + RECORDS);
+        assert_eq!(rig.query().await.unwrap().len(), left);
+    });
+}
+
+#[test]
+fn an_index_and_a_sweep_that_were_under_way_end_after_an_upgrade() {
+    let (sim, upgraded) = (Sim::new(7), Arc::new(OnceLock::new()));
+    let build = upgraded.clone();
+    sim.run(async {
+        let mut shard = start_with(&sim, move || *build.get().unwrap_or(&Format::Second)).await;
+        let (rig, rows) = (Rig::on(&sim, &shard), 10 * ROWS as usize);
+        for part in 0..10 {
+            rig.put(part * ROWS..(part + 1) * ROWS, 0, 0).await;
+        }
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
+        sim.sleep(LONG).await;
+        rig.tables.drop_index(&rig.table, "v").await.unwrap();
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
+        sim.sleep(Duration::from_millis(50)).await;
+        upgraded.set(Format::NEWEST).unwrap();
+        for node in 1..=2 {
+            shard.restart(node).await;
+        }
+        let rig = Rig::on(&sim, &shard);
+        while shard.database::<Table>(1).read().await.unwrap().format() < Format::NEWEST {}
+        assert_eq!(rig.query().await, Err(Code::Refused));
+        assert_eq!(rig.keys_after_a_while().await, 2 * rows + RECORDS);
+        assert_eq!(rig.query().await.unwrap().len(), rows);
     });
 }
 

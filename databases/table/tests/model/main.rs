@@ -57,13 +57,18 @@ fn compare_reads(sim: &Sim, model: &Model, view: &View) {
 }
 
 async fn start(sim: &Sim) -> TestShard {
-    start_in(sim, Format::Second).await
+    start_in(sim, Format::NEWEST).await
 }
 
 async fn start_in(sim: &Sim, format: Format) -> TestShard {
+    start_with(sim, move || format).await
+}
+
+/// `build` gives the newest format of each replica that starts.
+async fn start_with(sim: &Sim, build: impl Fn() -> Format + Send + Sync + 'static) -> TestShard {
     TestShard::start(sim, 2, move |parts| {
         Stack::over(parts)
-            .newest_format(format)
+            .newest_format(build())
             .layer(DiskPressure::new)
             .layer(Time::new)
             .layer(Jobs::new)

@@ -182,7 +182,7 @@ impl Condition {
     /// The name of the service that gives a replica the snapshot that it needs.
     pub const SNAPSHOT_SERVICE: &str = "snapshot";
 
-    pub(super) fn view(&self) -> Result<&View, Failure> {
+    pub fn view(&self) -> Result<&View, Failure> {
         let state = match self {
             Self::Playing(view) => return Ok(view),
             Self::Loading => "is loading its store".to_owned(),

@@ -12,7 +12,9 @@ use stratum_types::{NodeId, Principal};
 use tonic::Code::{PermissionDenied, ResourceExhausted, Unavailable};
 
 use crate::limits::put_many;
-use crate::{LEASES_MAX, Rig, delete_everything, everything, open_frontend, put, simulate, simulate_in};
+use crate::{
+    LEASES_MAX, Rig, delete_everything, everything, open_frontend, put, simulate, simulate_in,
+};
 
 async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
     Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)

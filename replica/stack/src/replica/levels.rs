@@ -15,6 +15,7 @@ use crate::entry::unreadable;
 use crate::job_rows::JobFilter;
 use crate::roles::Hooks;
 use crate::rules::{Declared, Kind};
+use crate::state::WantedRows;
 use crate::{
     Applied, DatasetId, Entry, Fault, Layer, LayerTxn, Ownership, Proposal, Roles, Service, Tag,
     View,
@@ -134,6 +135,10 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn job_filter(&self, step: &[u8]) -> Result<JobFilter, Fault> {
         Ok(Box::new(|_, _| true))
     }
+    /// A layer gives what follows its header, and a database names what its command will read.
+    fn look_ahead<'a>(&self, entry: &'a [u8], wanted: &mut WantedRows) -> Option<&'a [u8]> {
+        None
+    }
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
     /// While muted it drops its events.
@@ -163,6 +168,9 @@ impl<L: Layer> Machine for L {
     fn load(&self, view: &View) -> Result<(), Fault> {
         wire::declare_stored::<L::Header>();
         Layer::load(self, view)
+    }
+    fn look_ahead<'a>(&self, entry: &'a [u8], _: &mut WantedRows) -> Option<&'a [u8]> {
+        wire::decode_prefix::<L::Header>(entry).ok().map(|(_, rest)| rest)
     }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         Layer::wrap(self, proposals);

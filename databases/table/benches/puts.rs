@@ -101,8 +101,8 @@ async fn main() {
             answers.acquire_many(batch as u32).await.unwrap().forget();
             let (answered, tail) = (Instant::now(), log.tail());
             log.set_cut_off(FOLLOWER, false);
-            let mut condition = follower.replica().condition();
-            let played = condition.wait_for(|now| now.view().is_ok_and(|it| it.position() >= tail));
+            let mut status = follower.replica().status();
+            let played = status.wait_for(|now| now.view().is_ok_and(|it| it.position() >= tail));
             drop(played.await.unwrap());
             times[0].push(answered - began);
             times[1].push(answered.elapsed());

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use stratum_types::wire;
 
 use crate::replica::Levels;
-use crate::{Addressed, Fault, Read, Txn, View};
+use crate::state::WantedRows;
+use crate::{Addressed, Fault, Read, Tag, Txn, View};
 
 /// For one step, so that the commands behind it wait a few milliseconds.
 const KEYS_MAX: usize = 1000;
-const KEY_BYTES_MAX: usize = 256 << 10;
+const KEY_BYTES_MAX: usize = 512 << 10;
 const VALUE_BYTES_MAX: usize = 1 << 20;
 /// Of rows that the job does not want, so that other jobs get their turns.
 const UNWANTED_BYTES_MAX: usize = 32 << 20;
@@ -24,12 +25,19 @@ pub struct JobRows {
     keys: VecDeque<Bytes>,
     /// The first key after those, unless the range has ended.
     rest: Option<Bytes>,
+    database: Option<Tag>,
 }
 
 impl JobRows {
     /// The first key that has not been visited.
     pub fn cursor(&self) -> Option<&Bytes> {
         self.keys.front().or(self.rest.as_ref())
+    }
+
+    pub(crate) fn look_ahead(&self, wanted: &mut WantedRows) {
+        if let Some(database) = self.database {
+            self.keys.iter().for_each(|key| wanted.add(database, key));
+        }
     }
 }
 
@@ -73,7 +81,7 @@ impl Levels {
                 || value_bytes >= VALUE_BYTES_MAX
                 || unwanted_bytes >= UNWANTED_BYTES_MAX
             {
-                return Ok(JobRows { keys, rest: Some(key) });
+                return Ok(JobRows { keys, rest: Some(key), database: Some(tag) });
             } else if is_wanted(&key, &value) {
                 (key_bytes, value_bytes) = (key_bytes + key.len(), value_bytes + value.len());
                 keys.push_back(key);
@@ -81,7 +89,7 @@ impl Levels {
                 unwanted_bytes += key.len() + value.len();
             }
         }
-        Ok(JobRows { keys, rest: None })
+        Ok(JobRows { keys, rest: None, database: Some(tag) })
     }
 }
 

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use stratum_host::Instant;
 use stratum_types::{Position, wire};
 
-use crate::{Fault, Layer, LayerTxn, View};
+use crate::{Fault, JobRows, Layer, LayerTxn, View};
 
 /// Takes a method for each role that a layer or a service opts into:
 ///
@@ -26,6 +26,7 @@ pub struct Roles<'a, T> {
 type List<F> = Vec<(usize, Box<F>)>;
 type Write = dyn Fn(&mut LayerTxn) -> Result<(), Fault> + Send + Sync;
 type Lengths = dyn Fn(&[u8]) -> Option<Vec<usize>> + Send + Sync;
+type ReadJobRows = dyn Fn(&[u8]) -> Option<JobRows> + Send + Sync;
 type Start<T> = dyn Fn() -> BoxFuture<'static, T> + Send + Sync;
 
 /// The roles of all of a stack's layers and services.
@@ -37,6 +38,7 @@ pub(crate) struct Hooks {
     pub take_asks: List<Write>,
     pub on_fork: List<Write>,
     pub lengths: List<Lengths>,
+    pub job_rows: List<ReadJobRows>,
     pub played: List<dyn Fn(&View) + Send + Sync>,
     pub hold: List<dyn Fn(Position) -> Option<Instant> + Send + Sync>,
     pub is_current: List<dyn Fn() -> bool + Send + Sync>,
@@ -117,6 +119,13 @@ impl<L: Layer> Roles<'_, L> {
     pub fn takes_asks(&mut self, take: fn(&L, &mut LayerTxn) -> Result<(), Fault>) -> &mut Self {
         let owner = self.owner.clone();
         self.hooks.take_asks.push((self.level, Box::new(move |txn| take(&owner, txn))));
+        self
+    }
+
+    /// Has the `rows` of a job's step in its header. The stack then fetches the cold ones before apply.
+    pub fn names_job_rows(&mut self, rows: fn(L::Header) -> JobRows) -> &mut Self {
+        let read = move |entry: &[u8]| Some(rows(wire::decode_prefix(entry).ok()?.0));
+        self.hooks.job_rows.push((self.level, Box::new(read)));
         self
     }
 

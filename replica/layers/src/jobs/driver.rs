@@ -13,7 +13,7 @@ use super::{Jobs, Record, Step};
 
 /// So jobs take a third of the player's time at most.
 const REST_PER_WORK: u32 = 2;
-const REST_MIN: Duration = Duration::from_millis(5);
+const REST_MIN: Duration = Duration::from_millis(10);
 /// A deletion takes room until the store compacts, so on a disk that is short of room few may come meanwhile.
 const REST_WHILE_SHORT: Duration = Duration::from_millis(25);
 const LEADER_CHECK: Duration = Duration::from_millis(200);

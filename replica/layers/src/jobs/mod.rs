@@ -132,6 +132,7 @@ impl Layer for Jobs {
 
     fn roles(roles: &mut Roles<Self>) {
         roles.takes_asks(Self::serve_asks).follows_apply(Self::played).runs(Self::keep_stepping);
+        roles.names_job_rows(|step| step.rows);
     }
 }
 

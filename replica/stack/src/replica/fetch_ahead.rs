@@ -91,6 +91,9 @@ impl Levels {
     fn look_from(&self, lowest: usize, bytes: &[u8], wanted: &mut WantedRows) -> Option<()> {
         let (&tag, own) = bytes.split_first_chunk().filter(|_| !wanted.is_full())?;
         let index = (lowest..self.len()).find(|&index| self[index].tag == Tag(tag))?;
+        if let Some((_, rows)) = self.hooks.job_rows.iter().find(|(level, _)| *level == index) {
+            return rows(own).map(|rows| rows.look_ahead(wanted));
+        }
         let mut rest = self[index].machine.look_ahead(own, wanted)?;
         let Some((_, lengths)) = self.hooks.lengths.iter().find(|(level, _)| *level == index)
         else {

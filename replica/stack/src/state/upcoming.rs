@@ -42,10 +42,7 @@ impl<'a, D: Database> Upcoming<'a, D> {
 
     /// Says whether it has room for more keys.
     pub fn will_get(&mut self, key: &[u8]) -> bool {
-        if !self.wanted.is_full() {
-            self.wanted.key_bytes += key.len();
-            self.wanted.keys.push(store_key(self.wanted.view.owner, key));
-        }
+        self.wanted.add(self.wanted.view.owner, key);
         !self.wanted.is_full()
     }
 
@@ -60,6 +57,14 @@ impl<'a, D: Database> Upcoming<'a, D> {
 impl WantedRows {
     pub fn of(view: View) -> Self {
         Self { view, keys: Vec::new(), key_bytes: 0 }
+    }
+
+    /// It does nothing once this is full.
+    pub fn add(&mut self, owner: Tag, key: &[u8]) {
+        if !self.is_full() {
+            self.key_bytes += key.len();
+            self.keys.push(store_key(owner, key));
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -50,15 +50,21 @@ impl Jobs {
             match found {
                 Ok(Found::Step(step)) => self.take_step(step, &mut turns).await,
                 Ok(Found::OnlyPausedJobs) => {
-                    _ = host.timeout(LEADER_CHECK, self.job_shown.notified()).await
+                    _ = host.timeout(LEADER_CHECK, self.until_new_job()).await
                 }
-                Ok(Found::NoJob) => self.job_shown.notified().await,
+                Ok(Found::NoJob) => self.until_new_job().await,
                 Err(fault) => {
                     self.context.report(fault);
                     host.sleep(IDLE_STEP_PAUSE).await;
                 }
             }
         }
+    }
+
+    /// The command that asked for it may have done a step's work itself.
+    async fn until_new_job(&self) {
+        self.job_shown.notified().await;
+        self.context.host().sleep(REST_MIN).await;
     }
 
     async fn take_step(&self, step: Step, turns: &mut Turns) {

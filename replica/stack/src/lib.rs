@@ -20,6 +20,7 @@ mod errors;
 mod feed;
 mod handle;
 mod held_view;
+mod job_rows;
 mod keyspace;
 mod layer;
 mod log;
@@ -49,6 +50,7 @@ pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};
 pub use handle::{Handle, Proposing};
 pub use held_view::HeldView;
+pub use job_rows::JobRows;
 pub use keyspace::{Keyspace, Partition, RowKey};
 pub use layer::{Applied, Layer};
 pub use log::{Log, Members, Trimmed, Urgency};
@@ -56,7 +58,8 @@ pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
 pub use replica::{
-    Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, StoredState, StuckEntry, Sweep,
+    Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState, SnapshotCause,
+    Status, StoredState, StuckEntry, Sweep,
 };
 pub use review::Effect;
 pub use roles::Roles;

@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use stratum_layers::jobs::Jobs;
 use stratum_layers::time::Time;
 use stratum_stack::{
     Abort, Applied, Configurable, Database, DatasetId, Encoded, Fault, Freed, Layer, Place,
@@ -19,7 +20,7 @@ use super::head::{Head, Mode};
 use super::keys::Space;
 use super::{
     Change, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow, Written, chores,
-    expiry,
+    expiry, index,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
@@ -33,7 +34,7 @@ pub struct Table;
 impl Database for Table {
     const NAME: &'static str = "table";
     const IS_SHARDED: bool = true;
-    const NEEDS: &'static [&'static str] = &[Time::NAME, Freed::SERVICE];
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Freed::SERVICE];
 
     type Command = Command;
     type Reply = Written;
@@ -71,6 +72,14 @@ impl Database for Table {
             Command::Write { mutations, .. } if mutations.iter().any(adds) => Priority::Data,
             _ => Priority::Cleanup,
         }
+    }
+
+    /// Writes of several rows are one kind, and so are those that read their row.
+    fn kind_of(command: &Command) -> u8 {
+        let Command::Write { mutations, .. } = command else { return 0 };
+        let [Mutation { if_version, change, .. }] = &mutations[..] else { return 2 };
+        let is_edit = matches!(change, Some(Change::Add { .. } | Change::Update { .. }));
+        u8::from(if_version.is_some() || is_edit)
     }
 
     fn place_of(command: &Command) -> Option<Place> {
@@ -119,6 +128,8 @@ fn apply<B: AsRef<[u8]>>(
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
         Command::Chore { table } => chores::run(txn, table)?,
+        Command::Sweep { table } => chores::sweep(txn, table)?,
+        Command::Build { table, index } => index::build(txn, table, index)?,
     }
     Ok(Written::default())
 }

@@ -62,19 +62,21 @@ impl<T> ByRequest<T> {
         self.ring.iter_mut().map(|(request, value)| (*request, value))
     }
 
-    /// No two have one number, so a request is no further from the last place than its number is from
-    /// the highest. Most are within a few, and the rest of a long ring is then not touched.
+    /// No two have one number, so a request is no further from any place than its number is from the
+    /// one there. Little of a long ring is thus touched.
     fn find(&self, request: u64) -> Result<usize, usize> {
         let (highest, mut until) = (self.ring.back(), self.ring.len());
         let behind = highest.and_then(|(highest, _)| highest.checked_sub(request)).ok_or(until)?;
         let first = ((until - 1) as u64).saturating_sub(behind) as usize;
         let (mut from, mut middle) = (first, first);
         while from < until {
-            match self.ring[middle].0.cmp(&request) {
-                Ordering::Less => from = middle + 1,
+            let found = self.ring[middle].0;
+            let distance_max = found.abs_diff(request).min(self.ring.len() as u64) as usize;
+            (from, until) = match found.cmp(&request) {
+                Ordering::Less => (middle + 1, until.min(middle + distance_max + 1)),
                 Ordering::Equal => return Ok(middle),
-                Ordering::Greater => until = middle,
-            }
+                Ordering::Greater => (from.max(middle.saturating_sub(distance_max)), middle),
+            };
             middle = from.midpoint(until);
         }
         Err(from)

@@ -10,10 +10,14 @@ use stratum_host::{Flight, Host, Instant};
 use stratum_types::{NodeId, wire};
 use tokio::sync::{Notify, oneshot};
 
+use super::answers::Answers;
 use super::costly::{Costly, CostlyPace, Turn};
 use super::credit::{Class, Credit};
 use super::scheduler::{Scheduler, Step};
 use crate::{Failure, FailureKind, Format, Outcome, Proposal, ReplyTo};
+
+/// The answers to a smaller entry are not worth another task.
+const ANSWERED_ASIDE_BYTES_MIN: usize = 64 << 10;
 
 /// The first header of every entry, by which a replica knows its own.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -39,6 +43,7 @@ pub(crate) struct Inbox {
     /// There may be commands to take.
     pub(super) stirred: Arc<Notify>,
     pub(super) urgent_waits: Notify,
+    pub(super) answers: Answers,
 }
 
 struct Queues {
@@ -72,7 +77,8 @@ impl Inbox {
             closing: false,
             closed: false,
         });
-        Self { host, proposer, queues, stirred, urgent_waits: Notify::new() }
+        let (urgent_waits, answers) = Default::default();
+        Self { host, proposer, queues, stirred, urgent_waits, answers }
     }
 
     pub fn push(&self, mut proposal: Proposal, is_bulky: bool, now: Instant) {
@@ -189,6 +195,10 @@ impl Inbox {
     }
 
     pub(super) fn finish(&self, ticket: Ticket, outcome: Outcome) {
+        self.finish_played(ticket, outcome, false);
+    }
+
+    pub(super) fn finish_played(&self, ticket: Ticket, outcome: Outcome, is_player_behind: bool) {
         let mut queues = self.queues.lock();
         let Some(InFlight { class, flight, reply_to }) = queues.in_flight.remove(&ticket.number)
         else {
@@ -198,8 +208,12 @@ impl Inbox {
         if !queues.scheduler.is_empty() {
             self.stirred.notify_one();
         }
+        let is_large = class == Class::Common && flight.bytes >= ANSWERED_ASIDE_BYTES_MIN;
         drop(queues);
-        reply_to.send(outcome);
+        match class {
+            Class::Urgent => reply_to.send(outcome),
+            _ => self.answers.send(reply_to, outcome, is_player_behind && is_large),
+        }
     }
 
     /// Tells everyone in flight that their outcome is unknown: this replica may never play it.
@@ -220,12 +234,16 @@ impl Inbox {
     pub(super) fn has_commands(&self) -> bool {
         let queues = self.queues.lock();
         let urgent = queues.scheduler.credit.entries_in_flight(Class::Urgent);
-        queues.in_flight.len() > urgent || queues.is_wrapping || !queues.scheduler.is_empty()
+        queues.in_flight.len() > urgent
+            || queues.is_wrapping
+            || !queues.scheduler.is_empty()
+            || !self.answers.is_empty()
     }
 
     pub(super) fn close(&self) {
         self.stop_admitting();
         self.queues.lock().closed = true;
+        self.answers.close();
         self.refuse_commands(&stopped());
         drop(self.take_urgent());
         self.abandon_in_flight();

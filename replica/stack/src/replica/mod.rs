@@ -1,5 +1,6 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
+mod answers;
 mod barriers;
 mod batch_size;
 mod costly;
@@ -80,6 +81,7 @@ impl Replica {
             host.spawn(replica.clone().agree_on_newest_format()),
             host.spawn(replica.clone().keep_proposing_urgent()),
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
+            host.for_clients().spawn(replica.clone().keep_answering()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
         ];

@@ -333,10 +333,16 @@ impl Replica {
         self.shared.pass_barriers();
         let is_in_doubt = !outcomes.is_empty() && self.shared.log.is_before_gap(view.position());
         let in_doubt = || FailureKind::OutcomeUnknown.because("the shard was recovered meanwhile");
+        let is_behind = !outcomes.is_empty() && self.shared.log.committed() > view.position();
         for (ticket, outcome) in outcomes {
-            self.shared.inbox.finish(ticket, if is_in_doubt { Err(in_doubt()) } else { outcome });
+            let outcome = if is_in_doubt { Err(in_doubt()) } else { outcome };
+            self.shared.inbox.finish_played(ticket, outcome, is_behind);
         }
         Ok(view)
+    }
+
+    pub(super) async fn keep_answering(self) {
+        self.shared.inbox.answers.keep_sending().await;
     }
 
     fn follow_switches(&self, view: &View) -> Result<(), Fault> {

@@ -15,14 +15,21 @@ use super::throttle::Throttle;
 
 /// Much of what a flush or a compaction costs is for each block, however small.
 const BLOCK_BYTES: usize = 16 << 10;
-/// A file's index and filter are read in parts of this size. Every read needs the list of those
-/// parts, which has a key for each. So a store of long keys has larger parts, or else its lists would
-/// take megabytes, and soon not fit in the cache.
-const INDEX_PART_BYTES: usize = 4 << 10;
-const INDEX_PART_BYTES_FOR_LONG_KEYS: usize = 1 << 20;
 /// So many tombstones among twice as many entries make a run.
 const RUN_TOMBSTONES: usize = 16 << 10;
 const UNREACHED_FILES: i32 = 1 << 20;
+
+/// A file's index and filter are read in parts of so many bytes. Every read needs the list of those
+/// parts, which has a key for each.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum IndexParts {
+    /// For indexes that may outgrow the cache. A get then reads a part for each file that it looks at.
+    OfManyShortKeys = 4 << 10,
+    #[default]
+    OfFewKeys = 128 << 10,
+    /// Else the lists would take megabytes, and soon not fit in the cache.
+    OfLongKeys = 1 << 20,
+}
 
 /// One cache of blocks and one set of background threads for every store on a node.
 #[derive(Clone)]
@@ -45,10 +52,10 @@ impl RocksEngine {
     }
 
     pub(super) fn options(&self) -> Options {
-        self.options_for_keys(false)
+        self.options_with(IndexParts::default())
     }
 
-    pub(super) fn options_for_keys(&self, are_long: bool) -> Options {
+    pub(super) fn options_with(&self, parts: IndexParts) -> Options {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.blocks.cache);
         table.set_block_size(BLOCK_BYTES);
@@ -58,7 +65,7 @@ impl RocksEngine {
         table.set_pin_top_level_index_and_filter(false);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
-        table.set_metadata_block_size(index_part_bytes(are_long));
+        table.set_metadata_block_size(parts as usize);
         // The index would otherwise repeat whatever prefix the keys share.
         table.set_index_block_restart_interval(16);
 
@@ -101,10 +108,6 @@ impl RocksEngine {
         options.set_keep_log_file_num(2);
         options
     }
-}
-
-pub(super) fn index_part_bytes(has_long_keys: bool) -> usize {
-    if has_long_keys { INDEX_PART_BYTES_FOR_LONG_KEYS } else { INDEX_PART_BYTES }
 }
 
 #[cfg(test)]
@@ -192,8 +195,11 @@ mod tests {
     fn a_get_reads_little_more_than_a_block_though_the_filters_outgrow_the_cache() {
         let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(128 << 10));
         let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
-        let keys = Vec::from_iter((0..400_000_u32).map(u32::to_be_bytes));
-        store.write(&mut keys.iter().map(|key| (&key[..], Some(&[0; 20][..])))).unwrap();
+        let keys = Vec::from_iter((0..1_300_000_u32).map(u32::to_be_bytes));
+        let (first, keys) = keys.split_at(900_000);
+        for keys in [first, keys] {
+            store.write(&mut keys.iter().map(|key| (&key[..], Some(&[][..])))).unwrap();
+        }
         let (snapshot, before) = (store.snapshot(), bytes_read());
         for number in 0..1000 {
             assert!(snapshot.get(&keys[number * 247_213 % keys.len()]).unwrap().is_some());

@@ -8,11 +8,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rocksdb::properties::AGGREGATED_TABLE_PROPERTIES;
 use rocksdb::{DB, DBRawIterator, ErrorKind, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
-use super::engine::index_part_bytes;
+use super::engine::IndexParts;
 use super::increments::Increments;
 use super::ingest::move_in;
 use super::merging::Merging;
@@ -29,6 +30,8 @@ const VERIFY_CACHE_BYTES: usize = 8 << 20;
 /// A store has long keys if its index is larger than this, and its keys there are longer on average.
 const SMALL_INDEX_BYTES: u64 = 4 << 20;
 const SHORT_KEY_BYTES: u64 = 1024;
+/// Indexes and filters of this size, for most of a million keys, fit in any cache.
+const FEW_KEYS_BYTES_MAX: u64 = 1 << 20;
 /// An index in one piece has no list to measure. With short keys, its rows are this many times larger.
 const ROWS_PER_INDEX_MIN: u64 = 32;
 
@@ -39,6 +42,7 @@ pub(super) struct Generation {
     db: Option<DB>,
     retired: AtomicBool,
     has_long_keys: AtomicBool,
+    index_parts: Mutex<IndexParts>,
     /// e51ed8b wrote each file's index in one piece. Those pieces take at least this much.
     whole_index_bytes: AtomicU64,
     /// Of all its files' indexes and filters.
@@ -91,6 +95,10 @@ impl Generation {
         self.has_long_keys.load(Relaxed)
     }
 
+    pub fn index_parts(&self) -> IndexParts {
+        *self.index_parts.lock()
+    }
+
     pub fn index_bytes(&self) -> u64 {
         self.index_bytes.load(Relaxed)
     }
@@ -110,12 +118,20 @@ impl Generation {
             ["data block size", "index block size", "top-level index size", "# index partitions"]
                 .map(|name| sum(name).unwrap_or(0));
         self.index_bytes.store(index_bytes + sum("filter block size").unwrap_or(0), Relaxed);
-        let whole = index_bytes.saturating_sub(parts * 2 * index_part_bytes(true) as u64);
+        let whole = index_bytes.saturating_sub(parts * 2 * IndexParts::OfLongKeys as u64);
         self.whole_index_bytes.store(whole, Relaxed);
         let are_long = index_bytes > SMALL_INDEX_BYTES
             && (list_bytes > parts * SHORT_KEY_BYTES || whole > row_bytes / ROWS_PER_INDEX_MIN);
-        if self.has_long_keys.swap(are_long, Relaxed) != are_long {
-            let table = format!("{{metadata_block_size={}}}", index_part_bytes(are_long));
+        self.has_long_keys.store(are_long, Relaxed);
+        let parts = match self.index_bytes() {
+            _ if are_long => IndexParts::OfLongKeys,
+            FEW_KEYS_BYTES_MAX.. if list_bytes <= parts * SHORT_KEY_BYTES => {
+                IndexParts::OfManyShortKeys
+            }
+            _ => IndexParts::OfFewKeys,
+        };
+        if std::mem::replace(&mut *self.index_parts.lock(), parts) != parts {
+            let table = format!("{{metadata_block_size={}}}", parts as usize);
             // It takes effect even if the disk has no room for RocksDB's note of it, which nobody reads.
             let _ = self.db().set_options(&[("block_based_table_factory", &table)]);
         }

@@ -147,8 +147,7 @@ impl Store for RocksStore {
     ) -> Result<(), StoreError> {
         let (engine, current) = (&self.0.engine, self.current());
         let (tag, draft) = (self.tag_for(&current)?, self.next_draft());
-        let for_long_keys = current.has_long_keys().then(|| engine.options_for_keys(true));
-        let options = for_long_keys.as_ref().unwrap_or(self.options());
+        let options = &engine.options_with(current.index_parts());
         ingest::write(engine, &current, options, &draft, tag, changes, check)?;
         current.measure_keys();
         self.make_room_for_indexes();

@@ -1,10 +1,11 @@
 //! A map by request number, for numbers that mostly come in order and leave lowest first.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 /// An insertion moves no more of the ring than this.
 const MOVED_MAX: usize = 64;
+/// After so many guesses a search goes on by halves.
+const GUESSES_MAX: usize = 5;
 
 pub(super) struct ByRequest<T> {
     ring: VecDeque<(u64, T)>,
@@ -62,24 +63,24 @@ impl<T> ByRequest<T> {
         self.ring.iter_mut().map(|(request, value)| (*request, value))
     }
 
-    /// No two have one number, so a request is no further from any place than its number is from the
-    /// one there. Little of a long ring is thus touched.
+    /// Numbers are spread about evenly, so it guesses each place from the numbers on both sides. A long
+    /// ring is not in the processor's cache, and little of it is then touched.
     fn find(&self, request: u64) -> Result<usize, usize> {
-        let (highest, mut until) = (self.ring.back(), self.ring.len());
-        let behind = highest.and_then(|(highest, _)| highest.checked_sub(request)).ok_or(until)?;
-        let first = ((until - 1) as u64).saturating_sub(behind) as usize;
-        let (mut from, mut middle) = (first, first);
-        while from < until {
-            let found = self.ring[middle].0;
-            let distance_max = found.abs_diff(request).min(self.ring.len() as u64) as usize;
-            (from, until) = match found.cmp(&request) {
-                Ordering::Less => (middle + 1, until.min(middle + distance_max + 1)),
-                Ordering::Equal => return Ok(middle),
-                Ordering::Greater => (from.max(middle.saturating_sub(distance_max)), middle),
-            };
-            middle = from.midpoint(until);
+        let number_at = |place: usize| self.ring[place].0;
+        let last = self.ring.len().checked_sub(1).filter(|&last| request <= number_at(last));
+        let (mut low, mut high, mut guesses) = (0, last.ok_or(self.ring.len())?, 0);
+        if request <= number_at(low) {
+            high = low;
         }
-        Err(from)
+        while high - low > 1 && number_at(high) != request {
+            let (behind, span) = (number_at(high) - request, number_at(high) - number_at(low));
+            let part = if guesses < GUESSES_MAX { behind as f64 / span as f64 } else { 0.5 };
+            let guess =
+                high - ((part * (high - low) as f64 + 0.5) as usize).clamp(1, high - low - 1);
+            *(if number_at(guess) < request { &mut low } else { &mut high }) = guess;
+            guesses += 1;
+        }
+        if number_at(high) == request { Ok(high) } else { Err(high) }
     }
 }
 

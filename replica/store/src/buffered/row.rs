@@ -20,8 +20,10 @@ const ABSENT: u32 = u32::MAX;
 /// A longer row is shared with its readers, and its room is not used again. A shorter one is copied,
 /// which costs less than to pass its count of owners between cores.
 const SHORT_BYTES_MAX: usize = 4 << 10;
-/// Spare rooms beyond this are not kept from one write to the next.
-const SPARE_BYTES_MAX: usize = 512 << 10;
+/// Spare rooms beyond this are not kept after a small write, and after a large one.
+const SPARE_BYTES: (usize, usize) = (512 << 10, 2 << 20);
+/// The allocator adds nearly this much to a request, to align it, before it picks a size.
+const ALIGNMENT_BYTES: usize = 8;
 /// Most keys end within so many bytes of their row.
 const START_BYTES: usize = 48;
 
@@ -121,9 +123,10 @@ impl SpareRooms {
     }
 
     /// If there are too many, it frees half of each size, so that sizes no longer written die out.
-    pub fn trim(&mut self) {
+    pub fn trim(&mut self, written_bytes: usize) {
+        let bytes_max = (4 * written_bytes).clamp(SPARE_BYTES.0, SPARE_BYTES.1);
         let bytes = |(size, rows): &(usize, Vec<Row>)| size * rows.len();
-        while self.by_size.iter().map(bytes).sum::<usize>() > SPARE_BYTES_MAX {
+        while self.by_size.iter().map(bytes).sum::<usize>() > bytes_max {
             for (_, rows) in &mut self.by_size {
                 rows.truncate(rows.len() / 2);
                 rows.shrink_to_fit();
@@ -145,10 +148,11 @@ impl SpareRooms {
     }
 }
 
-/// Rounds a short row up to one of four sizes for each doubling, as the allocator would anyway.
+/// Rounds a short row up to fill one of the allocator's four sizes for each doubling.
 fn size_class(bytes: usize) -> usize {
-    match bytes <= SHORT_BYTES_MAX {
-        true => bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16)),
+    let padded = bytes + ALIGNMENT_BYTES;
+    match padded <= SHORT_BYTES_MAX {
+        true => padded.next_multiple_of((padded.next_power_of_two() / 8).max(16)) - ALIGNMENT_BYTES,
         false => bytes,
     }
 }

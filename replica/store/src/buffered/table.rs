@@ -173,7 +173,7 @@ impl Table {
                 }
             }
         }
-        rooms.trim();
+        rooms.trim(bytes);
         self.count_in(changes.len(), bytes);
         // Not settled until the next write, so that readers just behind still find them all.
         self.pins.lock().add_unsettled(replaced);

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::answers::Answers;
 use super::costly::{Costly, CostlyPace, Turn};
-use super::credit::{Class, Credit};
+use super::credit::Class;
 use super::scheduler::{Scheduler, Step};
 use crate::{Failure, FailureKind, Format, Outcome, Proposal, ReplyTo};
 
@@ -151,10 +151,6 @@ impl Inbox {
         change(&mut self.queues.lock().scheduler.costly)
     }
 
-    pub(super) fn with_credit(&self, change: impl FnOnce(&mut Credit)) {
-        change(&mut self.queues.lock().scheduler.credit);
-    }
-
     /// Other nodes' commands wait for a round at the leader, so they are not held up here as well.
     pub(super) fn note_leader(&self, leader: NodeId, is_this_node: bool) {
         let scheduler = &mut self.queues.lock().scheduler;
@@ -163,7 +159,9 @@ impl Inbox {
     }
 
     pub(super) fn note_applied(&self, commands: usize, bytes: usize, took: Duration) {
-        self.with_credit(|credit| credit.note_applied(commands, bytes, took));
+        let Scheduler { credit, costly, costly_pace, .. } = &mut self.queues.lock().scheduler;
+        credit.note_applied(commands, bytes, took);
+        costly.note_stored(costly_pace, &self.host);
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {

@@ -24,11 +24,11 @@ const UNREACHED_FILES: i32 = 1 << 20;
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum IndexParts {
     /// For indexes that may outgrow the cache. A get then reads a part for each file that it looks at.
-    OfManyShortKeys = 4 << 10,
+    ManyShortKeys = 4 << 10,
     #[default]
-    OfFewKeys = 128 << 10,
+    FewKeys = 128 << 10,
     /// Else the lists would take megabytes, and soon not fit in the cache.
-    OfLongKeys = 1 << 20,
+    LongKeys = 1 << 20,
 }
 
 /// One cache of blocks and one set of background threads for every store on a node.

@@ -23,12 +23,12 @@ const UNREACHED_FILES: i32 = 1 << 20;
 /// parts, which has a key for each.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum IndexParts {
-    /// For indexes that may outgrow the cache. A get then reads a part for each file that it looks at.
-    ManyShortKeys = 4 << 10,
+    /// For short keys whose indexes may outgrow the cache. A get then reads a part for each file.
+    Small = 4 << 10,
     #[default]
-    FewKeys = 128 << 10,
-    /// Else the lists would take megabytes, and soon not fit in the cache.
-    LongKeys = 1 << 20,
+    Medium = 128 << 10,
+    /// For long keys, whose lists would else take megabytes, and soon not fit in the cache.
+    Large = 1 << 20,
 }
 
 /// One cache of blocks and one set of background threads for every store on a node.

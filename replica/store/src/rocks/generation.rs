@@ -118,17 +118,15 @@ impl Generation {
             ["data block size", "index block size", "top-level index size", "# index partitions"]
                 .map(|name| sum(name).unwrap_or(0));
         self.index_bytes.store(index_bytes + sum("filter block size").unwrap_or(0), Relaxed);
-        let whole = index_bytes.saturating_sub(parts * 2 * IndexParts::LongKeys as u64);
+        let whole = index_bytes.saturating_sub(parts * 2 * IndexParts::Large as u64);
         self.whole_index_bytes.store(whole, Relaxed);
         let are_long = index_bytes > SMALL_INDEX_BYTES
             && (list_bytes > parts * SHORT_KEY_BYTES || whole > row_bytes / ROWS_PER_INDEX_MIN);
         self.has_long_keys.store(are_long, Relaxed);
         let parts = match self.index_bytes() {
-            _ if are_long => IndexParts::LongKeys,
-            FEW_KEYS_BYTES_MAX.. if list_bytes <= parts * SHORT_KEY_BYTES => {
-                IndexParts::ManyShortKeys
-            }
-            _ => IndexParts::FewKeys,
+            _ if are_long => IndexParts::Large,
+            FEW_KEYS_BYTES_MAX.. if list_bytes <= parts * SHORT_KEY_BYTES => IndexParts::Small,
+            _ => IndexParts::Medium,
         };
         if std::mem::replace(&mut *self.index_parts.lock(), parts) != parts {
             let table = format!("{{metadata_block_size={}}}", parts as usize);

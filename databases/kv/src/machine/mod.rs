@@ -49,8 +49,8 @@ impl Database for Kv {
         let Some(Command::Write(Proto(op))) = command.decode() else { return };
         let mut will_get = |key: &[u8]| _ = command.will_get(&current_row(key));
         match op.request {
-            Some(Request::RequestPut(put)) => will_get(&put.key),
-            Some(Request::RequestTxn(txn)) => txn.compare.iter().for_each(|it| will_get(&it.key)),
+            Some(Request::Put(put)) => will_get(&put.key),
+            Some(Request::Txn(txn)) => txn.compare.iter().for_each(|it| will_get(&it.key)),
             _ => {}
         }
     }

@@ -23,6 +23,7 @@ mod staged;
 pub mod ttl_counts;
 
 use bytes::Bytes;
+pub(crate) use node::node_key;
 pub use node::{Lifetime, Node};
 use serde::{Deserialize, Serialize};
 pub use session::{Session, ephemerals};

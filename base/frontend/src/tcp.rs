@@ -165,7 +165,7 @@ pub async fn serve_tcp(
         } else {
             connections.strangers.insert(number, host.spawn(attending));
         }
-        if number.is_multiple_of(ACCEPTS_PER_TURN) {
+        if number.is_multiple_of(({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("K_ACCEPTS").map_or(ACCEPTS_PER_TURN as usize, |it| it.parse().unwrap())); *K }) as u64) {
             let yielded = host.now();
             stratum_host::yield_now().await;
             if host.now() - yielded > TURN_WAIT_MAX {

@@ -149,7 +149,7 @@ impl<P: Protocol> Hub<P> {
                     () = self.until_rested().then(|()| self.feed.ready()) => {}
                     () = self.has_chores.notified() => {}
                 }
-                let woken = self.with(|_, subscriptions| subscriptions.take_turn(WAKES_PER_TURN));
+                let woken = self.with(|_, subscriptions| subscriptions.take_turn({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("K_WAKES").map_or(WAKES_PER_TURN, |it| it.parse().unwrap())); *K }));
                 woken.iter().for_each(|mailbox| mailbox.announce());
                 stratum_host::yield_now().await;
             }

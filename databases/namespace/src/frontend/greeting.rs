@@ -111,7 +111,7 @@ impl Protocol for Frontend {
 impl Frontend {
     /// After a restart all sessions may come back at once, and every replica applies each return.
     pub(super) async fn warm_sessions(&self) {
-        if let Ok(view) = self.handle.read_stale() {
+        if let Ok(view) = self.handle.read_stale() && std::env::var("K_COLD").is_err() {
             let warming = self.pinned.read_large(self.handle.hold(view), Session::load_all, |_| 0);
             let _a_hello_meets_any_fault_again = warming.await;
         }

@@ -31,7 +31,9 @@ pub use self::topic::Topic;
 
 /// The hub yields after waking this many. Ten thousand tasks that are woken at once would stand
 /// ahead of all other work.
-const WAKES_PER_TURN: usize = 256;
+const WAKES_PER_TURN: usize = 128;
+/// Where turns are far apart it wakes more in each, so as to wake one in this time.
+const WAKE_INTERVAL_MAX: Duration = Duration::from_micros(12);
 /// A fan-out of more steps than this, which are about a millisecond, is followed by a rest.
 const UNRESTED_STEPS_MAX: usize = STEPS_MAX / 16;
 /// Twice what a step takes, so that the lock is free for most of the time.
@@ -143,15 +145,19 @@ impl<P: Protocol> Hub<P> {
     /// busy without end.
     pub async fn run(&self, host: &Host) {
         let running = async {
+            let mut wakes = WAKES_PER_TURN;
             loop {
                 tokio::select! {
                     biased;
                     () = self.until_rested().then(|()| self.feed.ready()) => {}
                     () = self.has_chores.notified() => {}
                 }
-                let woken = self.with(|_, subscriptions| subscriptions.take_turn(WAKES_PER_TURN));
+                let woken = self.with(|_, subscriptions| subscriptions.take_turn(wakes));
                 woken.iter().for_each(|mailbox| mailbox.announce());
+                let yielded = host.now();
                 stratum_host::yield_now().await;
+                let due = (host.now() - yielded).div_duration_f32(WAKE_INTERVAL_MAX);
+                wakes = WAKES_PER_TURN.max(due as usize);
             }
         };
         Budget::default().open_account("hub").schedule(host, running).await

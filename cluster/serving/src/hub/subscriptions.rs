@@ -10,6 +10,11 @@ use super::{Mailbox, Protocol, Topic};
 
 /// A mailbox that is closed has so many of its subscriptions freed at once, and the rest in turns.
 const FREED_AT_ONCE: usize = 16;
+const FREED_PER_TURN: usize = 1024;
+/// With so many still to be woken, one that is told is [held](Mailbox::is_held).
+const CROWD_MIN: usize = 256;
+/// To end a hold lets a request in, which is as much work as so many notices.
+const WAKES_PER_RELEASE: usize = 4;
 
 /// Tells one subscriber's subscriptions apart. Under one label it gets each notice once, however
 /// many of its topics have it.
@@ -134,19 +139,24 @@ impl<P: Protocol> Subscriptions<P> {
         !self.line.is_empty() || !self.abandoned.is_empty()
     }
 
-    /// Frees `count` abandoned subscriptions, and returns as many mailboxes that are to be woken.
-    pub(super) fn take_turn(&mut self, count: usize) -> Vec<Arc<Mailbox<P>>> {
-        self.free_abandoned(count);
-        let woken = Vec::from_iter(self.line.drain(..count.min(self.line.len())));
-        let is_crowd = P::READS_AFTER_NOTICE && self.line.len() >= count;
-        for mailbox in &woken {
+    /// Frees some abandoned subscriptions, and returns the mailboxes that so many `wakes` are for.
+    pub(super) fn take_turn(&mut self, mut wakes: usize) -> Vec<Arc<Mailbox<P>>> {
+        self.free_abandoned(FREED_PER_TURN);
+        let (mut woken, mut held) = (Vec::new(), Vec::new());
+        let is_crowd = P::READS_AFTER_NOTICE && self.line.len() >= wakes + CROWD_MIN;
+        while wakes > 0
+            && let Some(mailbox) = self.line.pop_front()
+        {
+            wakes = wakes.saturating_sub(if mailbox.is_held() { WAKES_PER_RELEASE } else { 1 });
             if is_crowd && !mailbox.is_held() {
                 mailbox.hold();
-                self.line.push_back(mailbox.clone());
+                held.push(mailbox.clone());
             } else {
                 mailbox.leave_line();
             }
+            woken.push(mailbox);
         }
+        self.line.extend(held);
         woken
     }
 

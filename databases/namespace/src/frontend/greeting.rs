@@ -109,14 +109,6 @@ impl Protocol for Frontend {
 }
 
 impl Frontend {
-    /// After a restart all sessions may come back at once, and every replica applies each return.
-    pub(super) async fn warm_sessions(&self) {
-        if let Ok(view) = self.handle.read_stale() {
-            let warming = self.pinned.read_large(self.handle.hold(view), Session::load_all, |_| 0);
-            let _a_hello_meets_any_fault_again = warming.await;
-        }
-    }
-
     fn note_hangup(&self, why: Hangup) {
         self.host().mark(why.mark());
         self.traffic.hung_up(why);
@@ -241,7 +233,7 @@ impl Frontend {
         standing.has_passed.then_some(standing.held_since).ok_or(Hangup::Foreign)
     }
 
-    /// It outwaits a busy disk.
+    /// After a restart every session's row is cold, so this outwaits a busy disk.
     async fn standing(
         &self,
         pinned: &Pinned<Namespace>,

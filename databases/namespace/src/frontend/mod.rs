@@ -25,7 +25,7 @@ mod traffic;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join5;
+use futures::future::join4;
 use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::{HandshakeQueue, serve_tcp};
 use stratum_host::{Gauge, Host, Metrics};
@@ -137,8 +137,7 @@ impl Frontend {
 
     /// In one task, so that a node without clients starts one thread for it.
     async fn keep_up(self: Arc<Self>) {
-        join5(
-            self.warm_sessions(),
+        join4(
             self.hub.keep_notifying(self.host()),
             self.keep_checking_isolation(),
             self.wake_all_when_leaving(),

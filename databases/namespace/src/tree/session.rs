@@ -18,11 +18,6 @@ impl Session {
         store.get_value(&session_key(id))
     }
 
-    /// Gets every session's row, which brings it into the store's memory.
-    pub fn load_all(store: &impl Read) -> Result<(), Fault> {
-        store.skim(b"s", Some(b"t")).try_for_each(|row| store.get(&row?.0).map(drop))
-    }
-
     pub fn save(&self, txn: &mut Txn, id: SessionId) {
         txn.put_value(&session_key(id), self);
     }

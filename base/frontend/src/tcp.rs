@@ -16,9 +16,9 @@ use crate::grpc::ACCEPT_PAUSE;
 use crate::{FramedSocket, until_evicted};
 
 /// A storm of connections leaves other tasks a turn after this many.
-const ACCEPTS_PER_TURN: u64 = 128;
+const ACCEPTS_PER_TURN: u64 = 16;
 /// If the next turn takes this long to come, callers wait to be accepted, and requests to be read.
-const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
+const TURN_WAIT_MAX: Duration = Duration::from_millis(50);
 /// For each so many connections that a port may have, it hears one more that it has no room for.
 const CONNECTIONS_PER_SURPLUS: usize = 128;
 

@@ -88,6 +88,11 @@ impl RocksEngine {
         // A range passes each tombstone. So a merged file with a long run of them is merged on down
         // when there is nothing else to merge. Else they would stay until its level is full.
         options.add_compact_on_deletion_collector_factory(2 * RUN_TOMBSTONES, RUN_TOMBSTONES, 0.0);
+        options.set_enable_blob_files(true);
+        options.set_min_blob_size(BLOCK_BYTES as u64);
+        options.set_blob_file_size(64 << 20);
+        options.set_enable_blob_gc(true);
+        options.set_blob_gc_age_cutoff(0.0);
         options.set_max_background_jobs(4);
         // Small steady writes, so that the log's fsync never queues behind a whole file.
         options.set_bytes_per_sync(1 << 20);

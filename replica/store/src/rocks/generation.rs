@@ -109,6 +109,10 @@ impl Generation {
 
     /// Finds out whether it has long keys, and has compactions write their files to suit. *Slow.*
     pub fn measure_keys(&self) {
+        let [all, garbage] = ["rocksdb.live-blob-file-size", "rocksdb.live-blob-file-garbage-size"]
+            .map(|name| self.db().property_int_value(name).ok().flatten().unwrap_or(0));
+        let oldest = if 8 * garbage > all { "0.34" } else { "0" };
+        let _ = self.db().set_options(&[("blob_garbage_collection_age_cutoff", oldest)]);
         let Ok(Some(sums)) = self.db().property_value(AGGREGATED_TABLE_PROPERTIES) else { return };
         let sum = |name: &str| {
             let value = sums.split("; ").find(|it| it.starts_with(name))?.rsplit_once('=')?.1;

@@ -215,6 +215,11 @@ pub trait Snapshot: Send + Sync {
         self.get_at_once(key) == Ok(Lookup::Cold)
     }
 
+    /// Brings these few rows into memory together, if it has a cache. Returns how many bytes it read.
+    fn fetch(&self, _keys: &[&[u8]]) -> Result<usize, StoreError> {
+        Ok(0)
+    }
+
     /// A hint that these keys, a few dozen at most, are about to be read. Their cache misses then
     /// overlap. It never waits, and reads nothing from the disk.
     fn prefetch(&self, _keys: &[&[u8]]) {}

@@ -57,6 +57,8 @@ fn compare(snapshot: &dyn Snapshot, history: &History, random: &mut StdRng) {
     let state = history.read()[usize::from_be_bytes(number[..].try_into().unwrap())].clone();
     for _ in 0..5 {
         let [one, other] = [(); 2].map(|()| key(random.random_range(0..KEYS)));
+        let [near, far] = [(); 2].map(|()| key(random.random_range(0..KEYS)));
+        snapshot.fetch(&[&near, &far]).unwrap();
         assert_eq!(snapshot.get(&one).unwrap().as_ref(), state.get(&one));
         if let Lookup::Known(value) = snapshot.get_at_once(&other).unwrap() {
             assert_eq!(value.as_ref(), state.get(&other));

@@ -111,6 +111,9 @@ impl Txn {
 
     /// Puts a value that is `parts`, end to end. It spares making one.
     pub fn put_joined(&mut self, key: &[u8], parts: &[&[u8]]) {
+        if parts.iter().any(|part| part.len() > writes::SHORT_BYTES_MAX) {
+            return self.put(key, parts.concat());
+        }
         self.put_with(key, |bytes| parts.iter().for_each(|part| bytes.extend_from_slice(part)));
     }
 

@@ -14,6 +14,7 @@ use crate::{Database, Tag, View};
 const KEYS_MAX: usize = 4096;
 const KEY_BYTES_MAX: usize = 1 << 20;
 const FETCHED_BYTES_MAX: usize = 1 << 20;
+const FETCHED_TOGETHER: usize = 8;
 const PREFETCHED_TOGETHER: usize = 16;
 
 /// A command that is soon to be applied, for [`Database::look_ahead`].
@@ -96,9 +97,9 @@ impl WantedRows {
 
     /// Leaves them in the store's cache. Apply meets any error again. *Slow.*
     pub fn fetch(self) {
-        self.keys.iter().try_fold(0, |bytes, key| {
-            let value = self.view.snapshot.get(key).ok()?;
-            Some(bytes + value.map_or(0, |it| it.len())).filter(|&sum| sum < FETCHED_BYTES_MAX)
+        self.keys.chunks(FETCHED_TOGETHER).try_fold(0, |sum, some| {
+            let bytes = self.view.snapshot.fetch(&Vec::from_iter(some.iter().map(|key| &key[..])));
+            Some(sum + bytes.ok()?).filter(|&sum| sum < FETCHED_BYTES_MAX)
         });
     }
 }

@@ -70,13 +70,16 @@ struct FromIndex<'a> {
     /// How many of the next keys have been prefetched.
     prefetched: usize,
     taken: usize,
+    /// Of the last row.
+    was_small: bool,
     below: Option<Box<FromBelow<'a>>>,
     has_been_below: bool,
 }
 
 impl<'a> FromIndex<'a> {
     fn open(rest: Range<'a>) -> Self {
-        Self { rest, keys: Vec::new(), prefetched: 0, taken: 0, below: None, has_been_below: false }
+        let (keys, prefetched, taken, was_small, below, has_been_below) = Default::default();
+        Self { rest, keys, prefetched, taken, was_small, below, has_been_below }
     }
 
     /// Says whether the index has it.
@@ -124,25 +127,13 @@ impl<'a> FromIndex<'a> {
                 Lookup::Known(value) => Ok(Some(value)),
                 Lookup::Cold => Err(StoreError::Cold),
             },
-            Some(ColdRows::Fetch) if !strata.is_in_table(key) => {
-                let value = strata.get(key)?;
-                if value.as_ref().is_some_and(|value| value.len() <= SMALL_ROW_BYTES_MAX) {
-                    self.fetch_next_rows()?;
-                }
-                Ok(Some(value))
+            Some(ColdRows::Fetch) if self.was_small && !strata.is_in_table(key) => {
+                let next = self.keys.iter().rev().take(PREFETCHED_TOGETHER).map(|key| &key[..]);
+                strata.fetch(&Vec::from_iter(std::iter::once(key).chain(next)))?;
+                strata.get(key).map(Some)
             }
             Some(ColdRows::Fetch) | None => strata.get(key).map(Some),
         }
-    }
-
-    fn fetch_next_rows(&self) -> Result<(), StoreError> {
-        let (strata, next) = (self.rest.strata, self.keys.iter().rev().take(PREFETCHED_TOGETHER));
-        let keys = Vec::from_iter(next.map(|key| &key[..]).filter(|key| !strata.is_in_table(key)));
-        if !keys.is_empty() {
-            let rows = keys.iter().zip(strata.base.below.get_all(&keys)?);
-            rows.for_each(|(key, value)| strata.cache((key, value.as_deref())));
-        }
-        Ok(())
     }
 }
 
@@ -172,6 +163,7 @@ impl Iterator for FromIndex<'_> {
             };
             (self.prefetched, self.taken) = (self.prefetched - 1, self.taken + 1);
             if let Some(value) = self.value_of(&key).transpose() {
+                self.was_small = matches!(&value, Ok(Some(it)) if it.len() <= SMALL_ROW_BYTES_MAX);
                 return Some(value.map(|value| (Bytes::copy_from_slice(&key), value)));
             }
             match self.rest.direction {

@@ -136,6 +136,14 @@ impl Snapshot for Strata {
         !self.is_in_table(key) && !self.base.index.lacks(key) && self.base.below.is_cold(key)
     }
 
+    fn fetch(&self, keys: &[&[u8]]) -> Result<usize, StoreError> {
+        assert_not_control("read rows");
+        let missing = Vec::from_iter(keys.iter().copied().filter(|key| !self.is_in_table(key)));
+        let values = self.base.below.get_all(&missing)?;
+        missing.iter().zip(&values).for_each(|(key, value)| self.cache((key, value.as_deref())));
+        Ok(values.iter().flatten().map(Bytes::len).sum())
+    }
+
     fn prefetch(&self, keys: &[&[u8]]) {
         self.base.table.prefetch(keys.iter().copied());
     }

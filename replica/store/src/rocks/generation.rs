@@ -209,15 +209,14 @@ self_cell::self_cell! {
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let generation = self.borrow_owner();
-        if generation.merging.note_get() {
-            self.begin_merging();
-        }
+        self.note_get();
         let stored = generation.reads.watch(|| self.borrow_dependent().get_pinned(key))?;
         self.checked_value(key, stored.as_deref())
     }
 
     fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>, StoreError> {
         let generation = self.borrow_owner();
+        self.note_get();
         let all = generation.reads.watch(|| self.borrow_dependent().multi_get(keys));
         keys.iter()
             .zip(all)
@@ -265,6 +264,12 @@ impl Frozen {
     ) -> Result<Option<Bytes>, StoreError> {
         let strip = |stored| trailer::strip(self.borrow_owner().tag(), key, stored);
         Ok(stored.map(strip).transpose()?.map(Bytes::copy_from_slice))
+    }
+
+    fn note_get(&self) {
+        if self.borrow_owner().merging.note_get() {
+            self.begin_merging();
+        }
     }
 
     /// If there is no thread to be had, the next write sees to it.

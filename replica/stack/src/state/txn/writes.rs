@@ -17,7 +17,7 @@ use crate::Tag;
 use crate::state::read::StoreKey;
 
 /// A longer value is shared with its readers, since a range may look at it without being metered.
-const SHORT_BYTES_MAX: usize = 2 << 10;
+pub(super) const SHORT_BYTES_MAX: usize = 2 << 10;
 /// The memory of a larger apply batch is not kept for the next.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 const KEPT_WRITES_MAX: usize = 4096;

@@ -50,6 +50,7 @@ pub trait Machine: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Host {
     pub(crate) machine: Arc<dyn Machine>,
+    started: Instant,
     /// Where work for clients runs, if that is elsewhere.
     clients: Option<Arc<dyn Machine>>,
     metrics: Metrics,
@@ -72,7 +73,8 @@ pub struct Owner {
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
         let (metrics, disk_health, logical_base, node_window) = Default::default();
-        Self { machine, clients: None, metrics, disk_health, logical_base, node_window }
+        let started = machine.now();
+        Self { machine, started, clients: None, metrics, disk_health, logical_base, node_window }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.
@@ -122,6 +124,19 @@ impl Host {
 
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.machine.sleep_until(deadline)
+    }
+
+    /// Waits for the [next tick](Self::next_tick). A task that looks at something now and then should
+    /// use this, so that an idle node wakes once for all of them.
+    pub fn tick(&self, period: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_until(self.next_tick(period))
+    }
+
+    /// The next multiple of `period` since this host started.
+    pub fn next_tick(&self, period: Duration) -> Instant {
+        let now = self.now();
+        let since_last = (now - self.started).as_nanos() % period.as_nanos().max(1);
+        now + (period - Duration::from_nanos(since_last as u64))
     }
 
     /// 64 random bits, fit for secrets on a real host.

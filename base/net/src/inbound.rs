@@ -7,17 +7,15 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use parking_lot::RwLock;
 use stratum_host::{Connection, Handshake, Listener};
+use stratum_types::NodeId;
 use stratum_types::wire::{self, Malformed};
-use stratum_types::{Incarnation, NodeId};
 
 use crate::calls::CallId;
 use crate::frame::{Envelope, FRAME_BYTES_MAX, Reader, Route};
 use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
-use crate::strand::{STRANDS, Strand};
+use crate::strand::Strand;
 use crate::strangers::Origin;
 use crate::{CallError, Message, Peers};
-
-type Pong = (Incarnation, bool, [Option<CallId>; STRANDS]);
 
 /// Accepting fails when the process is out of files; this lets some close.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -79,6 +77,7 @@ impl Drop for DropHandlers {
 impl Peers {
     pub(crate) async fn accept_from(self, mut listener: Box<dyn Listener>) {
         let _when_the_node_ends = DropHandlers(self.handlers().clone());
+        let _hearing = self.hear_of_overdue_leaders();
         loop {
             match listener.accept().await {
                 Ok((caller, from)) => self.host().spawn(self.clone().admit(caller, from)).detach(),
@@ -103,6 +102,7 @@ impl Peers {
                     .spawn(self.clone().read(stream, from.node, origin, strand));
                 let _replaced = link.readers.lock()[strand.index()].replace(reader);
                 // It may have just come back, and somebody may be waiting for that.
+                link.redial.forget_refusals();
                 link.ping();
             }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
@@ -121,10 +121,13 @@ impl Peers {
         mut origin: Origin,
         strand: Strand,
     ) {
-        let mut reader = Reader::default();
+        let (mut reader, link) = (Reader::default(), self.link(from));
         let complaint = loop {
             match reader.next(&mut stream, FRAME_BYTES_MAX).await {
                 Ok(frame) => {
+                    if strand.is_for_control() {
+                        link.traffic.note_heard();
+                    }
                     // Either end may have joined a cluster or adopted a history since the handshake.
                     if let Err(why) = self.check_origin(from, &origin) {
                         break why;
@@ -154,17 +157,8 @@ impl Peers {
         match envelope {
             Envelope::Joined(joined) => origin.cluster = Some(joined),
             Envelope::Adopted => origin.history = wire::decode_message(body)?,
-            Envelope::Ping => {
-                self.host().mark("net.pinged");
-                let link = self.link(from);
-                let in_doubt = link.callee.lock().map(|callee| callee.last_in_doubt);
-                link.post(
-                    Strand::CONTROL,
-                    Envelope::Pong,
-                    &(self.identity().incarnation, self.host().has_bad_disk(), in_doubt),
-                );
-            }
-            Envelope::Pong => self.hear_pong(from, wire::decode_message(body)?),
+            Envelope::Ping => self.hear_ping(&self.link(from)),
+            Envelope::Pong => self.hear_pong(&self.link(from), wire::decode_message(body)?),
             Envelope::Message(route) => {
                 if let Some(handle) = self.handlers().find(route, is_outsider) {
                     handle(from, None, body)?;
@@ -189,14 +183,5 @@ impl Peers {
             Envelope::Unanswered(id) => self.calls().finish(id, Err(CallError::Unanswered(from))),
         }
         Ok(())
-    }
-
-    fn hear_pong(&self, from: NodeId, (incarnation, has_bad_disk, in_doubt): Pong) {
-        self.found_up(&self.link(from), incarnation, has_bad_disk);
-        for strand in Strand::all() {
-            if let Some(last) = in_doubt[strand.index()] {
-                self.calls().abandon_up_to(from, strand, last);
-            }
-        }
     }
 }

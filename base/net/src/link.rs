@@ -20,6 +20,8 @@ use crate::calls::Callee;
 use crate::dial::Dialled;
 use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
+use crate::pings::Traffic;
+use crate::redial::Redial;
 use crate::strand::{STRANDS, Strand};
 use crate::strangers::Origin;
 use crate::{Peers, dial};
@@ -41,8 +43,10 @@ const GATHERING_PASSES: usize = 4;
 pub(crate) struct Link {
     pub node: NodeId,
     pub vitals: Mutex<Vitals>,
-    /// Whether anything but a ping was sent since the last look.
-    used: AtomicBool,
+    pub traffic: Traffic,
+    /// Whether a tick has been asked for since the last, because of something that was sent.
+    pub is_hastened: AtomicBool,
+    pub redial: Redial,
     outboxes: [Outbox; STRANDS],
     /// What reads the node's connections to us. A new one replaces one that may be half dead.
     pub readers: Mutex<[Option<Task>; STRANDS]>,
@@ -65,7 +69,9 @@ impl Link {
         let link = Arc::new(Self {
             node,
             vitals: Mutex::default(),
-            used: AtomicBool::new(false),
+            traffic: Traffic::default(),
+            is_hastened: AtomicBool::new(false),
+            redial: Redial::default(),
             outboxes: Default::default(),
             readers: Mutex::default(),
             callee: Mutex::default(),
@@ -105,19 +111,6 @@ impl Link {
         self.post(Strand::CONTROL, Envelope::Ping, &());
     }
 
-    /// Says whether this is the first use since the last look.
-    pub fn mark_use(&self) -> bool {
-        !self.used.load(Relaxed) && !self.used.swap(true, Relaxed)
-    }
-
-    pub fn is_marked_used(&self) -> bool {
-        self.used.load(Relaxed)
-    }
-
-    pub fn take_use(&self) -> bool {
-        self.used.swap(false, Relaxed)
-    }
-
     /// Drops the connections. After a cut, a new one works sooner than TCP's backoff would allow.
     pub fn reset(&self) {
         self.outboxes.iter().for_each(|outbox| outbox.reset.notify_waiters());
@@ -131,6 +124,12 @@ impl Link {
         let (host, mut last_complaint, mut resets) = (peers.host(), String::new(), 0);
         loop {
             outbox.until_filled().await;
+            if !self.redial.is_due(host.now()) {
+                self.drop_queue(&peers, strand);
+                peers.found_gone(&self);
+                host.sleep(REDIAL_PAUSE).await;
+                continue;
+            }
             // Boxed, since most strands of most links wait above for ever.
             let error = match Box::pin(self.connect_and_pour(&peers, strand, &mut resets)).await {
                 Ok(()) => continue,
@@ -144,6 +143,7 @@ impl Link {
             };
             self.drop_queue(&peers, strand);
             if dial::found_nobody(&error) {
+                self.redial.note_refusal(host.now());
                 peers.found_gone(&self);
             }
             if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
@@ -167,6 +167,7 @@ impl Link {
             dialled = dial::dial(peers, self.node, strand) => dialled?,
             () = self.outwait_dial(peers, strand) => return Ok(()),
         };
+        self.redial.forget_refusals();
         let pouring = async {
             tokio::select! {
                 biased;

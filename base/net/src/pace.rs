@@ -4,8 +4,12 @@
 //! Pings and new connections would add to that, and so would the seals and elections that follow
 //! each false alarm. So the ticks grow longer, and the node takes on few new peers.
 
-/// In the ticks that were counted since a ping. It is two whole ones at least.
-pub(crate) const TICKS_TO_LATE: u32 = 3;
+use std::time::Duration;
+
+/// In the ticks that were counted since a ping.
+pub(crate) const TICKS_TO_LATE: u32 = 4;
+/// A longer delay of this node's own was a pause, which says no more about the next.
+const OWN_DELAY_MAX: Duration = Duration::from_millis(500);
 /// Fewer may have troubles of their own.
 const LATE_PEERS_MIN: usize = 3;
 /// More than a log has servers, since these also come back together when a cut is healed.
@@ -37,6 +41,12 @@ pub(crate) struct Pace {
     doublings: u32,
     calm_seconds: u32,
     new_peers: u32,
+    own_delay_max: Duration,
+}
+
+/// What is remembered of a delay a second later.
+pub(crate) fn faded(delay: Duration) -> Duration {
+    delay * 3 / 4
 }
 
 impl Pace {
@@ -49,6 +59,15 @@ impl Pace {
         self.doublings > 0
     }
 
+    /// The most that a tick has lately come late by, as it does on a crowded machine.
+    pub fn own_delay_max(&self) -> Duration {
+        self.own_delay_max
+    }
+
+    pub fn note_own_delay(&mut self, delay: Duration) {
+        self.own_delay_max = self.own_delay_max.max(delay.min(OWN_DELAY_MAX));
+    }
+
     pub fn admit_new_peer(&mut self) -> bool {
         let is_admitted = !self.is_stretched() || self.new_peers < NEW_PEERS_AT_ONCE;
         self.new_peers += u32::from(is_admitted && self.is_stretched());
@@ -59,6 +78,7 @@ impl Pace {
     pub fn adjust(&mut self, peers: &[Lateness]) {
         let count = |least| peers.iter().filter(|&&it| it >= least).count();
         self.new_peers = self.new_peers.saturating_sub(1);
+        self.own_delay_max = faded(self.own_delay_max);
         self.calm_seconds += 1;
         let are_many_slow = count(Lateness::Late) >= LATE_PEERS_MIN
             || count(Lateness::Returned) >= RETURNED_PEERS_MIN;

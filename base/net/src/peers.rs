@@ -48,8 +48,8 @@ struct Shared {
     refusals: Mutex<BTreeMap<NodeId, String>>,
     /// Newest first.
     recent_callers: Mutex<Vec<NodeId>>,
-    /// Wakes the watch on health when a quiet link is used.
-    link_used: Notify,
+    /// Wakes the ticker when a link begins or ceases to need every tick.
+    ticks_changed: Notify,
 }
 
 impl Peers {
@@ -83,11 +83,11 @@ impl Peers {
             duplicate_refusals: watch::Sender::default(),
             refusals: Mutex::default(),
             recent_callers: Mutex::default(),
-            link_used: Notify::new(),
+            ticks_changed: Notify::new(),
         };
         let peers = Self { shared: Arc::new(shared), topic: 0 };
         host.spawn(peers.clone().accept_from(listener)).detach();
-        host.spawn(peers.clone().watch_health()).detach();
+        host.spawn(peers.clone().keep_ticking()).detach();
         Ok(peers)
     }
 
@@ -124,7 +124,10 @@ impl Peers {
 
     /// Says where a node listens. A node that calls us says so itself.
     pub fn set_address(&self, node: NodeId, address: String) {
-        self.shared.addresses.write().insert(node, address);
+        let old = self.shared.addresses.write().insert(node, address.clone());
+        if let Some(link) = self.existing_link(node).filter(|_| old != Some(address)) {
+            link.redial.forget_refusals();
+        }
     }
 
     pub fn address(&self, node: NodeId) -> Option<String> {
@@ -198,6 +201,9 @@ impl Peers {
         }
         async move {
             let reply = answered.await.map_err(|_| CallError::Unreachable(to))??;
+            if !R::IS_ROUTINE {
+                call.peers.link(to).traffic.note_reply_heard();
+            }
             drop(call);
             wire::decode_message(&reply).map_err(|error| {
                 tracing::warn!("{to} sent a bad reply: {error}");
@@ -254,22 +260,20 @@ impl Peers {
         let link = self.link(to);
         if M::IS_ROUTINE {
             self.note_routine_use(&link)
-        } else {
+        } else if !matches!(head, Envelope::Reply(_)) || link.traffic.note_reply_sent() {
             self.note_use(&link)
         }
         link.post(by, head, body)
     }
 
-    pub(crate) fn note_use(&self, link: &Arc<Link>) {
-        if link.mark_use() {
-            self.hasten(link);
-        }
-    }
-
     /// Must follow whatever makes a link need every tick.
     pub(crate) fn hasten(&self, link: &Arc<Link>) {
         self.rouse(link);
-        self.shared.link_used.notify_one();
+        self.reconsider_ticks();
+    }
+
+    pub(crate) fn reconsider_ticks(&self) {
+        self.shared.ticks_changed.notify_one();
     }
 
     /// Must follow whatever ends a link's dormancy, with its vitals unlocked.
@@ -303,8 +307,8 @@ impl Peers {
         self.shared.active_links.lock().values().cloned().collect()
     }
 
-    pub(crate) async fn until_used(&self) {
-        self.shared.link_used.notified().await;
+    pub(crate) async fn until_ticks_change(&self) {
+        self.shared.ticks_changed.notified().await;
     }
 
     pub(crate) fn announce_health_change(&self) {

@@ -106,6 +106,7 @@ impl Native {
     }
 
     pub async fn monitor(&self) {
+        let _following = self.peers().follow(self.membership.sequencer, self.membership.nodes());
         let (mut health, mut symptoms) = (self.peers().health_changes(), self.symptoms.subscribe());
         loop {
             health.mark_unchanged();

@@ -50,6 +50,9 @@ impl Member {
                 if now.is_leader { now.members.keys().copied().collect() } else { BTreeSet::new() };
             followers.difference(&led).for_each(|&id| self.nudge(id, None));
             followers = led;
+            let nodes = BTreeSet::from_iter(now.members.keys().map(|id| id.node));
+            let leader = Some(now.vote.leader_id.node_id.node).filter(|it| nodes.contains(it));
+            let _following = leader.map(|leader| self.peers().follow(leader, nodes));
             tokio::select! {
                 biased;
                 () = self.host().until_disk_stops() => self.sit_out_hang(now.is_leader).await,

@@ -27,6 +27,7 @@
 //! salts      when segments begin to have salts, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
+//! failovers  tests of how long a busy shard stands still when its leader is struck
 //! moves      tests of a shard that moves while a replica fetches a snapshot
 //! fan_out    tests of listings, settings and drops over all shards, with a small database of their own
 //! ending     what must hold once the faults stop
@@ -37,6 +38,8 @@ mod calling;
 mod direct;
 mod disasters;
 mod ending;
+#[cfg(test)]
+mod failovers;
 #[cfg(test)]
 mod fan_out;
 mod growth;

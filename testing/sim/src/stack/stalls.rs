@@ -113,7 +113,7 @@ impl StackSystem {
     }
 
     /// Returns the home shard's nodes. The first is its sequencer, and leads the MetaStore too.
-    async fn gather_leads(&self, cluster: &Cluster) -> Vec<NodeId> {
+    pub(super) async fn gather_leads(&self, cluster: &Cluster) -> Vec<NodeId> {
         let node = self.stage.nodes.started(NodeId(1)).await.node.clone();
         let mut group =
             node.chain(self.home()).await.expect("all is well").live().config.servers.clone();

@@ -92,18 +92,23 @@ impl Host {
     }
 
     pub fn disk_pace(&self) -> DiskPace {
-        let (now, writes) = (self.now(), self.disk_health.writes.borrow());
-        match writes.unfinished.first().map_or(Duration::ZERO, |&began| now - began) {
+        let (wait, slow_until) = (self.write_wait(), self.disk_health.writes.borrow().slow_until);
+        match wait {
             wait if wait >= HUNG_AFTER => DiskPace::Hung,
-            wait if wait >= SLOW_AFTER || now < writes.slow_until => DiskPace::Slow,
+            wait if wait >= SLOW_AFTER || self.now() < slow_until => DiskPace::Slow,
             _ => DiskPace::Prompt,
         }
     }
 
     /// Whether a write is overdue right now, so that the disk may soon be found to hang.
     pub fn is_write_overdue(&self) -> bool {
+        self.write_wait() >= SLOW_AFTER
+    }
+
+    /// How long the oldest unfinished write has taken so far.
+    pub fn write_wait(&self) -> Duration {
         let oldest = self.disk_health.writes.borrow().unfinished.first().copied();
-        oldest.is_some_and(|began| self.now() - began >= SLOW_AFTER)
+        oldest.map_or(Duration::ZERO, |began| self.now() - began)
     }
 
     /// Whether the disk hangs or refuses writes, so that no quorum should count on this node.
@@ -123,9 +128,9 @@ impl Host {
         let _alone = self.disk_health.idle_probing.lock().await;
         let writes = &self.disk_health.writes;
         loop {
-            let due = writes.borrow().last_began + IDLE_PROBE_PERIOD;
+            let due = writes.borrow().last_began + IDLE_PROBE_PERIOD / 2;
             if self.now() < due && !writes.borrow().has_probe_failed {
-                self.sleep_until(due).await;
+                self.tick(IDLE_PROBE_PERIOD / 2).await;
                 continue;
             }
             self.while_disk_hangs().await;
@@ -134,16 +139,21 @@ impl Host {
                 let has_failed = probe(&*disk, IDLE_PROBE_PATH, 1).is_err();
                 writes.send_modify(|writes| writes.has_probe_failed = has_failed);
             });
-            tokio::join!(biased; probing, self.sleep(IDLE_PROBE_PERIOD));
+            tokio::join!(biased; probing, self.tick(IDLE_PROBE_PERIOD));
         }
     }
 
     pub async fn until_disk_hangs(&self) {
+        self.until_write_takes(HUNG_AFTER).await;
+    }
+
+    pub async fn until_write_takes(&self, time: Duration) {
         let mut writes = self.disk_health.writes.subscribe();
-        while self.disk_pace() != DiskPace::Hung {
+        while self.write_wait() < time {
             let oldest = writes.borrow_and_update().unfinished.first().copied();
             match oldest {
-                Some(began) => self.sleep_until(began + HUNG_AFTER).await,
+                // A timer that outlived its write would wake an idle node for nothing.
+                Some(began) => _ = self.timeout_at(began + time, writes.changed()).await,
                 None => _ = writes.changed().await,
             }
         }

@@ -174,7 +174,6 @@ impl Peers {
     fn look_again_at_the_lost(&self) {
         let is_lost = |link: &&Arc<Link>| self.health_if_watched(link.node).is_down();
         for link in self.active_links().iter().filter(is_lost) {
-            link.redial.forget_refusals();
             self.note_use(link);
             link.ping();
         }

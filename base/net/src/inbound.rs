@@ -102,7 +102,6 @@ impl Peers {
                     .spawn(self.clone().read(stream, from.node, origin, strand));
                 let _replaced = link.readers.lock()[strand.index()].replace(reader);
                 // It may have just come back, and somebody may be waiting for that.
-                link.redial.forget_refusals();
                 link.ping();
             }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {

@@ -17,7 +17,6 @@ mod message;
 mod pace;
 mod peers;
 mod pings;
-mod redial;
 mod strand;
 mod strangers;
 

@@ -21,7 +21,6 @@ use crate::dial::Dialled;
 use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
 use crate::pings::Traffic;
-use crate::redial::Redial;
 use crate::strand::{STRANDS, Strand};
 use crate::strangers::Origin;
 use crate::{Peers, dial};
@@ -46,7 +45,6 @@ pub(crate) struct Link {
     pub traffic: Traffic,
     /// Whether a tick has been asked for since the last, because of something that was sent.
     pub is_hastened: AtomicBool,
-    pub redial: Redial,
     outboxes: [Outbox; STRANDS],
     /// What reads the node's connections to us. A new one replaces one that may be half dead.
     pub readers: Mutex<[Option<Task>; STRANDS]>,
@@ -71,7 +69,6 @@ impl Link {
             vitals: Mutex::default(),
             traffic: Traffic::default(),
             is_hastened: AtomicBool::new(false),
-            redial: Redial::default(),
             outboxes: Default::default(),
             readers: Mutex::default(),
             callee: Mutex::default(),
@@ -124,12 +121,6 @@ impl Link {
         let (host, mut last_complaint, mut resets) = (peers.host(), String::new(), 0);
         loop {
             outbox.until_filled().await;
-            if !self.redial.is_due(host.now()) {
-                self.drop_queue(&peers, strand);
-                peers.found_gone(&self);
-                host.sleep(REDIAL_PAUSE).await;
-                continue;
-            }
             // Boxed, since most strands of most links wait above for ever.
             let error = match Box::pin(self.connect_and_pour(&peers, strand, &mut resets)).await {
                 Ok(()) => continue,
@@ -143,7 +134,6 @@ impl Link {
             };
             self.drop_queue(&peers, strand);
             if dial::found_nobody(&error) {
-                self.redial.note_refusal(host.now());
                 peers.found_gone(&self);
             }
             if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
@@ -167,7 +157,6 @@ impl Link {
             dialled = dial::dial(peers, self.node, strand) => dialled?,
             () = self.outwait_dial(peers, strand) => return Ok(()),
         };
-        self.redial.forget_refusals();
         let pouring = async {
             tokio::select! {
                 biased;

@@ -124,10 +124,7 @@ impl Peers {
 
     /// Says where a node listens. A node that calls us says so itself.
     pub fn set_address(&self, node: NodeId, address: String) {
-        let old = self.shared.addresses.write().insert(node, address.clone());
-        if let Some(link) = self.existing_link(node).filter(|_| old != Some(address)) {
-            link.redial.forget_refusals();
-        }
+        self.shared.addresses.write().insert(node, address);
     }
 
     pub fn address(&self, node: NodeId) -> Option<String> {

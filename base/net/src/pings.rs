@@ -33,6 +33,9 @@ const IDLE_TICKS_WATCHED: u32 = 15;
 /// With this many left, whoever waits for news is woken, and renews the watch by asking again.
 const IDLE_TICKS_OF_NOTICE: u32 = 2;
 const IDLE_TICKS_AFTER_ROUTINE: u32 = 3;
+/// A peer that is gone is looked for ever more seldom, down to this. One that comes back calls those
+/// that it works with, and so does not wait to be found.
+const IDLE_TICKS_TO_REDIAL_MAX: u32 = 8;
 /// One reply in so many counts as a message, so that a caller who never rests is soon missed.
 const REPLIES_FOR_A_MESSAGE: u32 = 16;
 
@@ -73,6 +76,9 @@ pub(crate) struct Pings {
     unanswered: Option<(Instant, u32)>,
     /// Whether a ping is due, and waits for the peer to go quiet.
     is_put_off: bool,
+    /// How many more ticks it is pinged in while it is down, since it was last sent something.
+    ticks_sought: u32,
+    idle_ticks_gone: u32,
     /// When the peer last pinged this node.
     heard_at: Option<Instant>,
     /// The longest that a pong has lately taken. It fades.
@@ -117,7 +123,60 @@ impl Vitals {
     }
 
     fn needs_every_tick(&self) -> bool {
-        self.pings.is_put_off || (self.pings.unanswered.is_some() && !self.health.is_down())
+        match self.health.is_down() {
+            true => self.pings.ticks_sought > 0,
+            false => self.pings.is_put_off || self.pings.unanswered.is_some(),
+        }
+    }
+
+    fn tick(&mut self, link: &Link, now: Instant, pings_idle: bool) {
+        let is_idle_due = pings_idle && self.is_idle_ping_due(now);
+        let (pings, traffic) = (&mut self.pings, &link.traffic);
+        link.is_hastened.store(false, Relaxed);
+        let is_used = traffic.unconfirmed.swap(0, Relaxed) > 0 || pings.is_put_off;
+        let was_heard = traffic.was_heard.swap(false, Relaxed) && self.health.is_up();
+        if let Some((_, ticks)) = &mut pings.unanswered {
+            *ticks = ticks.saturating_add(1);
+        }
+        let is_due = match pings.unanswered {
+            // A dial that gets no answer takes the pings with it when it runs out.
+            _ if self.health == Health::Silent => {
+                let sought = if is_used { 2 * TICKS_TO_SILENT } else { pings.ticks_sought };
+                pings.ticks_sought = sought.saturating_sub(1);
+                sought > 0
+            }
+            _ if self.health == Health::Gone => take(&mut pings.ticks_sought) > 0 || is_used,
+            Some((_, ticks)) => ticks.is_multiple_of(TICKS_TO_REPEAT),
+            None => {
+                pings.is_put_off = is_used;
+                is_used && (pings_idle || !was_heard)
+            }
+        };
+        if is_due || is_idle_due {
+            if pings.ticks_unanswered() >= TICKS_TO_SILENT {
+                link.reset();
+                if !self.health.is_down() {
+                    self.health = Health::Silent;
+                }
+            }
+            pings.send(link, now);
+        }
+    }
+
+    fn is_idle_ping_due(&mut self, now: Instant) -> bool {
+        let pings = &mut self.pings;
+        let gone =
+            if self.health == Health::Gone { pings.idle_ticks_gone.wrapping_add(1) } else { 0 };
+        pings.idle_ticks_gone = gone;
+        let is_needless = match self.health {
+            // Of two nodes that watch each other, the one whose idle ticks come later need not ping.
+            Health::Up => pings.heard_at.is_some_and(|then| now - then < IDLE_TICK * 9 / 20),
+            Health::Gone => {
+                !gone.is_power_of_two() && !gone.is_multiple_of(IDLE_TICKS_TO_REDIAL_MAX)
+            }
+            Health::Silent | Health::Unknown => false,
+        };
+        pings.needs_idle_ticks() && !is_needless
     }
 
     /// For each idle tick. A peer that does not answer is no sign that all is calm, so it has none.
@@ -272,34 +331,5 @@ impl Peers {
             self.announce_health_change();
         }
         self.set_dormant_links_aside();
-    }
-}
-
-impl Vitals {
-    fn tick(&mut self, link: &Link, now: Instant, pings_idle: bool) {
-        let (pings, traffic) = (&mut self.pings, &link.traffic);
-        link.is_hastened.store(false, Relaxed);
-        let mut is_due = traffic.unconfirmed.swap(0, Relaxed) > 0 || pings.is_put_off;
-        let was_heard = traffic.was_heard.swap(false, Relaxed) && self.health.is_up();
-        if let Some((_, ticks)) = &mut pings.unanswered {
-            *ticks = ticks.saturating_add(1);
-            if !self.health.is_down() {
-                is_due |= ticks.is_multiple_of(TICKS_TO_REPEAT);
-                if *ticks >= TICKS_TO_SILENT {
-                    self.health = Health::Silent;
-                }
-            }
-        }
-        // Of two nodes that watch each other, the one whose idle ticks come later need not ping.
-        let has_pinged = pings.heard_at.is_some_and(|then| now - then < IDLE_TICK * 2 / 5);
-        let is_idle_due = pings.needs_idle_ticks() && !(has_pinged && self.health.is_up());
-        if is_due && was_heard && !pings_idle && pings.unanswered.is_none() {
-            pings.is_put_off = true;
-        } else if is_due || (pings_idle && is_idle_due) {
-            if pings.ticks_unanswered() >= TICKS_TO_SILENT {
-                link.reset();
-            }
-            pings.send(link, now);
-        }
     }
 }

@@ -91,7 +91,7 @@ impl Node {
     pub(crate) async fn share_logical_time(&self) {
         let (host, mut was_ahead) = (self.host(), false);
         loop {
-            host.sleep(CHECK_INTERVAL).await;
+            host.tick(CHECK_INTERVAL).await;
             self.compare_wall_clocks().await;
             let now = host.logical_time();
             let lead = now - host.wall_time();

@@ -160,7 +160,7 @@ impl<D: Configurable> Served<D> {
     /// Whatever fails here is tried again in the next round.
     async fn keep_settling(self) {
         loop {
-            self.host().sleep(SETTLE_INTERVAL).await;
+            self.host().tick(SETTLE_INTERVAL).await;
             for (name, dataset) in self.shared.directory.list() {
                 let Notes { configuration, is_unsettled } = &dataset.notes;
                 if *is_unsettled && self.led_replica(dataset.shard_of(0)).is_some() {

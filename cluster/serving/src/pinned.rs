@@ -190,15 +190,25 @@ impl<D: Database> Shared<D> {
 
     async fn keep_checking_isolation(&self, cut_off: watch::Sender<()>) {
         let host = self.replica.host();
-        loop {
-            host.sleep(ISOLATION_CHECK_INTERVAL).await;
-            // One receiver is only for making others.
-            if cut_off.receiver_count() > 1
-                && host.timeout(STALE_FOR_MAX, self.retries.join()).await.is_err()
-            {
-                host.mark("serving.cut_off");
-                cut_off.send_replace(());
+        let until_stale = || async {
+            loop {
+                host.tick(ISOLATION_CHECK_INTERVAL).await;
+                // One receiver is only for making others.
+                if cut_off.receiver_count() > 1
+                    && host.timeout(STALE_FOR_MAX, self.retries.join()).await.is_err()
+                {
+                    return;
+                }
             }
+        };
+        loop {
+            tokio::select! {
+                biased;
+                () = self.replica.replica().until_cut_off() => {}
+                () = until_stale() => {}
+            }
+            host.mark("serving.cut_off");
+            cut_off.send_replace(());
         }
     }
 }

@@ -167,7 +167,7 @@ impl Observe {
         loop {
             let applied = self.context.view().map(|view| view.position());
             self.show_progress(applied.unwrap_or(Position(self.applied.get() as u64)));
-            self.context.host().sleep(LAG_PAUSE).await;
+            self.context.host().tick(LAG_PAUSE).await;
         }
     }
 }

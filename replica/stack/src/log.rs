@@ -58,6 +58,12 @@ pub trait Log: Send + Sync {
     /// Says why an append would be refused just now, if it would.
     fn check(&self) -> Result<(), Failure>;
 
+    /// Waits until most of the log's servers have been silent for a moment. More likely than not they
+    /// are well, and this node's clients would be served there.
+    async fn until_cut_off(&self) {
+        std::future::pending().await
+    }
+
     async fn trim(&self, before: Position) -> Result<(), Failure>;
 
     /// The first position still kept, as far as this node knows.

@@ -54,7 +54,8 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize)
     let mut keeper = Keeper { needed: Needed::default(), usual_delay, store_bytes, large: None };
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
-        let is_charged = host.timeout(pause, budget.until_large_charge()).await.is_ok();
+        let is_charged =
+            host.timeout_at(host.next_tick(pause), budget.until_large_charge()).await.is_ok();
         if !is_charged && keeper.large.is_none() && !keeper.is_large() {
             continue;
         }

@@ -110,7 +110,7 @@ async fn keep_reporting_room(node: &Node, open: Gauge, quota: usize, memory: Con
         let room = quota.min(open + files_left.min(memory.connections_left()));
         node.frontend_health().zookeeper_connections_max = room as u64;
         node.frontend_health().zookeeper_connections = open as u64;
-        node.host().sleep(REPORT_EVERY).await;
+        node.host().tick(REPORT_EVERY).await;
     }
 }
 

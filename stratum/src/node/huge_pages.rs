@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use rustix::thread::disable_transparent_huge_pages;
+use stratum_host::Host;
 
 const SMALL_BYTES_MAX: usize = 48 << 20;
 const CHECK_PAUSE: Duration = Duration::from_secs(1);
@@ -14,9 +15,9 @@ pub fn forgo() {
     let _ = disable_transparent_huge_pages(true);
 }
 
-pub(super) async fn take_up_once_grown() {
+pub(super) async fn take_up_once_grown(host: Host) {
     while private_bytes().is_some_and(|bytes| bytes <= SMALL_BYTES_MAX) {
-        tokio::time::sleep(CHECK_PAUSE).await;
+        host.tick(CHECK_PAUSE).await;
     }
     let _ = disable_transparent_huge_pages(false);
 }

@@ -79,7 +79,7 @@ async fn keep_recording(host: Host, credentials: Credentials, record: PathBuf) {
                 }
             }
         }
-        host.sleep(RELOAD_EVERY).await;
+        host.tick(RELOAD_EVERY).await;
     }
 }
 
@@ -101,7 +101,7 @@ async fn keep_reloading(
     let expires = host.metrics().gauge("certificate_expiry_seconds", "When it expires, since 1970");
     loop {
         expires.set(credentials.own().expires);
-        host.sleep(RELOAD_EVERY).await;
+        host.tick(RELOAD_EVERY).await;
         let same = credentials.clone();
         let reloaded = host.unblock(move || same.reload()).await.map_err(|it| it.to_string());
         match &reloaded {

@@ -18,6 +18,8 @@ Reply = TypeVar("Reply", bound=Message)
 _PAUSE_MIN = 0.004
 _OVERLOADED_PAUSE_MIN = 0.064
 _PAUSE_MAX = 0.5
+# What a call that is cheap to repeat gives its first attempt. Other calls then avoid a silent node.
+_HASTY_SECONDS = 0.25
 # So many failed nodes are passed by. After that, the first is worth another try.
 _TRIED_MAX = 4
 
@@ -36,12 +38,20 @@ class SessionExpired(Exception):
 
 
 class Retry:
-    def __init__(self, timeout: float, *, changes: bool = False, patience: float = 1.0) -> None:
+    def __init__(
+        self,
+        timeout: float,
+        *,
+        changes: bool = False,
+        patience: float = 1.0,
+        is_hasty: bool = False,
+    ) -> None:
         self.deadline = time.monotonic() + timeout
         self.tried: deque[str] = deque(maxlen=_TRIED_MAX)
         self.is_in_doubt = False
         self._changes = changes
         self._patience = patience
+        self._is_hasty = is_hasty
         self._failures = 0
         self._timeouts = 0
 
@@ -50,6 +60,8 @@ class Retry:
 
     def attempt_timeout(self) -> float:
         """Each gets longer than the last, so that a call that is merely slow does get done."""
+        if self._is_hasty and self._failures == 0:
+            return min(self.left(), _HASTY_SECONDS)
         return min(self.left(), self._patience * (self._timeouts + 1))
 
     def call(

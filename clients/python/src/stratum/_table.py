@@ -187,7 +187,8 @@ class Table:
         self, method: str, request: Message, reply: type[Reply], partition: bytes = b""
     ) -> Reply:
         readers = partial(self._routes.readers, partition) if partition else tuple
-        return Retry(self._timeout).call(self._nodes, method, request, reply, readers)
+        retry = Retry(self._timeout, is_hasty=method == "Get")
+        return retry.call(self._nodes, method, request, reply, readers)
 
     def _change(self, method: str, request: Message, reply: type[Message]) -> None:
         retry = Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)

@@ -6,22 +6,20 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
-use stratum_log::{Change, MetaStore, VirtualLog};
 use stratum_net::{Handler, Message, Request};
 use stratum_stack::Replica;
-use stratum_types::NodeId;
 
 use crate::Node;
 
 /// For each step that waits on other nodes, which may be stopping too, or gone.
 const STEP_TIME_MAX: Duration = Duration::from_secs(1);
-const ANSWER_WAIT: Duration = Duration::from_millis(300);
 const LEASE_CHECK: Duration = Duration::from_millis(5);
 /// For frontends to see that their replica is leaving, and to send their clients away.
 const NOTICE: Duration = Duration::from_millis(150);
 /// For the last answers to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(100);
 
+/// Only a142a9c6 asks this, when it stops for its upgrade.
 #[derive(Serialize, Deserialize)]
 struct AreYouStaying;
 
@@ -41,9 +39,8 @@ impl Node {
         let hosted = Vec::from_iter(self.hosted().borrow().values().cloned());
         let replicas = Vec::from_iter(hosted.iter().filter_map(|it| it.replica.clone().ok()?));
 
-        let logs = join_all(hosted.iter().map(|hosted| self.hand_over_log(&hosted.log)));
-        self.step("hand over its sequencers", logs).await;
-        self.step("hand over the MetaStore", self.hand_over_meta_store()).await;
+        self.step("hand over its sequencers", self.give_up_sequencers()).await;
+        self.step("hand over the MetaStore", self.give_up_meta_store()).await;
         let leases = join_all(replicas.iter().map(|replica| self.until_lease_is_gone(replica)));
         self.step("give up its leases", leases).await;
 
@@ -67,47 +64,6 @@ impl Node {
     async fn step(&self, what: &str, work: impl Future) {
         if self.host().timeout(STEP_TIME_MAX, work).await.is_err() {
             tracing::warn!("{} could not {what} in time, and stops all the same", self.id());
-        }
-    }
-
-    /// Those of `nodes` that will stay, if they are a majority. With fewer, nothing would go on.
-    async fn successors(&self, nodes: &[NodeId]) -> Option<Vec<NodeId>> {
-        let up = nodes.iter().filter(|&&node| !self.peers().health(node).is_down());
-        let ask = |&node: &NodeId| async move {
-            (self.peers().call(node, &AreYouStaying, ANSWER_WAIT).await == Ok(true)).then_some(node)
-        };
-        let staying = Vec::from_iter(join_all(up.map(ask)).await.into_iter().flatten());
-        (staying.len() > nodes.len() / 2).then_some(staying)
-    }
-
-    /// The loglet picks the next sequencer, and avoids nodes that are leaving.
-    async fn hand_over_log(&self, log: &VirtualLog) {
-        let live = log.chain().live().config.clone();
-        if live.sequencer == Some(self.id())
-            && self.successors(&live.servers).await.is_some()
-            && let Err(why) =
-                log.reconfigure(Change::because(format!("{} is stopping", self.id()))).await
-        {
-            tracing::warn!("could not hand over {}: {why}", log.id());
-        }
-    }
-
-    async fn hand_over_meta_store(&self) {
-        if self.meta().leader() != Some(self.id()) {
-            return;
-        }
-        let successors = self.successors(&self.meta().status().members).await.unwrap_or_default();
-        let sequenced_by = |&node: &NodeId| {
-            let hosted = self.hosted().borrow();
-            hosted
-                .values()
-                .filter(|it| it.log.chain().live().config.sequencer == Some(node))
-                .count()
-        };
-        if let Some(successor) = successors.into_iter().min_by_key(sequenced_by)
-            && let Err(why) = self.meta().hand_over_leadership(successor).await
-        {
-            tracing::warn!("could not hand over the MetaStore: {why}");
         }
     }
 

@@ -101,7 +101,7 @@ impl Node {
         let mut changes = self.map_changes();
         loop {
             while !leads() {
-                self.host().sleep(TICK).await;
+                self.host().tick(TICK).await;
             }
             // This node may only think that it leads, and its map may be old.
             if self.refresh_map().await.is_err() {

@@ -72,7 +72,7 @@ impl Node {
     pub(crate) async fn measure_loads(&self) {
         let mut meters = BTreeMap::<LogId, Meter>::new();
         loop {
-            self.host().sleep(TICK).await;
+            self.host().tick(TICK).await;
             let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
             meters.retain(|shard, _| shards.contains(shard));
             for replica in shards.into_iter().filter_map(|shard| self.replica(shard)) {

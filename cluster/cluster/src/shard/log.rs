@@ -1,9 +1,11 @@
 //! The virtual log, as a stack sees it.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_log::{AppendError, Chain, Unavailable, VirtualLog};
-use stratum_net::Peers;
+use stratum_net::{Health, Peers};
 use stratum_stack::{
     DiskQuota, Failure, FailureKind, Log, Members, QuotaGroups, Skip, Trimmed, Urgency,
 };
@@ -13,6 +15,10 @@ use tokio::sync::watch;
 use crate::Node;
 use crate::placement::{COPIES, majority};
 use crate::recovery::GAP;
+
+/// Clients that are sent away all connect again at once, so a cut must have lasted this much longer
+/// than it takes to notice.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(250);
 
 pub(super) struct ShardLog {
     pub node: Node,
@@ -85,6 +91,17 @@ impl Log for ShardLog {
         self.log.outage().map_or(Ok(()), |why| Err(unavailable(why)))
     }
 
+    async fn until_cut_off(&self) {
+        let until = async |wanted: bool| {
+            let mut changes = self.peers.health_changes();
+            while self.is_majority_silent() != wanted && changes.changed().await.is_ok() {}
+        };
+        until(true).await;
+        while self.peers.host().timeout(CUT_OFF_AFTER, until(false)).await.is_ok() {
+            until(true).await;
+        }
+    }
+
     async fn trim(&self, before: Position) -> Result<(), Failure> {
         self.log.trim(before).await.map_err(unavailable)
     }
@@ -116,6 +133,17 @@ impl Log for ShardLog {
         let serving = in_line.clone().find(|&it| !self.node.has_stepped_down(self.log.id(), it));
         let leader = serving.or_else(|| in_line.next()).unwrap_or(NodeId(0));
         Members { leader, quorum: quorum(live.servers.len(), replicas.len()), replicas }
+    }
+}
+
+impl ShardLog {
+    /// Servers that are gone are gone for every node, so they are no sign of a cut.
+    fn is_majority_silent(&self) -> bool {
+        let chain = self.log.chain();
+        let servers = &chain.live().config.servers;
+        let silent =
+            servers.iter().filter(|&&it| self.peers.health_if_watched(it) == Health::Silent);
+        silent.count() > servers.len() / 2
     }
 }
 

@@ -106,7 +106,7 @@ impl Node {
         let raised = alarm.clone();
         let _hearing = self.peers().about(shard).on(move |_, Alarm| raised.store(true, Relaxed));
         while let Some(before) = self.hosted_shard(shard).map(|hosted| hosted.progress()) {
-            self.host().sleep(LOOK_PERIOD).await;
+            self.host().tick(LOOK_PERIOD).await;
             let Some(hosted) = self.hosted_shard(shard) else { return };
             let is_alarmed = alarm.swap(false, Relaxed);
             let must_write = is_alarmed || hosted.has_uncommitted() || hosted.has_unapplied();

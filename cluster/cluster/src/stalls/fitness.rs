@@ -1,4 +1,4 @@
-//! What a stalled node asks its peers. Nothing is sent while all is well.
+//! What a stalled or stopping node asks its peers. Nothing is sent while all is well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,10 +9,10 @@ use stratum_host::DiskPace;
 use stratum_net::{Handler, Message, Request};
 use stratum_types::{LogId, NodeId};
 
-use super::TICKS_TO_DOUBT;
+use super::{DISK_WAIT, TICKS_TO_DOUBT};
 use crate::Node;
 
-const ANSWER_WAIT: Duration = Duration::from_millis(500);
+const ANSWER_WAIT: Duration = Duration::from_millis(300);
 /// A replica that has stepped down says so at each tick, and is passed over for this long after.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
 
@@ -77,7 +77,9 @@ impl Node {
         let makes_progress = |shard| {
             let plays =
                 self.replica(shard).is_some_and(|it| it.condition().borrow().view().is_ok());
-            plays && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
+            plays
+                && self.host().write_wait() < DISK_WAIT
+                && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
         };
         let has_lost = !self.loglets().losses().borrow().is_empty();
         if !is_prompt || self.storage().has_failed() || has_lost || self.is_leaving() {

@@ -1,5 +1,6 @@
-//! Gives away the sequencers and the MetaStore that a stalled node leads. Each goes only to a node
-//! that is strictly better placed, so a lead cannot be passed back and forth.
+//! The one policy by which a node gives away the sequencers and the MetaStore that it leads, whether
+//! it is stalled or stopping. Each goes only to a node that is strictly [fitter](Fitness), so a lead
+//! cannot be passed back and forth.
 
 use std::time::Duration;
 
@@ -18,26 +19,40 @@ impl Node {
     pub(super) async fn hand_over_when(&self, stalled: &Notify) {
         loop {
             stalled.notified().await;
-            let logs = Vec::from_iter(self.hosted().borrow().values().map(|it| it.log.clone()));
-            join_all(logs.iter().map(|log| self.give_up_sequencer(log))).await;
+            self.give_up_sequencers().await;
             self.give_up_meta_store().await;
             self.host().sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn give_up_sequencer(&self, log: &VirtualLog) -> Option<()> {
-        let (shard, me, live) = (log.id(), self.id(), log.chain().live().config.clone());
-        let (least, why) = match () {
-            () if live.sequencer != Some(me) => return None,
+    /// Why this node should not lead `shard`, if it should not, and how fit a successor must be.
+    fn cause_to_hand_over(&self, shard: LogId) -> Option<(Fitness, String)> {
+        let me = self.id();
+        Some(match () {
+            () if self.is_leaving() => (Fitness::LogOnly, format!("{me} is stopping")),
             () if self.is_disk_hung() => (Fitness::LogOnly, format!("the disk of {me} hangs")),
             () if self.has_stepped_down(shard, me) => {
                 (Fitness::FailedElsewhere, format!("the replica on {me} makes no progress"))
+            }
+            () if self.waits_for_disk(shard) => {
+                (Fitness::FailedElsewhere, format!("the replica on {me} waits for its disk"))
             }
             () if self.stalls().lock().has_failed => {
                 (Fitness::Fit, format!("a replica of another shard on {me} makes no progress"))
             }
             () => return None,
-        };
+        })
+    }
+
+    pub(crate) async fn give_up_sequencers(&self) {
+        let logs = Vec::from_iter(self.hosted().borrow().values().map(|it| it.log.clone()));
+        join_all(logs.iter().map(|log| self.give_up_sequencer(log))).await;
+    }
+
+    async fn give_up_sequencer(&self, log: &VirtualLog) -> Option<()> {
+        let (shard, live) = (log.id(), log.chain().live().config.clone());
+        live.sequencer.filter(|&node| node == self.id())?;
+        let (least, why) = self.cause_to_hand_over(shard)?;
         let sequencer = Some(self.choose_successor(&live.servers, Some(shard), least).await?);
         match log.reconfigure(Change { sequencer, ..Change::because(why) }).await {
             Ok(()) => self.host().mark("stall.sequencer_handed_over"),
@@ -47,15 +62,22 @@ impl Node {
     }
 
     /// A leader whose disk hangs could not write its own defeat, so the other members replace it.
-    async fn give_up_meta_store(&self) -> Option<()> {
-        let leads = self.meta().leader() == Some(self.id());
-        (leads && self.stalls().lock().has_failed && !self.is_disk_hung()).then_some(())?;
-        let members = self.meta().status().members;
-        let successor = self.choose_successor(&members, None, Fitness::Fit).await?;
-        self.meta().hand_over_leadership(successor).await.ok()
+    pub(crate) async fn give_up_meta_store(&self) -> Option<()> {
+        let least = match () {
+            () if self.meta().leader() != Some(self.id()) || self.is_disk_hung() => return None,
+            () if self.is_leaving() => Fitness::LogOnly,
+            () if self.stalls().lock().has_failed => Fitness::Fit,
+            () => return None,
+        };
+        let successor = self.choose_successor(&self.meta().status().members, None, least).await?;
+        let handed_over = self.meta().hand_over_leadership(successor).await;
+        handed_over
+            .inspect_err(|why| tracing::warn!("cannot hand over the MetaStore yet: {why}"))
+            .ok()
     }
 
     /// One of the fittest of `group`, if it is fit enough and a majority has disks to finish with.
+    /// Among those it leads the least, so that one death does not cost a failover and an election.
     async fn choose_successor(
         &self,
         group: &[NodeId],
@@ -64,9 +86,18 @@ impl Node {
     ) -> Option<NodeId> {
         let mut answers = self.ask_fitness(group, shard).await;
         answers.retain(|_, fitness| *fitness > Fitness::Unfit);
-        let disks = answers.len() + usize::from(self.disk_failure().is_none());
-        let best =
-            answers.into_iter().max_by_key(|&(_, fitness)| (fitness, self.host().random()))?;
+        let disks =
+            answers.len() + usize::from(self.disk_failure().is_none() && !self.is_leaving());
+        let merit = |&(node, fitness): &(NodeId, Fitness)| {
+            (fitness, std::cmp::Reverse(self.known_leads_of(node)), self.host().random())
+        };
+        let best = answers.into_iter().max_by_key(merit)?;
         (best.1 >= least && disks >= majority(group.len())).then_some(best.0)
+    }
+
+    fn known_leads_of(&self, node: NodeId) -> usize {
+        let hosted = self.hosted().borrow();
+        let sequencers = hosted.values().map(|it| it.log.chain().live().config.sequencer);
+        sequencers.chain([self.meta().leader()]).filter(|&it| it == Some(node)).count()
     }
 }

@@ -27,6 +27,9 @@ const TICK: Duration = Duration::from_millis(500);
 const TICKS_TO_STALL: u32 = 6;
 /// Well below that, so that replicas which are equally stuck never look fit to each other.
 const TICKS_TO_DOUBT: u32 = 2;
+/// A replica waits for its disk if it lags this much while a write has taken twice as long. That is
+/// cause only to hand over its sequencer, which costs clients next to nothing if it was needless.
+const DISK_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Stalls {
@@ -77,13 +80,28 @@ impl Node {
         let stalled = Notify::new();
         let watching = async {
             loop {
-                self.host().sleep(TICK).await;
+                self.host().tick(TICK).await;
                 if self.look_for_stalls().await {
                     stalled.notify_one();
                 }
             }
         };
-        futures::join!(watching, self.hand_over_when(&stalled));
+        let watching_disk = async {
+            loop {
+                self.host().until_write_takes(2 * DISK_WAIT).await;
+                let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
+                if shards.into_iter().any(|shard| self.waits_for_disk(shard)) {
+                    stalled.notify_one();
+                }
+                self.host().sleep(DISK_WAIT / 2).await;
+            }
+        };
+        futures::join!(watching, watching_disk, self.hand_over_when(&stalled));
+    }
+
+    fn waits_for_disk(&self, shard: LogId) -> bool {
+        self.host().write_wait() >= 2 * DISK_WAIT
+            && self.replica(shard).is_some_and(|it| it.lag() >= DISK_WAIT)
     }
 
     /// Returns whether there may be something to hand over.

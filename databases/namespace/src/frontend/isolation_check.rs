@@ -23,6 +23,16 @@ impl Frontend {
     }
 
     pub(super) async fn keep_checking_isolation(&self) {
+        let dismissing_when_cut_off = async {
+            loop {
+                self.handle.replica().until_cut_off().await;
+                self.hub.dismiss(Hangup::CutOff, |_| true);
+            }
+        };
+        futures::join!(dismissing_when_cut_off, self.dismiss_the_unrenewed());
+    }
+
+    async fn dismiss_the_unrenewed(&self) {
         let patience_min = patience(self.settings.session_timeout_min);
         loop {
             let (confirmed, now) = (self.liveness.confirmed(), self.host().now());

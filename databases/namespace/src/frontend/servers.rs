@@ -28,7 +28,7 @@ pub async fn keep_listing_servers(
         } else if known.as_ref() != Some(&lines) {
             known = list(&served, &handle, &lines).await.ok().map(|()| lines);
         }
-        served.host().sleep(LOOK_EVERY).await;
+        served.host().tick(LOOK_EVERY).await;
     }
 }
 

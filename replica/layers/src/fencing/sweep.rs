@@ -49,7 +49,7 @@ pub(super) fn apply(txn: &mut LayerTxn, lock: &[u8], rest: Entry) -> Applied {
 pub(super) async fn keep_sweeping(context: Context<Fencing>) {
     let mut swept = Vec::new();
     loop {
-        context.host().sleep(CHECK).await;
+        context.host().tick(CHECK).await;
         let Ok(dropped) = context.view().map(|it| Vec::from_iter(it.ownership().dropped())) else {
             continue;
         };

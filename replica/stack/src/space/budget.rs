@@ -154,7 +154,11 @@ impl DiskBudget {
                     .send_if_modified(|was| std::mem::replace(was, is_short) != is_short);
             }
             let pause = if doubted_since.is_some() { SETTLE_TIME / 10 } else { IDLE_PAUSE };
-            let _ = self.0.host.timeout(pause, self.0.wanted.notified()).await;
+            let _ = self
+                .0
+                .host
+                .timeout_at(self.0.host.next_tick(pause), self.0.wanted.notified())
+                .await;
         }
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use stratum_access::Budget;
 use stratum_host::{Host, Instant};
 
-use super::huge_pages::private_bytes;
+use super::huge_pages::{self, private_bytes};
 use super::reserve::Reserve;
 
 /// How much free memory a node may have beyond its needs. It is less while clients hold much.
@@ -27,6 +27,9 @@ const CHECK_PAUSE: Duration = Duration::from_millis(10);
 /// one task could purge it. So for a while the allocator keeps freed pages only briefly.
 const EAGER_DELAY_MS: c_long = 10;
 const EAGER_FOR: Duration = Duration::from_secs(5);
+/// From this size on only whole huge pages are given back, since giving back a part splits one.
+const WHOLE_PAGES_BYTES: usize = 192 << 20;
+const HUGE_PAGE_KIB: c_long = 2048;
 /// A node is large from this size on.
 const LARGE_BYTES: usize = 512 << 20;
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
@@ -41,6 +44,7 @@ struct Keeper {
     store_bytes: usize,
     /// Only while the node is large. It has the time of the next purge.
     large: Option<(Reserve, Instant)>,
+    eager_until: Option<Instant>,
 }
 
 /// The most memory that the node has lately had just after a purge.
@@ -51,18 +55,24 @@ struct Needed {
 
 pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize) {
     let usual_delay = allocator::mi_option_get(allocator::PURGE_DELAY);
-    let mut keeper = Keeper { needed: Needed::default(), usual_delay, store_bytes, large: None };
+    let (needed, large, eager_until) = Default::default();
+    let mut keeper = Keeper { needed, usual_delay, store_bytes, large, eager_until };
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
-        let is_charged =
-            host.timeout_at(host.next_tick(pause), budget.until_large_charge()).await.is_ok();
-        if !is_charged && keeper.large.is_none() && !keeper.is_large() {
+        let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
+        let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
+        huge_pages::take_up_if_grown(bytes);
+        if keeper.eager_until.take_if(|until| *until <= host.now()).is_some() {
+            keeper.set_delay();
+        }
+        if !is_charged && keeper.large.is_none() && !keeper.is_large(bytes) {
             continue;
         }
         let (is_pressed, now) = (budget.bytes() > PRESSED_ABOVE_BYTES, host.now());
         let checking = host.unblock(move || {
-            keeper.follow_size(now);
-            let is_eager = is_charged && keeper.large.is_none() && keeper.limit_slack(is_pressed);
+            keeper.follow_size(bytes, now);
+            let may_purge = is_charged && keeper.large.is_none() && keeper.eager_until.is_none();
+            let is_eager = may_purge && keeper.limit_slack(is_pressed);
             (keeper, is_eager)
         });
         let is_eager;
@@ -71,9 +81,8 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize)
             host.metrics()
                 .counter("eager_purges", "Times that free memory began to be given back at once")
                 .inc();
-            allocator::mi_option_set(allocator::PURGE_DELAY, usual_delay.min(EAGER_DELAY_MS));
-            host.sleep(EAGER_FOR).await;
-            allocator::mi_option_set(allocator::PURGE_DELAY, usual_delay);
+            keeper.eager_until = Some(host.now() + EAGER_FOR);
+            keeper.set_delay();
         }
         host.sleep(CHECK_PAUSE).await;
     }
@@ -85,10 +94,18 @@ fn purge() {
 
 impl Keeper {
     /// It may grow by a quarter beyond where it may begin, so that one purge does not bring it back.
-    fn is_large(&self) -> bool {
+    fn is_large(&self, bytes: usize) -> bool {
         let margin = if self.large.is_some() { self.store_bytes / 4 } else { 0 };
-        let sizes = LARGE_BYTES..self.store_bytes.saturating_add(margin);
-        private_bytes().is_some_and(|bytes| sizes.contains(&bytes))
+        (LARGE_BYTES..self.store_bytes.saturating_add(margin)).contains(&bytes)
+    }
+
+    fn set_delay(&self) {
+        let delay = match (&self.large, self.eager_until) {
+            (Some(_), _) => LARGE_DELAY_MS,
+            (None, Some(_)) => self.usual_delay.min(EAGER_DELAY_MS),
+            (None, None) => self.usual_delay,
+        };
+        allocator::mi_option_set(allocator::PURGE_DELAY, delay);
     }
 
     /// Says whether so much was free that the allocator should be eager.
@@ -97,25 +114,23 @@ impl Keeper {
         self.needed.enforce(slack, private_bytes, purge) >= slack / 4
     }
 
-    fn follow_size(&mut self, now: Instant) {
+    fn follow_size(&mut self, bytes: usize, now: Instant) {
+        let least_kib = if bytes >= WHOLE_PAGES_BYTES { HUGE_PAGE_KIB } else { 0 };
+        allocator::mi_option_set(allocator::MINIMAL_PURGE_SIZE, least_kib);
         if let Some((reserve, due)) = &mut self.large
             && *due <= now
         {
             reserve.spare_from(purge);
             *due = now + LARGE_PURGE_PAUSE;
         }
-        let is_large = self.is_large();
+        let is_large = self.is_large(bytes);
         match (&mut self.large, is_large) {
             (Some((reserve, _)), true) => reserve.top_up(),
-            (Some(_), false) => {
-                allocator::mi_option_set(allocator::PURGE_DELAY, self.usual_delay);
-                // Else the allocator would keep to the time that it chose by the long delay.
+            (Some(_), false) | (None, true) => {
+                self.large = is_large.then(|| (Reserve::default(), now + LARGE_PURGE_PAUSE));
+                self.set_delay();
+                // Else the allocator would keep to the time that it chose by the former delay.
                 purge();
-                self.large = None;
-            }
-            (None, true) => {
-                allocator::mi_option_set(allocator::PURGE_DELAY, LARGE_DELAY_MS);
-                self.large = Some((Reserve::default(), now + LARGE_PURGE_PAUSE));
             }
             (None, false) => {}
         }
@@ -151,6 +166,7 @@ mod allocator {
     use mimalloc as _;
 
     pub const PURGE_DELAY: c_int = 15;
+    pub const MINIMAL_PURGE_SIZE: c_int = 44;
 
     // SAFETY: These are the signatures in `mimalloc.h`. An option is one word, which the allocator
     // reads anew each time, and a number that names no option is ignored.
@@ -182,5 +198,11 @@ mod tests {
     #[test]
     fn the_option_that_is_set_is_the_purge_delay() {
         assert_eq!(allocator::mi_option_get(allocator::PURGE_DELAY), 1000);
+    }
+
+    /// The same, by the default of the option after it: the largest object, in KiB.
+    #[test]
+    fn the_other_option_that_is_set_is_the_minimal_purge_size() {
+        assert_eq!(allocator::mi_option_get(allocator::MINIMAL_PURGE_SIZE + 1), 2 << 20);
     }
 }

@@ -1,13 +1,12 @@
 //! Huge pages speed up a node that holds much, and treble the memory of one that holds little. So a
 //! node starts without them, and takes them up once it has grown.
-
-use std::time::Duration;
+//!
+//! They also shorten a failover. The kernel unmaps a killed process before it closes its sockets, which
+//! takes over 100 ms for each gigabyte of small pages.
 
 use rustix::thread::disable_transparent_huge_pages;
-use stratum_host::Host;
 
 const SMALL_BYTES_MAX: usize = 48 << 20;
-const CHECK_PAUSE: Duration = Duration::from_secs(1);
 
 /// Holds for the processes that this one starts, too. That spares them the two huge pages which the
 /// allocator takes before any of our code runs.
@@ -15,11 +14,11 @@ pub fn forgo() {
     let _ = disable_transparent_huge_pages(true);
 }
 
-pub(super) async fn take_up_once_grown(host: Host) {
-    while private_bytes().is_some_and(|bytes| bytes <= SMALL_BYTES_MAX) {
-        host.tick(CHECK_PAUSE).await;
+/// Takes the node's [size](private_bytes).
+pub(super) fn take_up_if_grown(bytes: usize) {
+    if bytes > SMALL_BYTES_MAX {
+        let _ = disable_transparent_huge_pages(false);
     }
-    let _ = disable_transparent_huge_pages(false);
 }
 
 pub(super) fn private_bytes() -> Option<usize> {

@@ -170,7 +170,6 @@ async fn run_node(
     let connections_bytes = config.tuning.connections_memory_mib.saturating_mul(1 << 20);
     node.gate().set_connection_memory(ConnectionMemory::new(connections_bytes));
     let (budget, store_bytes) = (node.gate().budget(), config.tuning.store_memory_mib << 20);
-    let _growing = host.spawn(huge_pages::take_up_once_grown(host.clone()));
     let _purging = host.spawn(free_memory::keep_purging(host.clone(), budget, store_bytes));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });

@@ -16,7 +16,6 @@ use crate::{Proposal, ReplyTo};
 
 /// No wait is longer, so that commands soon learn of an outage.
 const WAIT_MAX: Duration = Duration::from_millis(50);
-const SLACK_WAIT: Duration = Duration::from_millis(2);
 
 pub(super) enum Step {
     Send(Batch),
@@ -38,7 +37,7 @@ pub(super) struct Wait {
 
 impl Wait {
     fn on(limit: Limit, now: Instant) -> Self {
-        Self { limit, until: now + if limit == Limit::Slack { SLACK_WAIT } else { WAIT_MAX } }
+        Self { limit, until: now + WAIT_MAX }
     }
 }
 

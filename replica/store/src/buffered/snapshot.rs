@@ -63,6 +63,11 @@ impl Strata {
         self.version_since(0, key)
     }
 
+    /// It does not check the row.
+    pub fn is_in_table(&self, key: &[u8]) -> bool {
+        self.base.table.read(key, 0..=self.pin.moment.serial, |_, _| ()).is_some()
+    }
+
     /// It passes over cached rows.
     pub fn in_buffers(&self, key: &[u8]) -> Found {
         self.version_since(self.pin.moment.drained + 1, key)
@@ -125,6 +130,10 @@ impl Snapshot for Strata {
             Some(()) => Ok(true),
             None => Ok(self.get_at_once(key)?.lend(read)),
         }
+    }
+
+    fn is_cold(&self, key: &[u8]) -> bool {
+        !self.is_in_table(key) && !self.base.index.lacks(key) && self.base.below.is_cold(key)
     }
 
     fn prefetch(&self, keys: &[&[u8]]) {

@@ -100,9 +100,10 @@ impl Host {
         }
     }
 
-    /// Whether a write is overdue right now, so that the disk may soon be found to hang.
+    /// Whether a write is overdue right now, or the next will be, so that the disk may soon be found
+    /// to hang.
     pub fn is_write_overdue(&self) -> bool {
-        self.write_wait() >= SLOW_AFTER
+        self.write_wait() >= SLOW_AFTER || self.is_disk_crawling()
     }
 
     /// How long the oldest unfinished write has taken so far.

@@ -29,6 +29,10 @@ struct Arriving {
 }
 
 impl Gate {
+    pub fn is_contradicted(&self) -> bool {
+        self.contradicted_by.borrow().is_some()
+    }
+
     /// Says why this member must stop, if ever it meets a leader of another history.
     pub async fn until_contradicted(&self) -> String {
         let mut changes = self.contradicted_by.subscribe();
@@ -77,7 +81,7 @@ impl Member {
             self.host().mark("meta.other_history");
             self.gate.contradicted_by.send_replace(Some(leader.node_id.node));
         }
-        self.gate.contradicted_by.borrow().is_none().then_some(())
+        (!self.gate.is_contradicted()).then_some(())
     }
 
     pub(super) async fn append(

@@ -21,6 +21,9 @@ pub enum Edit {
     Install(Box<Install>, Bytes, Responder<Install>),
     /// Empties the member, for a leader of this history.
     SetAside(History),
+    /// Empties a member whose seed is from an attempt that failed, once the store has resumed without
+    /// it. Raft takes a seed for committed, so no leader could replace it.
+    DropSeed,
 }
 
 impl Edit {
@@ -29,6 +32,7 @@ impl Edit {
             Edit::Pledge(ballot, _) => Some(*ballot) > contents.ballot(),
             Edit::Install(it, ..) => it.pledged.holds_in(contents) && it.history.includes(adopted),
             Edit::SetAside(history) => history == adopted && *history != contents.history,
+            Edit::DropSeed => contents.has_unproven_seed(),
         }
     }
 
@@ -45,6 +49,11 @@ impl Edit {
                 (contents.me, contents.history) = (install.id, install.history.clone());
             }
             Edit::SetAside(history) => contents.set_aside(history.clone(), random),
+            Edit::DropSeed => {
+                let vote = contents.vote;
+                contents.set_aside(contents.history.clone(), random);
+                contents.vote = vote;
+            }
         }
     }
 
@@ -63,6 +72,7 @@ impl Edit {
                 tracing::warn!("MetaStore: this member gave up its log, to join history {history}");
                 "meta.log_set_aside"
             }
+            Edit::DropSeed => "meta.seed_dropped",
         }
     }
 }

@@ -294,7 +294,10 @@ impl MemberSlot {
             };
             let edit = tokio::select! {
                 biased;
-                why = member.run() => return Err(why),
+                why = member.run() => {
+                    let is_outrun = |edit: &Edit| member.gate.is_contradicted() && is_allowed(edit);
+                    Some(Edit::DropSeed).filter(is_outrun).ok_or(why)?
+                }
                 edit = next_edit => edit,
             };
             drop(handlers);

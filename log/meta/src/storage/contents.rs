@@ -104,6 +104,19 @@ impl Contents {
         seed.zip(self.end()).is_some_and(|(seed, end)| end.index == seed.index)
     }
 
+    /// Whether the log begins with a refounding's seed, and no entry after it is known to be committed.
+    pub fn has_unproven_seed(&self) -> bool {
+        let Some(SnapshotMeta { last_log_id: Some(end), last_membership: members }) =
+            self.snapshot.as_ref().map(|it| &it.meta)
+        else {
+            return false;
+        };
+        // A seed's ballot is no member's.
+        let is_seed =
+            *members.log_id() == Some(*end) && members.get_node(&end.leader_id.node_id).is_none();
+        is_seed && self.committed() == Some(*end)
+    }
+
     /// Takes a new ID. The log and the vote stay: dropping either could lose a write.
     pub fn begin_life(&mut self, random: u64) {
         self.file_id = Some(self.file_id());

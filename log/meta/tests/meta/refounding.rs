@@ -60,6 +60,31 @@ fn an_attempt_is_repeated_after_a_crash_at_any_step() {
     }
 }
 
+/// Both seeds end at the same index, so Raft could not replace the one with the other.
+#[test]
+fn members_that_hold_only_the_seed_of_a_failed_attempt_join_a_store_that_resumed_without_them() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        cluster.sim.sleep(millis(100)).await;
+        (4..=5).for_each(|node| cluster.machine(node).lose_power());
+        reboot(&cluster, 1..=3).await;
+        let striking = async {
+            cluster.sim.next_mark("meta.pledges_confirmed").await;
+            cluster.machine(3).lose_power();
+        };
+        futures::join!(striking, cluster.resume(1, &[4, 5])).1.unwrap_err();
+        assert_eq!(cluster.sim.marked("meta.seed_installed"), 2);
+
+        (1..=2).for_each(|node| cluster.machine(node).kill());
+        reboot(&cluster, 3..=5).await;
+        cluster.resume(3, &[1, 2]).await.unwrap();
+        reboot(&cluster, 1..=2).await;
+        cluster.until_caught_up(1..=5).await;
+        assert_eq!(cluster.read(1, "k").await.unwrap().value, "acknowledged");
+    });
+}
+
 /// Their machines reboot too, so nothing shows that they went back.
 #[test]
 fn two_disks_that_go_back_unnoticed_lose_no_write() {

@@ -66,6 +66,8 @@ impl Donor {
                 responder.reply(&tokio::select! {
                     biased;
                     () = lending.context.host().until_disk_hangs() => Err("its disk hangs".into()),
+                    // A node that stores no log makes no other write that is timed.
+                    never = lending.context.host().probe_disk_while_idle() => match never {},
                     lent = lending.lend(receiver, borrow) => lent,
                 });
             };

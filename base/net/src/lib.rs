@@ -19,6 +19,7 @@ mod peers;
 mod pings;
 mod strand;
 mod strangers;
+mod tunnel;
 
 pub use calls::{CallError, Responder};
 pub use handshake::Identity;
@@ -28,3 +29,4 @@ pub use leaders::Following;
 pub use message::{Lane, Message, Request};
 pub use peers::Peers;
 pub use strangers::Affiliation;
+pub use tunnel::{TUNNELS_MAX, Tunnel, TunnelHandler};

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use stratum_host::{Task, real};
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::quota::Quota;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::time::Time;
@@ -53,6 +54,7 @@ async fn start(log: &FakeLog, node: NodeId) -> (Handle<Table>, Task, tempfile::T
     let stack = Stack::over(parts)
         .layer(Checksum::new)
         .layer(Time::new)
+        .layer(Jobs::new)
         .layer(Batching::new)
         .layer(Sessions::new)
         .layer(Quota::new)
@@ -99,8 +101,8 @@ async fn main() {
             answers.acquire_many(batch as u32).await.unwrap().forget();
             let (answered, tail) = (Instant::now(), log.tail());
             log.set_cut_off(FOLLOWER, false);
-            let mut condition = follower.replica().condition();
-            let played = condition.wait_for(|now| now.view().is_ok_and(|it| it.position() >= tail));
+            let mut status = follower.replica().status();
+            let played = status.wait_for(|now| now.view().is_ok_and(|it| it.position() >= tail));
             drop(played.await.unwrap());
             times[0].push(answered - began);
             times[1].push(answered.elapsed());

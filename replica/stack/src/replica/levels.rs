@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use super::progress::Progress;
 use super::sweep::Finding;
 use crate::entry::unreadable;
+use crate::job_rows::JobFilter;
 use crate::roles::Hooks;
 use crate::rules::{Declared, Kind};
 use crate::state::WantedRows;
@@ -131,6 +132,9 @@ impl Level {
 pub(crate) trait Machine: Any + Send + Sync {
     fn apply(&self, txn: &mut LayerTxn, entry: Entry) -> Applied;
     fn load(&self, view: &View) -> Result<(), Fault>;
+    fn job_filter(&self, step: &[u8]) -> Result<JobFilter, Fault> {
+        Ok(Box::new(|_, _| true))
+    }
     /// A layer gives what follows its header, and a database names what its command will read.
     fn look_ahead<'a>(&self, entry: &'a [u8], wanted: &mut WantedRows) -> Option<&'a [u8]> {
         None

@@ -22,12 +22,13 @@ use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
-use stratum_stack::{Abort, Database, DatasetId, Fault, Layer, Priority, Txn};
+use stratum_stack::{Abort, Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming};
 
 use crate::model::acl::Acl;
+use crate::model::path::lineage;
 use crate::model::{Change, Checked, Data, Zxid};
 pub use crate::tree::Lifetime;
-use crate::tree::{Node, Session, Totals};
+use crate::tree::{Node, Session, Totals, node_key};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Namespace;
@@ -41,6 +42,21 @@ impl Database for Namespace {
     type Reply = Reply;
     type Rejection = Rejection;
     type Event = Event;
+
+    fn look_ahead(mut command: Upcoming<Self>) {
+        let Some(Command::Write { steps, .. }) = command.decode() else { return };
+        for step in &steps {
+            let (Step::Create(Create { path, .. })
+            | Step::Delete { path, .. }
+            | Step::SetData { path, .. }
+            | Step::SetAcl { path, .. }
+            | Step::Check { path, .. }) = step;
+            let reads_parent = matches!(step, Step::Create(_) | Step::Delete { .. });
+            for path in lineage(path).take(1 + usize::from(reads_parent)) {
+                command.will_get(&node_key(path));
+            }
+        }
+    }
 
     /// A client needs a session in order to read or delete.
     fn priority_of(command: &Command) -> Priority {

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
+use stratum_layers::jobs::Jobs;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
@@ -22,6 +23,7 @@ fn stack(parts: Parts) -> Stack {
     Stack::over(Parts { store, ..parts })
         .layer(Checksum::new)
         .layer(Time::new)
+        .layer(Jobs::new)
         .layer(Batching::new)
         .layer(Sessions::new)
         .service(Reclaim::new)

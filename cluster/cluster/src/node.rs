@@ -38,6 +38,8 @@ pub struct Settings {
     pub loglets: stratum_loglets::Settings,
     pub meta: stratum_meta::Settings,
     pub controller: ControllerSettings,
+    /// Where this node, as the controller, keeps the shards' sequencers if it can.
+    pub leader_zone: Option<String>,
     pub stores: Arc<dyn Stores>,
     /// With more reads a second than this, a shard that this node leads has them spread.
     pub spread_reads_above: u64,

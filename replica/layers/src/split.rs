@@ -12,8 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Applied, Condition, Context, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
-    Position, Read, Roles, Rule, Slice, Sweep, View,
+    Applied, Condition, Context, DatasetId, Entry, Failure, FailureKind, Fault, Freed, Layer,
+    LayerTxn, Position, Read, Roles, Rule, Slice, Sweep, View,
 };
 use stratum_types::{LogId, Mark, SegmentId};
 use tokio::sync::watch;
@@ -58,6 +58,8 @@ pub enum Header {
     /// Enough of this child shard's stores are durable.
     Release(LogId),
     Sweep,
+    /// A dataset is about to be made on this child shard.
+    Admit(DatasetId),
 }
 
 pub struct Split {
@@ -88,6 +90,11 @@ impl Split {
     /// Lets the log be trimmed again, once a quorum of the child shard's stores is durable.
     pub async fn release(&self, child: LogId) -> Result<(), Failure> {
         self.context.propose(&Header::Release(child)).await.map(drop)
+    }
+
+    /// Lets a child shard have a part of a new dataset, whose ID must have been drawn after the fork.
+    pub async fn admit(&self, dataset: DatasetId) -> Result<(), Failure> {
+        self.context.propose(&Header::Admit(dataset)).await.map(drop)
     }
 
     /// Names the child shard whenever a store is loaded that has yet to release one. The entry that
@@ -241,6 +248,7 @@ impl Layer for Split {
             }
             Header::Release(child) => Self::apply_release(txn, child)?,
             Header::Sweep => self.apply_sweep(txn, &rest)?,
+            Header::Admit(dataset) => txn.admit(dataset),
         }
         rest.apply(txn)
     }

@@ -21,6 +21,9 @@ pub struct Dataset {
     pub created_at: WallTime,
     #[serde(default)]
     pub notes: Notes,
+    /// The child shards among those that it was made on. They did not get their parts by a split.
+    #[serde(default)]
+    pub made_on_children: Vec<LogId>,
 }
 
 /// What the map says that every shard of a dataset has, or is about to have.
@@ -57,8 +60,8 @@ impl Dataset {
             last_hash: (boundary(index + 1) - 1) as u64,
             shard,
         });
-        let (is_successor, created_at, notes) = Default::default();
-        Self { id, ranges: ranges.collect(), is_successor, created_at, notes }
+        let (is_successor, created_at, notes, made_on_children) = Default::default();
+        Self { id, ranges: ranges.collect(), is_successor, created_at, notes, made_on_children }
     }
 
     /// With the hashes of `parent` from `first_hash` up given to `child`, if it still has them.

@@ -34,10 +34,11 @@ impl Slice {
 
 /// A shard that has never split owns whatever is sent to it, since no route was ever wrong about
 /// it. A split gives away the top of what a shard has of a dataset, a drop ends all of it, and
-/// nothing ever comes back.
+/// nothing ever comes back. A child shard owns what it was given, and is like any other shard to
+/// the datasets that are made later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ownership {
-    /// All that it has ever owned, if it was born of a split.
+    /// What its parent gave it, if it was born of a split.
     inherited: Option<Vec<Slice>>,
     /// What it gave away, and to whom.
     ceded: Vec<(Slice, LogId)>,
@@ -47,6 +48,9 @@ pub struct Ownership {
     /// The datasets that it has dropped, as the first and last ID of each run. They are never
     /// forgotten, since a node may route by a map of any age.
     dropped: BTreeMap<u32, u32>,
+    /// The first dataset that was made on this child shard. The store that it was forked from had no
+    /// row of that, or of any later one.
+    first_admitted: Option<DatasetId>,
 }
 
 pub(crate) static UNDIVIDED: Ownership = Ownership {
@@ -54,12 +58,29 @@ pub(crate) static UNDIVIDED: Ownership = Ownership {
     ceded: Vec::new(),
     has_dependant: false,
     dropped: BTreeMap::new(),
+    first_admitted: None,
 };
 
 impl Ownership {
     /// What a child shard starts with, when this one gives it `slices`.
     pub fn for_child(&self, slices: Vec<Slice>) -> Self {
         Self { inherited: Some(slices), dropped: self.dropped.clone(), ..Self::default() }
+    }
+
+    /// What lets a child shard have a part of a dataset that was made after its fork. `None` if that
+    /// takes no change.
+    pub fn admitting(&self, dataset: DatasetId) -> Option<Self> {
+        let is_refused = self.first_hashes(dataset).is_none();
+        is_refused.then(|| Self { first_admitted: Some(dataset), ..self.clone() })
+    }
+
+    /// What it had of a dataset before it gave any away.
+    fn first_hashes(&self, dataset: DatasetId) -> Option<(u64, u64)> {
+        let is_admitted = !self.is_child() || self.first_admitted.is_some_and(|it| it <= dataset);
+        match self.inherited().iter().find(|slice| slice.dataset == dataset) {
+            Some(slice) => Some((slice.first_hash, slice.last_hash)),
+            None => is_admitted.then_some((0, u64::MAX)),
+        }
     }
 
     pub(crate) fn drop_dataset(&mut self, DatasetId(id): DatasetId) {
@@ -112,11 +133,7 @@ impl Ownership {
     /// Those that no split has made another shard's, whether or not the dataset is dropped.
     pub(crate) fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
         let is_of_it = |slice: &&Slice| slice.dataset == dataset;
-        let (first, last) = match self.inherited.as_ref().map(|all| all.iter().find(is_of_it)) {
-            None => (0, u64::MAX),
-            Some(Some(slice)) => (slice.first_hash, slice.last_hash),
-            Some(None) => return NO_HASHES,
-        };
+        let Some((first, last)) = self.first_hashes(dataset) else { return NO_HASHES };
         let ceded = self.ceded.iter().map(|(slice, _)| slice).filter(is_of_it);
         match ceded.map(|slice| slice.first_hash).min() {
             None => first..=last,
@@ -129,9 +146,11 @@ impl Ownership {
     }
 
     /// Whether a split may give these away. One that was planned before a drop still fits after it.
+    /// In a recovery, a store may also be older than the dataset, and not have admitted it yet.
     pub fn can_cede(&self, slice: Slice) -> bool {
         let owned = self.hashes_kept(slice.dataset);
-        owned.contains(&slice.first_hash) && owned.contains(&slice.last_hash)
+        let is_unknown = self.first_hashes(slice.dataset).is_none();
+        is_unknown || owned.contains(&slice.first_hash) && owned.contains(&slice.last_hash)
     }
 
     /// The shard that this one gave a place to. That one may have passed it on since.
@@ -186,6 +205,16 @@ mod tests {
         child.cede(&of_a(75, 99), LogId(3));
         assert_eq!(child.hashes(A), 50..=74);
         assert!(child.hashes(B).is_empty() && !child.can_cede(of_a(50, 75)[0]));
+    }
+
+    #[test]
+    fn a_child_admits_later_datasets_and_hands_down_only_its_slices_of_them() {
+        let child = Ownership::default().for_child(of_a(50, 99));
+        assert_eq!((Ownership::default().admitting(B), child.admitting(A)), (None, None));
+        let child = child.admitting(DatasetId(4)).unwrap().admitting(DatasetId(3)).unwrap();
+        let owned = (1..6).filter(|&id| child.owns(Place { dataset: DatasetId(id), hash: 0 }));
+        assert_eq!(Vec::from_iter(owned), [3, 4, 5]);
+        assert!(child.for_child(of_a(75, 99)).hashes(DatasetId(3)).is_empty());
     }
 
     #[test]

@@ -161,6 +161,9 @@ pub struct Tuning {
     /// How long no node must have joined or left, before shards move to even things out.
     #[serde(with = "humantime_serde")]
     pub balance_after: Duration,
+    /// The zone whose nodes lead the shards, wherever one of them can.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leader_zone: Option<String>,
     /// A shard of tables that grows past this is split.
     pub split_above_mib: u64,
     /// So is one with more reads a second than this, if there are idle nodes. A write counts as
@@ -212,6 +215,7 @@ impl Default for Tuning {
             ttl_nodes_max: stratum_namespace::frontend::Settings::default().ttl_nodes_max,
             replace_after,
             balance_after,
+            leader_zone: None,
             split_above_mib: split_above_bytes >> 20,
             split_above_load,
             log_format: LogFormat::Text,

@@ -237,6 +237,7 @@ fn settings(
             ..Default::default()
         },
         controller: config.tuning.controller(),
+        leader_zone: config.tuning.leader_zone.clone(),
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),

@@ -73,6 +73,8 @@ stories!(
     recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of,
     recover_finds_the_splits_that_no_map_knows_of,
     recover_finishes_a_split_that_no_map_knows_of,
+    recover_keeps_a_table_that_was_made_on_a_child_and_its_parent,
+    recover_lets_a_child_serve_a_table_that_its_store_never_admitted,
     a_parent_takes_no_write_that_its_unfinished_child_would_lack,
     a_parent_takes_no_write_that_a_late_store_of_its_child_would_lack,
     recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map,

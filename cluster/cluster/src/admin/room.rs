@@ -7,8 +7,9 @@ use stratum_stack::{Headroom, Priority, mebibytes};
 use stratum_types::{LogId, NodeId};
 
 use super::AdminError;
-use crate::Node;
 use crate::fleet::{Census, Report};
+use crate::placement::Bulk;
+use crate::{Node, ShardLoad};
 
 const ANSWER_WAIT: Duration = Duration::from_millis(500);
 
@@ -16,7 +17,7 @@ const ANSWER_WAIT: Duration = Duration::from_millis(500);
 /// have room, since that is another trouble, with words of its own.
 pub(crate) struct Rooms {
     census: Census,
-    shard_bytes: BTreeMap<LogId, u64>,
+    bulks: BTreeMap<LogId, Bulk>,
 }
 
 impl Node {
@@ -24,18 +25,18 @@ impl Node {
         let (mut census, nodes) =
             (Census::default(), Vec::from_iter(self.map().nodes.keys().copied()));
         census.take(self.peers(), &nodes, ANSWER_WAIT).await;
-        let bytes_of = |(shard, reports): (LogId, BTreeMap<NodeId, &Report>)| {
-            let sizes = reports.values().filter_map(|it| Some(it.playing.as_ref()?.load.bytes));
-            (shard, sizes.fold(0, Ord::max))
+        let bulk_of = |(shard, reports): (LogId, BTreeMap<NodeId, &Report>)| {
+            let loads = reports.values().filter_map(|it| Some(it.playing.as_ref()?.load));
+            (shard, Bulk::of(ShardLoad::of_all(loads)))
         };
-        Rooms { shard_bytes: census.reports().into_iter().map(bytes_of).collect(), census }
+        Rooms { bulks: census.reports().into_iter().map(bulk_of).collect(), census }
     }
 }
 
 impl Rooms {
     /// Each half rewrites its rows, and until both have, the files that they share stay.
     pub fn check_split(&self, shard: LogId, replicas: &[NodeId]) -> Result<(), AdminError> {
-        let (bytes, what) = (self.bytes_of(shard), format!("to split {shard}"));
+        let (bytes, what) = (self.bulk_of(shard).bytes, format!("to split {shard}"));
         replicas.iter().try_for_each(|&node| self.check(node, bytes, Priority::Data, &what))
     }
 
@@ -46,7 +47,7 @@ impl Rooms {
         node: NodeId,
         priority: Priority,
     ) -> Result<(), AdminError> {
-        let bytes = Headroom::cost_of_store(self.bytes_of(shard));
+        let bytes = Headroom::cost_of_store(self.bulk_of(shard).bytes);
         self.check(node, bytes, priority, &format!("for a copy of {shard}"))
     }
 
@@ -66,8 +67,8 @@ impl Rooms {
         unfit.into_iter().next().filter(|_| fit.len() < copies).unwrap_or(Ok(()))
     }
 
-    fn bytes_of(&self, shard: LogId) -> u64 {
-        self.shard_bytes.get(&shard).copied().unwrap_or(0)
+    pub fn bulk_of(&self, shard: LogId) -> Bulk {
+        self.bulks.get(&shard).copied().unwrap_or_default()
     }
 
     fn check(

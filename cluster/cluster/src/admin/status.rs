@@ -11,10 +11,14 @@ use stratum_types::{LogId, NodeId, Position};
 
 use super::membership::members_of;
 use super::{AdminError, unavailable};
+use crate::controller::repair_delay;
 use crate::fleet::{Census, Playing, Report};
 use crate::map::{Map, ShardRecord};
 use crate::recovery::GAP;
-use crate::{DiskHealth, FrontendHealth, Member, Move, Node, Purpose, ShardLoad};
+use crate::{
+    ControllerSettings, DiskHealth, FrontendHealth, Member, MemberState, Move, Node, Purpose,
+    ShardLoad,
+};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
 /// For a shard that is down. What each of its nodes says is among its problems.
@@ -29,9 +33,21 @@ pub struct Overview {
     pub unprotected: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
+    /// These two are as the node that was asked has them.
+    #[serde(skip)]
+    pub controller: ControllerSettings,
+    #[serde(skip)]
+    pub leader_zone: Option<String>,
 }
 
 impl Overview {
+    /// How long a node must have been down before it is replaced, given how many are down now.
+    pub fn repair_delay(&self) -> Duration {
+        let staying = self.nodes.iter().filter(|it| it.member.state == MemberState::Active);
+        let missed = staying.clone().filter(|it| !it.answers || it.disk.failure.is_some());
+        repair_delay(missed.count(), staying.count(), self.controller.replace_after)
+    }
+
     /// Whom to [resume](Node::resume) without, in order to end every wait that can be ended so.
     pub fn resumable_without(&self) -> Option<BTreeSet<NodeId>> {
         let waits =
@@ -147,7 +163,17 @@ impl Node {
         let answers = |node| census.has_answered(node);
         let mut waits = native::waits(self.peers(), down, answers, REPORT_WAIT).await;
         shards.iter_mut().for_each(|it| it.awaited = waits.remove(&it.id).unwrap_or_default());
-        Overview { nodes, meta_store, meta_store_down, unprotected, shards }
+        let (controller, leader_zone) =
+            (self.settings().controller, self.settings().leader_zone.clone());
+        Overview {
+            nodes,
+            meta_store,
+            meta_store_down,
+            unprotected,
+            shards,
+            controller,
+            leader_zone,
+        }
     }
 
     /// Also returns the live loglet of each shard that is down, unless only a recovery can end that.

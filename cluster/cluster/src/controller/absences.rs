@@ -28,7 +28,7 @@ impl Absences {
     pub fn observe(&mut self, now: Instant, down: &BTreeSet<NodeId>, nodes: usize, roll: &Roll) {
         let missed = down.iter().filter(|&&node| !roll.is_leaving(node)).count();
         let staying = nodes.saturating_sub(roll.draining.union(&roll.lost).count());
-        let is_outage = missed >= OUTAGE_MIN && missed * OUTAGE_SHARE > staying;
+        let is_outage = is_outage(missed, staying);
         // The last to come back from an outage are late, not dead.
         let has_ended = std::mem::replace(&mut self.is_outage, is_outage) && !is_outage;
         self.since.retain(|node, _| down.contains(node) && !has_ended);
@@ -50,6 +50,15 @@ impl Absences {
         let still = roll.lost.iter().copied().filter(|node| self.since.contains_key(node));
         still.chain(self.down_for(now, patience)).collect()
     }
+}
+
+fn is_outage(missed: usize, staying: usize) -> bool {
+    missed >= OUTAGE_MIN && missed * OUTAGE_SHARE > staying
+}
+
+/// How long nodes must be down to be replaced, while so many are `missed` of those that are `staying`.
+pub(crate) fn repair_delay(missed: usize, staying: usize, replace_after: Duration) -> Duration {
+    replace_after * if is_outage(missed, staying) { OUTAGE_PATIENCE } else { 1 }
 }
 
 #[cfg(test)]

@@ -1,95 +1,102 @@
-//! What a shard's size and load mean: how much it weighs, and when it should split. It only
-//! decides.
+//! Decides which shards should split. It only decides.
+//!
+//! A shard splits if it is too large, or if it is too busy and there are idle nodes. And while the
+//! cluster has too few shards to give every node one, the heaviest split far below those limits.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use stratum_stack::Priority;
+use stratum_types::{LogId, NodeId};
 
 use super::ControllerSettings;
-use crate::ShardLoad;
-use crate::placement::{COPIES, Layout, Placement, Weight};
+use super::plan::Shard;
+use crate::placement::{Bulk, COPIES, Layout, Weight};
 
-/// A write is played on five nodes and a read on one, at about the same cost each time.
-const READS_PER_WRITE: u64 = 5;
-/// So much load, or so many bytes, weigh as much as a shard does by being there.
-const LOAD_PER_REPLICA: u64 = 20_000;
-const BYTES_PER_REPLICA: u64 = 8 << 30;
-/// A split that left one half with this many times the other has met a hot key or a huge partition.
-const LOPSIDED: u64 = 4;
-/// Each second's load counts for one part in this many, so that a burst moves nothing.
-const SMOOTHING: u64 = 16;
+/// Under these parts of the limits, a shard is not worth splitting even for nodes that have nothing.
+/// By default they are 64 MiB, and about 3,000 reads a second.
+const SIZE_FLOOR_SHARE: u64 = 512;
+const LOAD_FLOOR_SHARE: u64 = 64;
+/// A split that gave one half less than one part in this many has met a hot key or a huge partition.
+const LOPSIDED: u64 = 8;
+/// A node is idle beside a shard that weighs this many times its burden.
+const IDLE_SHARE: u64 = 4;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Bulk {
-    pub bytes: u64,
-    /// In reads a second, or their worth in writes.
-    pub load: u64,
+/// The last split that a shard had a part in.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LastSplit {
+    /// Both halves, as they were then.
+    pub whole: Bulk,
+    /// As it is now, with all that it has given away since.
+    pub other_half: Bulk,
 }
 
-impl Bulk {
-    /// `earlier` is from about a second before.
-    pub fn measured(now: ShardLoad, earlier: Option<Self>) -> Self {
-        let load = now.reads_per_second + now.writes_per_second * READS_PER_WRITE;
-        let smoothed = earlier.map(|it| (it.load * (SMOOTHING - 1) + load) / SMOOTHING);
-        Self { bytes: now.bytes, load: smoothed.unwrap_or(load) }
+impl Shard {
+    /// After a lopsided split it must also have grown by half. So a hot key makes few empty shards,
+    /// and yet no shard that grows stops splitting.
+    fn is_over(&self, measure: fn(Bulk) -> u64, limit: u64) -> bool {
+        let lopsided =
+            self.last_split.filter(|it| measure(it.other_half) * LOPSIDED < measure(it.whole));
+        measure(self.bulk) > limit.max(lopsided.map_or(0, |it| measure(it.whole) / 2 * 3))
     }
+}
 
-    pub fn weight(self) -> Weight {
-        let replica = Weight::IDLE.0;
-        Weight(
-            replica
-                + replica * self.load / LOAD_PER_REPLICA
-                + self.bytes / (BYTES_PER_REPLICA / replica),
-        )
-    }
+/// Heaviest first. `layout` has the shards on it. No node gets a part in two splits at once, so each
+/// is checked against the room that the last has left.
+pub(super) fn shards_to_split(
+    layout: &Layout,
+    shards: &[Shard],
+    settings: &ControllerSettings,
+) -> Vec<LogId> {
+    let ControllerSettings { split_above_bytes, split_above_load, .. } = *settings;
+    let is_large = |shard: &Shard, share| shard.is_over(|it| it.bytes, split_above_bytes / share);
+    let is_hot = |shard: &Shard, share| shard.is_over(|it| it.load, split_above_load / share);
+    let mut worthwhile = Vec::from_iter(shards.iter().filter(|it| {
+        it.has_datasets && (is_large(it, SIZE_FLOOR_SHARE) || is_hot(it, LOAD_FLOOR_SHARE))
+    }));
+    worthwhile.sort_by_key(|it| Reverse((it.weight(), it.bulk.bytes)));
 
-    /// `sibling` is the other half of the last split that the shard had a part in.
-    pub fn should_split(
-        self,
-        sibling: Option<Self>,
-        (layout, placement): (&Layout, &Placement),
-        settings: &ControllerSettings,
-    ) -> bool {
-        let is_over = |measure: fn(Self) -> u64, limit| {
-            measure(self) > limit && sibling.is_none_or(|it| measure(it) * LOPSIDED > measure(self))
-        };
-        // Two shards on the same nodes are no less work than one.
-        let is_idle = |&node: &_| {
-            layout.is_open(node)
-                && !placement.contains(node)
-                && layout.burden(node).0 * LOPSIDED < self.weight().0
-        };
-        is_over(|it| it.bytes, settings.split_above_bytes)
-            || (is_over(|it| it.load, settings.split_above_load)
-                && layout.nodes().filter(is_idle).count() >= COPIES)
+    let busy = shards.iter().filter(|shard| shard.is_splitting && !shard.is_down);
+    let mut engaged = BTreeSet::from_iter(busy.flat_map(|shard| shard.placement.nodes()));
+    let (mut lacking, mut chosen) = (shards_lacking(layout, shards), Vec::new());
+    for shard in worthwhile {
+        // One that is not ready keeps its turn, or lighter ones would use up the nodes.
+        let has_turn = lacking > 0 && !shard.is_pinned;
+        lacking -= usize::from(has_turn);
+        let is_due =
+            has_turn || is_large(shard, 1) || is_hot(shard, 1) && has_idle_nodes(layout, shard);
+        let nodes = shard.placement.nodes();
+        if is_due && is_ready(layout, shard) && !nodes.iter().any(|it| engaged.contains(it)) {
+            engaged.extend(nodes);
+            chosen.push(shard.id);
+        }
     }
+    chosen
+}
+
+/// How many more shards could each have nodes of their own.
+fn shards_lacking(layout: &Layout, shards: &[Shard]) -> usize {
+    let open = layout.nodes().filter(|&node| layout.is_open(node)).count();
+    open.saturating_sub(shards.iter().map(|it| it.placement.servers.len()).sum()) / COPIES
+}
+
+/// Two shards on the same nodes are no less work than one.
+fn has_idle_nodes(layout: &Layout, shard: &Shard) -> bool {
+    let is_idle = |&node: &NodeId| {
+        layout.is_open(node)
+            && !shard.placement.contains(node)
+            && Weight(layout.burden(node).0 * IDLE_SHARE) < shard.weight()
+    };
+    layout.nodes().filter(is_idle).count() >= COPIES
+}
+
+fn is_ready(layout: &Layout, shard: &Shard) -> bool {
+    let has_room = |&node: &NodeId| layout.fits(node, shard.bulk.bytes, Priority::Data);
+    shard.moving.is_none()
+        && !(shard.is_busy || shard.is_sweeping || shard.is_down)
+        && shard.placement.servers.iter().all(|&node| layout.is_open(node))
+        && shard.placement.replicas.iter().all(has_room)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::placement::tests::{layout, on};
-
-    fn splits(bulk: Bulk, sibling: Option<Bulk>, nodes: u32) -> bool {
-        let layout = layout(nodes, |_| (0, 0), |_| Default::default());
-        bulk.should_split(sibling, (&layout, &on(1..=5)), &Default::default())
-    }
-
-    #[test]
-    fn a_shard_splits_by_size_anywhere_and_by_load_where_there_are_idle_nodes() {
-        let kestrel = Bulk { bytes: 22 << 30, load: 40_000 };
-        assert!(!splits(kestrel, None, 100));
-        assert!(splits(Bulk { bytes: 40 << 30, ..kestrel }, None, 5));
-        assert!(splits(Bulk { load: 400_000, ..kestrel }, None, 10));
-        assert!(!splits(Bulk { load: 400_000, ..kestrel }, None, 9));
-    }
-
-    #[test]
-    fn a_hot_key_is_not_split_again_and_again() {
-        let load = |load| Bulk { bytes: 0, load };
-        assert!(splits(load(400_000), Some(load(380_000)), 100));
-        assert!(!splits(load(400_000), Some(load(20_000)), 100));
-    }
-
-    #[test]
-    fn a_burst_hardly_counts() {
-        let burst = ShardLoad { reads_per_second: 320_000, ..Default::default() };
-        assert_eq!(Bulk::measured(burst, Some(Bulk::default())).weight(), Weight(2000));
-    }
-}
+mod tests;

@@ -7,15 +7,17 @@
 //! ```text
 //! tally     who answers, and how large and busy each shard is
 //! absences  who has been away long enough to be replaced
-//! growth    what a shard weighs, and when it should split
-//! splitting has the heaviest such shard split
+//! growth    which shards should split
+//! splitting has them split
 //! plan      which moves to begin, and how many at a time
 //! mover     carries one out
+//! leading   evens out the sequencers
 //! ```
 
 mod absences;
 mod growth;
 mod job;
+mod leading;
 mod mover;
 mod plan;
 mod splitting;
@@ -31,6 +33,7 @@ use stratum_stack::{Format, Headroom};
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
+pub(crate) use self::absences::repair_delay;
 use self::job::Job;
 use self::mover::Progress;
 use self::plan::{Planner, Shard, Step};
@@ -86,7 +89,8 @@ struct Controller {
     /// When each node last had a store that was to be replaced.
     distrusted: BTreeMap<NodeId, Instant>,
     regrouping: Job,
-    splitting: Job,
+    handing_over: Job,
+    splitting: BTreeMap<LogId, Job>,
 }
 
 struct Mover {
@@ -124,7 +128,7 @@ impl Node {
 impl Controller {
     fn new(node: Node) -> Self {
         let (settings, calm) = (node.settings().controller, (0, node.host().now()));
-        let (tally, absences, movers, shunned, distrusted, regrouping, splitting) =
+        let (tally, absences, movers, shunned, distrusted, regrouping, handing_over, splitting) =
             Default::default();
         Self {
             node,
@@ -136,6 +140,7 @@ impl Controller {
             shunned,
             distrusted,
             regrouping,
+            handing_over,
             splitting,
         }
     }
@@ -153,6 +158,7 @@ impl Controller {
         let distrust_time = self.settings.replace_after * DISTRUST_PATIENCE;
         self.distrusted.retain(|_, since| now - *since < distrust_time);
         self.distrusted.extend(broken.iter().map(|&(_, node)| (node, now)));
+        self.splitting.retain(|_, job| job.is_running());
         let (layout, shards) = self.survey(&broken);
         let is_calm = now - self.calm.1 >= self.settings.balance_after;
 
@@ -164,13 +170,17 @@ impl Controller {
         }
         self.regroup(planner.layout(), is_calm);
         if is_calm {
-            self.split(planner.layout(), now);
+            planner.splits(&self.settings).into_iter().for_each(|shard| self.split(shard));
+        }
+        let steps = planner.finish();
+        if is_calm {
+            self.balance_leaders(&shards, &steps, now);
         }
         let begin = |step: Step| {
             let seen = shards.iter().find(|shard| shard.id == step.shard).expect("it was planned");
             self.begin(seen, step)
         };
-        join_all(planner.finish().into_iter().map(begin)).await;
+        join_all(steps.into_iter().map(begin)).await;
     }
 
     /// Keeps one mover at work on each move that the map names.
@@ -217,20 +227,22 @@ impl Controller {
         let map = self.node.map();
         // Only during an upgrade is it worth looking at every node for every shard.
         let is_upgrading = map.common_format() < Format::NEWEST;
+        let datasets = map.dataset_counts();
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
             placement: record.placement(),
             moving: record.moving.clone(),
             replicas_wanted: map.replicas_wanted(record),
-            weight: self.tally.bulks.get(&id).copied().unwrap_or_default().weight(),
-            disk_bytes: Headroom::cost_of_store(self.tally.bulks.get(&id).map_or(0, |it| it.bytes)),
+            bulk: self.tally.bulk_of(id),
+            disk_bytes: Headroom::cost_of_store(self.tally.bulk_of(id).bytes),
+            last_split: self.last_split(&map, id, record),
+            has_datasets: datasets.contains_key(&id),
+            is_pinned: record.is_pinned,
             // Moving the namespace would make its clients reconnect.
-            is_anchored: record.is_pinned
-                || record.purpose == Purpose::HOME
-                || self.tally.is_sweeping(id),
-            is_busy: record.lineage.split.is_some()
-                || record.is_recovering
-                || is_confined(&map, record),
+            is_anchored: record.purpose == Purpose::HOME,
+            is_sweeping: self.tally.is_sweeping(id),
+            is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),
+            is_busy: record.is_recovering || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),

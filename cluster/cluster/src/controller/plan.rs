@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId};
 
+use super::ControllerSettings;
+use super::growth::{LastSplit, shards_to_split};
 use crate::map::{Move, Reason};
-use crate::placement::{COPIES, Layout, Placement, Weight, union, without};
+use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union, without};
 
 /// A move has one node read a whole store and another write it, each beside its usual work.
 const MOVES_PER_NODE_MAX: usize = 2;
-/// There may be one move under way for so many nodes: of any kind, and of those that can wait.
-const NODES_PER_MOVE: usize = 10;
-const NODES_PER_IDLE_MOVE: usize = 50;
+/// There may be one repair under way for so many nodes, since the survivors have more to do already.
+const NODES_PER_REPAIR: usize = 10;
 
 #[derive(Clone, Debug)]
 pub(super) struct Shard {
@@ -23,9 +24,16 @@ pub(super) struct Shard {
     pub moving: Option<Move>,
     /// If not one on each log server.
     pub replicas_wanted: Option<usize>,
-    pub weight: Weight,
+    pub bulk: Bulk,
     /// What a copy of it takes of a disk.
     pub disk_bytes: u64,
+    pub last_split: Option<LastSplit>,
+    pub has_datasets: bool,
+    /// An operator put it where it is, and so its children would stay there too.
+    pub is_pinned: bool,
+    /// Its size may include rows that it is about to delete.
+    pub is_sweeping: bool,
+    pub is_splitting: bool,
     /// It is not moved merely to even things out.
     pub is_anchored: bool,
     /// Something else is being done to it, so it is not moved at all.
@@ -51,15 +59,21 @@ pub(super) struct Planner<'a> {
     /// It counts each shard where it is going.
     layout: Layout,
     shards: &'a [Shard],
-    /// How many moves each node has a part in.
-    engaged: BTreeMap<NodeId, usize>,
-    under_way: usize,
+    /// How many moves each node has a part in, and how many of those are repairs. A repair waits
+    /// only for other repairs.
+    moves: BTreeMap<NodeId, usize>,
+    repairs: BTreeMap<NodeId, usize>,
+    repairs_under_way: usize,
     steps: Vec<Step>,
     /// Some shard lacks something that it could have.
     is_mending: bool,
 }
 
 impl Shard {
+    pub fn weight(&self) -> Weight {
+        self.bulk.weight()
+    }
+
     fn destination(&self) -> &Placement {
         self.moving.as_ref().map_or(&self.placement, |moving| &moving.to)
     }
@@ -100,9 +114,10 @@ impl Shard {
 impl<'a> Planner<'a> {
     /// `layout` has the nodes, and no shards yet.
     pub fn new(mut layout: Layout, shards: &'a [Shard]) -> Self {
-        shards.iter().for_each(|shard| layout.add(shard.destination(), shard.weight));
-        let (engaged, steps) = Default::default();
-        let mut planner = Self { layout, shards, engaged, steps, under_way: 0, is_mending: false };
+        shards.iter().for_each(|shard| layout.add(shard.destination(), shard.weight()));
+        let (moves, repairs, repairs_under_way, steps, is_mending) = Default::default();
+        let mut planner =
+            Self { layout, shards, moves, repairs, repairs_under_way, steps, is_mending };
         planner.count_moves(|shard| !shard.is_down);
         planner
     }
@@ -110,14 +125,27 @@ impl<'a> Planner<'a> {
     fn count_moves(&mut self, is_meant: impl Fn(&Shard) -> bool) {
         for shard in self.shards.iter().filter(|shard| is_meant(shard)) {
             // One that waits for a majority copies nothing, and must not hold the others up.
-            if shard.moving.is_some() && self.layout.has_majority_up(&shard.destination().servers) {
-                self.engage(shard, shard.destination());
+            if let Some(Move { to, reason, .. }) = &shard.moving
+                && self.layout.has_majority_up(&to.servers)
+            {
+                self.engage(shard, to, *reason);
             }
         }
     }
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    /// The shards that should split, of those that are not about to move.
+    pub fn splits(&self, settings: &ControllerSettings) -> Vec<LogId> {
+        let mut due = shards_to_split(&self.layout, self.shards, settings);
+        due.retain(|&shard| !self.has_step_for(shard));
+        due
+    }
+
+    fn has_step_for(&self, shard: LogId) -> bool {
+        self.steps.iter().any(|step| step.shard == shard)
     }
 
     pub fn finish(self) -> Vec<Step> {
@@ -172,7 +200,8 @@ impl<'a> Planner<'a> {
             if is_whole && !shard.has_strayed {
                 continue;
             }
-            if !self.has_slot(NODES_PER_MOVE, MOVES_PER_NODE_MAX) {
+            if self.repairs_under_way >= (layout.size() / NODES_PER_REPAIR).max(MOVES_PER_NODE_MAX)
+            {
                 self.is_mending = true;
                 return;
             }
@@ -188,12 +217,15 @@ impl<'a> Planner<'a> {
     /// Spreads shards over more failure domains, and then evens out the nodes' burdens, unless
     /// there is mending to do.
     pub fn improve(&mut self) {
+        if self.is_mending {
+            return;
+        }
         let mut shards = self.movable();
         shards.retain(|it| it.placement.nodes().into_iter().all(|node| self.layout.is_open(node)));
         let least = self.layout.least_crowding(COPIES);
         for &shard in &shards {
             let servers = &shard.placement.servers;
-            if self.may_improve()
+            if self.has_budget(shard)
                 && least.is_some_and(|least| least < self.layout.crowding(servers))
                 && let Some(servers) = self.layout.spread_group(servers)
             {
@@ -203,21 +235,21 @@ impl<'a> Planner<'a> {
 
         let lightest_first = self.layout.by_burden();
         let mut replicas = Vec::new();
-        for &shard in shards.iter().filter(|shard| !shard.is_anchored) {
+        for &shard in shards.iter().filter(|it| !(it.is_anchored || it.is_pinned || it.is_sweeping))
+        {
             replicas.extend(shard.placement.servers.iter().map(|&node| (node, shard)));
         }
-        replicas.sort_by_key(|&(node, shard)| Reverse((self.layout.burden(node), shard.weight)));
+        replicas.sort_by_key(|&(node, shard)| Reverse((self.layout.burden(node), shard.weight())));
         for (heavy, shard) in replicas {
-            if !self.may_improve() || self.steps.iter().any(|step| step.shard == shard.id) {
+            if !self.has_budget(shard) || self.has_step_for(shard.id) {
                 continue;
             }
-            self.layout.remove(&shard.placement, shard.weight);
-            let idle =
-                lightest_first.iter().copied().filter(|node| !self.engaged.contains_key(node));
+            self.layout.remove(&shard.placement, shard.weight());
+            let idle = lightest_first.iter().copied().filter(|node| !self.moves.contains_key(node));
             let idle = idle.filter(|node| !shard.too_old.contains(node));
             let idle = idle.filter(|&node| shard.fits_on(node, &self.layout, Reason::Balance));
-            let servers = self.layout.relieve(heavy, (&shard.placement, shard.weight), idle);
-            self.layout.add(&shard.placement, shard.weight);
+            let servers = self.layout.relieve(heavy, (&shard.placement, shard.weight()), idle);
+            self.layout.add(&shard.placement, shard.weight());
             if let Some(servers) = servers {
                 self.begin_on(shard, servers, Reason::Balance);
             }
@@ -225,17 +257,14 @@ impl<'a> Planner<'a> {
     }
 
     fn movable(&self) -> Vec<&'a Shard> {
-        let is_free = |shard: &&Shard| shard.moving.is_none() && !shard.is_busy;
+        let is_free = |it: &&Shard| it.moving.is_none() && !it.is_busy && !it.is_splitting;
         let works = |shard: &&Shard| self.layout.has_majority_up(&shard.placement.servers);
         self.shards.iter().filter(is_free).filter(works).collect()
     }
 
-    fn may_improve(&self) -> bool {
-        !self.is_mending && self.has_slot(NODES_PER_IDLE_MOVE, 1)
-    }
-
-    fn has_slot(&self, nodes_per_move: usize, at_least: usize) -> bool {
-        self.under_way < (self.layout.size() / nodes_per_move).max(at_least)
+    /// Whether the nodes that a shard is on could take part in another move.
+    fn has_budget(&self, shard: &Shard) -> bool {
+        shard.placement.servers.iter().all(|it| self.moves.get(it) < Some(&MOVES_PER_NODE_MAX))
     }
 
     fn begin_on(&mut self, shard: &Shard, servers: Vec<NodeId>, reason: Reason) {
@@ -245,11 +274,12 @@ impl<'a> Planner<'a> {
 
     /// A move whose nodes are busy waits its turn, and does not settle for a worse place.
     fn begin(&mut self, shard: &Shard, to: Placement, reason: Reason) {
-        let is_busy = |node: &NodeId| self.engaged.get(node) >= Some(&MOVES_PER_NODE_MAX);
+        let rivals = if reason == Reason::Repair { &self.repairs } else { &self.moves };
+        let is_busy = |node: &NodeId| rivals.get(node) >= Some(&MOVES_PER_NODE_MAX);
         let fits = to.nodes().into_iter().all(|node| shard.fits_on(node, &self.layout, reason));
         let is_readable = shard.unable_to_read(&to).is_empty();
         if fits && is_readable && !self.parties(shard, &to).iter().any(is_busy) {
-            self.engage(shard, &to);
+            self.engage(shard, &to, reason);
             self.commit(shard, to, reason);
         }
     }
@@ -260,19 +290,21 @@ impl<'a> Planner<'a> {
         parties
     }
 
-    fn engage(&mut self, shard: &Shard, to: &Placement) {
-        self.under_way += 1;
+    fn engage(&mut self, shard: &Shard, to: &Placement, reason: Reason) {
+        let repairs = usize::from(reason == Reason::Repair);
+        self.repairs_under_way += repairs;
         for node in to.newcomers(&shard.placement) {
             self.layout.take_headroom(node, shard.disk_bytes);
         }
         for node in self.parties(shard, to) {
-            *self.engaged.entry(node).or_default() += 1;
+            *self.moves.entry(node).or_default() += 1;
+            *self.repairs.entry(node).or_default() += repairs;
         }
     }
 
     fn commit(&mut self, shard: &Shard, to: Placement, reason: Reason) {
-        self.layout.remove(shard.destination(), shard.weight);
-        self.layout.add(&to, shard.weight);
+        self.layout.remove(shard.destination(), shard.weight());
+        self.layout.add(&to, shard.weight());
         self.steps.push(Step { shard: shard.id, to, reason });
     }
 }
@@ -294,4 +326,4 @@ pub(super) fn meta_members(
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

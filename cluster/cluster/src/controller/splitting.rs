@@ -1,26 +1,15 @@
-//! Chooses a shard that has outgrown its nodes, and has it split.
+//! Has the shards split that `growth` chooses. Balancing then parts the halves.
 
-use stratum_host::Instant;
-use stratum_stack::Priority;
 use stratum_types::LogId;
 
 use super::Controller;
+use super::growth::LastSplit;
 use super::job::Job;
-use crate::map::ShardRecord;
-use crate::placement::Layout;
-
-/// A store shrinks only once it has compacted. So a shard that has split is not judged again for
-/// this many times `balance_after`.
-const SPLIT_REST: u32 = 10;
+use crate::map::{Map, ShardRecord};
+use crate::placement::Bulk;
 
 impl Controller {
-    /// Splits the heaviest shard that is too large or too busy. Balancing then parts the halves.
-    pub(super) fn split(&mut self, layout: &Layout, now: Instant) {
-        if self.splitting.is_running() {
-            return;
-        }
-        let Some(shard) = self.shard_to_split(layout, now) else { return };
-        self.tally.note_split(shard, now);
+    pub(super) fn split(&mut self, shard: LogId) {
         let node = self.node.clone();
         let splitting = async move {
             match node.split_shard(shard).await {
@@ -28,27 +17,28 @@ impl Controller {
                 Err(why) => tracing::warn!("{shard} should split, but has not: {why}"),
             }
         };
-        self.splitting = Job::start(self.node.host(), splitting);
+        self.tally.note_split(shard, self.node.host().now());
+        self.splitting.insert(shard, Job::start(self.node.host(), splitting));
     }
 
-    fn shard_to_split(&self, layout: &Layout, now: Instant) -> Option<LogId> {
-        let (map, bulks) = (self.node.map(), &self.tally.bulks);
-        let is_due = |&(&id, record): &(&LogId, &ShardRecord)| {
-            let (placement, lineage) = (record.placement(), &record.lineage);
-            let sibling = lineage.children.last().or(lineage.parent.as_ref());
-            let rest = self.settings.balance_after * if sibling.is_some() { SPLIT_REST } else { 1 };
-            let sibling = sibling.map(|it| bulks.get(it).copied().unwrap_or_default());
-            bulks
-                .get(&id)
-                .is_some_and(|it| it.should_split(sibling, (layout, &placement), &self.settings))
-                && record.moving.is_none()
-                && lineage.split.is_none()
-                && self.tally.clean_for(id, now) > rest
-                && placement.servers.iter().all(|&node| layout.is_open(node))
-                && map.has_dataset_on(id)
-                && (record.replicas.iter())
-                    .all(|&it| layout.fits(it, bulks[&id].bytes, Priority::Data))
-        };
-        map.shards.iter().filter(is_due).map(|(&id, _)| id).max_by_key(|id| bulks[id].weight())
+    pub(super) fn last_split(
+        &self,
+        map: &Map,
+        id: LogId,
+        record: &ShardRecord,
+    ) -> Option<LastSplit> {
+        let lineage = &record.lineage;
+        let other = *lineage.children.last().or(lineage.parent.as_ref())?;
+        // Where the map does not say, it is taken to have been at the limits.
+        let (bytes, load) = (self.settings.split_above_bytes, self.settings.split_above_load);
+        let whole = lineage.last_split_at.unwrap_or(Bulk { bytes, load });
+        let (mut other_half, mut family) = (Bulk::default(), vec![other]);
+        while let Some(shard) = family.pop() {
+            let Bulk { bytes, load } = self.tally.bulk_of(shard);
+            other_half = Bulk { bytes: other_half.bytes + bytes, load: other_half.load + load };
+            let children = map.shards.get(&shard).into_iter().flat_map(|it| &it.lineage.children);
+            family.extend(children.rev().take_while(|&&child| child != id));
+        }
+        Some(LastSplit { whole, other_half })
     }
 }

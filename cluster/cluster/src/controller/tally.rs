@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stratum_host::Instant;
+use stratum_log::SegmentNumber;
 use stratum_stack::Headroom;
 use stratum_types::{LogId, NodeId};
 
 use super::TICK;
-use super::growth::Bulk;
 use crate::fleet::Census;
+use crate::map::Map;
+use crate::placement::Bulk;
 use crate::{Node, ShardLoad};
 
 const ANSWER_WAIT: Duration = Duration::from_millis(400);
+/// A node measures its shards each second, and the census comes up to a second later.
+const REPORT_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Tally {
@@ -23,14 +27,25 @@ pub(super) struct Tally {
     pub down_shards: BTreeSet<LogId>,
     /// Since when each node that is up has been unable to open its store of a shard that serves.
     broken: BTreeMap<(LogId, NodeId), Instant>,
-    pub bulks: BTreeMap<LogId, Bulk>,
-    /// When each shard was last seen to hold rows that a split gave away, or first seen at all.
-    swept: BTreeMap<LogId, Instant>,
-    sweeping: BTreeSet<LogId>,
+    /// When each node was last down, or had a shard that lagged or waited for something.
+    troubled: BTreeMap<NodeId, Instant>,
+    gauges: BTreeMap<LogId, Gauge>,
     census: Census,
     taken: Option<Instant>,
     /// Those that the last census did not hear.
     unheard: BTreeSet<NodeId>,
+}
+
+/// What is known of one shard's size and load.
+struct Gauge {
+    bulk: Bulk,
+    children: usize,
+    is_sweeping: bool,
+    /// When it was first seen, or last seen to split.
+    changed: Instant,
+    segment: Option<SegmentNumber>,
+    /// When that segment was first seen.
+    sealed: Instant,
 }
 
 impl Tally {
@@ -59,13 +74,14 @@ impl Tally {
         let unsound = join_all(suspects.difference(&down).map(examine)).await;
         down.extend(unsound.into_iter().flatten());
         (self.down, self.unheard) = (down, unheard);
-        self.weigh(now);
+        self.weigh(&node.map(), now);
         self.find_faults(node, now);
     }
 
     fn find_faults(&mut self, node: &Node, now: Instant) {
         let before = std::mem::take(&mut self.broken);
         self.down_shards.clear();
+        self.troubled.extend(self.down.iter().map(|&node| (node, now)));
         for (shard, reports) in self.census.reports() {
             let runs_stack = node.runs_stack(shard);
             if !reports.values().any(|it| it.is_serving(runs_stack)) {
@@ -73,6 +89,10 @@ impl Tally {
                 continue;
             }
             for (node, report) in reports {
+                let lags = report.playing.as_ref().is_some_and(|it| it.lag_seconds > 0);
+                if lags || report.problem.is_some() {
+                    self.troubled.insert(node, now);
+                }
                 if report.has_disk_failed && !self.down.contains(&node) {
                     self.broken.insert((shard, node), *before.get(&(shard, node)).unwrap_or(&now));
                 }
@@ -86,36 +106,60 @@ impl Tally {
         lasting.map(|(&store, _)| store).collect()
     }
 
-    fn weigh(&mut self, now: Instant) {
-        self.sweeping.clear();
+    fn weigh(&mut self, map: &Map, now: Instant) {
+        self.gauges.retain(|shard, _| map.shards.contains_key(shard));
         for (shard, reports) in self.census.reports() {
+            let Some(record) = map.shards.get(&shard) else { continue };
             let load = ShardLoad::of_all(
                 reports.values().filter_map(|it| Some(it.playing.as_ref()?.load)),
             );
-            self.bulks.insert(shard, Bulk::measured(load, self.bulks.get(&shard).copied()));
-            let swept = self.swept.entry(shard).or_insert(now);
-            if load.is_sweeping {
-                *swept = now;
-                self.sweeping.insert(shard);
+            let (bulk, children) = (Bulk::of(load), record.lineage.children.len());
+            let segment = map.chains.get(&shard).map(|chain| chain.live().number);
+            let (earlier, is_sweeping) = (self.gauges.get(&shard), load.is_sweeping);
+            let sealed = earlier.filter(|it| it.segment == segment).map_or(now, |it| it.sealed);
+            let mut gauge = Gauge { bulk, children, is_sweeping, changed: now, segment, sealed };
+            let is_same = |it: &&Gauge| it.children == children && record.lineage.split.is_none();
+            if let Some(earlier) = earlier.filter(is_same) {
+                gauge.changed = earlier.changed;
+                // The load from before a split says nothing of either half.
+                if now - earlier.changed > REPORT_DELAY {
+                    gauge.bulk = bulk.smoothed(earlier.bulk);
+                }
             }
+            self.gauges.insert(shard, gauge);
         }
+    }
+
+    pub fn bulk_of(&self, shard: LogId) -> Bulk {
+        self.gauges.get(&shard).map(|it| it.bulk).unwrap_or_default()
     }
 
     pub fn headroom_of(&self, node: NodeId) -> Option<Headroom> {
         self.census.disk_of(node)?.headroom
     }
 
+    /// Whether a shard may hold rows that it has given away or dropped.
     pub fn is_sweeping(&self, shard: LogId) -> bool {
-        self.sweeping.contains(&shard)
+        let is_new = |it: &Gauge| self.taken.is_none_or(|at| at < it.changed + REPORT_DELAY);
+        self.gauges.get(&shard).is_none_or(|it| it.is_sweeping || is_new(it))
     }
 
-    /// How long a shard is known to have had only its own rows.
-    pub fn clean_for(&self, shard: LogId, now: Instant) -> Duration {
-        self.swept.get(&shard).map_or(Duration::ZERO, |&swept| now - swept)
+    /// Whether a node is not known to have had any trouble within the last `time`.
+    pub fn is_steady(&self, node: NodeId, now: Instant, time: Duration) -> bool {
+        self.troubled.get(&node).is_none_or(|&then| now - then > time + TICK)
     }
 
-    /// For a split that may be over before any census sees it.
+    pub fn unsealed_for(&self, shard: LogId, now: Instant) -> Duration {
+        self.gauges.get(&shard).map_or(Duration::ZERO, |it| now - it.sealed)
+    }
+
+    /// So that a handover which fails is not tried again at once.
+    pub fn note_seal(&mut self, shard: LogId, now: Instant) {
+        self.gauges.entry(shard).and_modify(|it| it.sealed = now);
+    }
+
+    /// So that a split which is refused is not tried again at once.
     pub fn note_split(&mut self, shard: LogId, now: Instant) {
-        self.swept.insert(shard, now);
+        self.gauges.entry(shard).and_modify(|it| it.changed = now);
     }
 }

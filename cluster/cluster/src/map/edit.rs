@@ -12,8 +12,10 @@ use stratum_types::{LogId, NodeId};
 
 use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
 use crate::Node;
+use crate::admin::Task;
 use crate::fleet::Census;
 use crate::shard::Hosted;
+use crate::split::SplitStep;
 
 const CHAINS_AT_ONCE: usize = 64;
 /// A node that takes longer to answer is given no new shard, unless that would be short without it.
@@ -160,9 +162,9 @@ impl Node {
         name: &str,
         shard_count: u32,
     ) -> Result<bool, MetaError> {
-        let first = self.map().first_dataset_shard();
-        let purposes = Vec::from_iter((first..first + shard_count).map(Purpose::Databases));
-        let shards = self.ensure_shards(&purposes).await?;
+        let shards = self.shards_with_room(shard_count as usize).await?;
+        let is_child = |shard: &LogId| self.map().ancestors(*shard).next().is_some();
+        let children = Vec::from_iter(shards.iter().copied().filter(is_child));
         self.switch_unused_shards(&shards).await.map_err(|why| MetaError(why.to_string()))?;
         let key = Key::Dataset { database, name }.to_string();
         let mut register = self.meta().read(&key).await?;
@@ -175,9 +177,13 @@ impl Node {
                 Some(id)
             })
             .await?;
+            let admit = |&child| self.delegate(child, Task::Split(SplitStep::Admit(DatasetId(id))));
+            let admitting = try_join_all(children.iter().map(admit));
+            admitting.await.map_err(|why| MetaError(why.to_string()))?;
             let is_successor = register.version > Version::ZERO;
             let spread = Dataset::spread(DatasetId(id), &shards);
-            let dataset = Dataset { is_successor, created_at: self.log_time(), ..spread };
+            let (created_at, made_on_children) = (self.log_time(), children.clone());
+            let dataset = Dataset { is_successor, created_at, made_on_children, ..spread };
             (register, is_created) =
                 match self.meta().swap(&key, register.version, to_json(&dataset)).await? {
                     Swap::Done(register) => (register, true),

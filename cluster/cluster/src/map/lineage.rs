@@ -1,13 +1,14 @@
 //! What the map records of splits.
 
-use std::iter::successors;
+use std::iter::{once, successors};
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::Fork;
-use stratum_stack::Slice;
+use stratum_stack::{Dataset, Slice};
 use stratum_types::LogId;
 
 use super::Map;
+use crate::placement::Bulk;
 
 /// What splits have made of a shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub(crate) struct Lineage {
     /// In the records of both halves until it is finished. Meanwhile neither gives up a
     /// replica, since each of the child's gets its state from the parent's beside it.
     pub split: Option<SplitPlan>,
+    /// Of both halves together, when its last split was planned.
+    pub last_split_at: Option<Bulk>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,16 +35,52 @@ impl Map {
         successors(Some(shard), |shard| self.shards.get(shard)?.lineage.parent).skip(1)
     }
 
-    /// What a finished split gave to `child`: all that it and its descendants have now.
+    /// What a finished split gave to `child`.
     pub fn inheritance_of(&self, child: LogId) -> Vec<Slice> {
-        let is_heir = |shard| shard == child || self.ancestors(shard).any(|it| it == child);
+        self.ancestors(child).next().map_or(Vec::new(), |it| self.inheritance_from(it, child))
+    }
+
+    /// What `child` and its descendants have now, of all that `ancestor` once had.
+    pub fn inheritance_from(&self, ancestor: LogId, child: LogId) -> Vec<Slice> {
+        let is_heir = |shard: LogId, dataset: &Dataset| {
+            let line = || once(shard).chain(self.ancestors(shard)).take_while(|&it| it != ancestor);
+            line().any(|it| it == child) && !line().any(|it| dataset.made_on_children.contains(&it))
+        };
         let datasets = self.datasets.values().flat_map(|by_name| by_name.values());
         let slices = datasets.filter_map(|dataset| {
-            let mut ranges = dataset.ranges.iter().filter(|range| is_heir(range.shard));
+            let mut ranges = dataset.ranges.iter().filter(|range| is_heir(range.shard, dataset));
             let first = ranges.next()?;
             let (first_hash, last) = (first.first_hash, ranges.next_back().unwrap_or(first));
             Some(Slice { dataset: dataset.id, first_hash, last_hash: last.last_hash })
         });
         slices.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_stack::DatasetId;
+
+    use super::*;
+    use crate::Purpose;
+    use crate::map::ShardRecord;
+
+    #[test]
+    fn a_dataset_that_was_made_on_a_child_is_inherited_only_from_that_child() {
+        let [root, child, elder, younger] = [1, 2, 3, 4].map(LogId);
+        let (first, mut map) = (ShardRecord::new(Purpose::HOME, Vec::new()), Map::default());
+        for (parent, child) in [(root, child), (child, elder), (child, younger)] {
+            map.shards.insert(child, first.child_record(parent, child, None));
+        }
+        let spread = Dataset::spread(DatasetId(1), &[root, child, elder]);
+        let (first_hash, last_hash) = (1 << 63, spread.ranges[1].last_hash);
+        let made = Dataset { made_on_children: vec![child, elder], ..spread };
+        let divided = made.divided(child, first_hash, younger).unwrap();
+        map.datasets.entry("table".into()).or_default().insert("t".into(), divided.into());
+
+        let slice = Slice { dataset: DatasetId(1), first_hash, last_hash };
+        let given = [child, elder, younger].map(|it| map.inheritance_of(it));
+        assert_eq!(given, [vec![], vec![], vec![slice]]);
+        assert_eq!(map.inheritance_from(root, younger), []);
     }
 }

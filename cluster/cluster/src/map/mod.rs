@@ -6,6 +6,7 @@ mod edit;
 mod history;
 mod json;
 mod lineage;
+mod new_datasets;
 mod placing;
 mod records;
 mod saved;

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use stratum_log::LogletConfig;
 use stratum_loglets::{local, native};
-use stratum_types::{LogId, NodeId};
+use stratum_types::NodeId;
 
 use super::{Map, Purpose, ShardRecord};
 use crate::placement::{COPIES, Layout, Placement, Presence, Weight, majority, union};
@@ -151,12 +151,7 @@ impl Map {
         too_old.map(|(&node, _)| node).collect()
     }
 
-    pub fn has_dataset_on(&self, shard: LogId) -> bool {
-        let mut datasets = self.datasets.values().flat_map(|by_name| by_name.values());
-        datasets.any(|dataset| dataset.ranges.iter().any(|range| range.shard == shard))
-    }
-
-    /// The index of the first shard that a new dataset gets.
+    /// The index of the first shard that a new dataset may get.
     pub fn first_dataset_shard(&self) -> u32 {
         (self.size() >= HOME_APART_FROM_NODES).into()
     }

@@ -35,8 +35,6 @@ impl Layout {
         Some(others.into_iter().fold(servers, |it, replica| swap(&it, replica).unwrap_or(it)))
     }
 
-    /// The other node must be lighter by over half the shard's weight, even with the shard left
-    /// out. So every swap makes the cluster more even, and load must change much to undo one.
     fn swap(
         &self,
         heavy: NodeId,
@@ -46,7 +44,7 @@ impl Layout {
         let (rest, crowding) = (without(servers, &[heavy]), self.crowding(servers));
         candidates
             .filter(|node| !servers.contains(node))
-            .take_while(|&node| self.burden(node).0 + weight.0 / 2 < self.burden(heavy).0)
+            .take_while(|&node| weight.is_worth_moving(self.burden(heavy), self.burden(node)))
             .filter(|&node| self.has_room(&rest, node))
             .map(|node| union(&rest, &[node]))
             .find(|servers| self.crowding(servers) <= crowding)

@@ -18,6 +18,13 @@ pub(crate) struct Weight(pub u64);
 impl Weight {
     /// Of a shard that does nothing.
     pub const IDLE: Self = Self(1000);
+
+    /// Whether to move this between two burdens, neither of which counts it. The other must be lighter
+    /// by over half of it, and by over an eighth. So every move makes the cluster more even, and load
+    /// must change much to undo one.
+    pub fn is_worth_moving(self, from: Self, to: Self) -> bool {
+        to.0 + (self.0 / 2).max(from.0 / 8) < from.0
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,13 +1,17 @@
 //! Which nodes a shard should be on. Nothing here does I/O or reads a clock.
 //!
 //! ```text
+//! bulk     a shard's size and load, and what they weigh
 //! layout   the nodes, their failure domains and their burdens; picks the best node for a group
 //! mend     where one shard should be, given who is leaving and how many copies it should have
 //! balance  which replicas to move from heavy nodes to light ones
+//! leaders  which shard another of its nodes should lead
 //! ```
 
 mod balance;
+mod bulk;
 mod layout;
+mod leaders;
 mod mend;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -15,7 +19,9 @@ pub(crate) mod tests;
 use serde::{Deserialize, Serialize};
 use stratum_types::NodeId;
 
+pub(crate) use self::bulk::Bulk;
 pub(crate) use self::layout::{Layout, Presence, Weight};
+pub(crate) use self::leaders::{Lead, next_handover};
 
 /// How many log servers a shard has, where there are that many nodes.
 pub(crate) const COPIES: usize = 5;

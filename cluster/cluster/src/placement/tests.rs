@@ -37,6 +37,12 @@ pub fn place_many(layout: &mut Layout, shards: usize) -> Vec<Placement> {
     (0..shards).map(place).collect()
 }
 
+/// Within a tenth of `value`, and different for each shard and round.
+pub fn wobble(value: u64, shard: stratum_types::LogId, round: u32) -> u64 {
+    let draw = (shard.0 * 7919 + round).wrapping_mul(2_654_435_761) >> 13;
+    value * (90 + u64::from(draw % 21)) / 100
+}
+
 pub fn most_in_one(group: &[NodeId], domain: impl Fn(u32) -> u32) -> usize {
     let mut counts = BTreeMap::<_, usize>::new();
     group.iter().for_each(|node| *counts.entry(domain(node.0)).or_default() += 1);

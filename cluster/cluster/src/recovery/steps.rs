@@ -108,7 +108,7 @@ impl Node {
     ) -> Result<(), AdminError> {
         let source = self.replica(ancestor).ok_or_else(outdated)?;
         let shard = replica.shard();
-        let slices = self.map().inheritance_of(shard);
+        let slices = self.map().inheritance_from(ancestor, shard);
         let prepare = move |txn: &mut LayerTxn| Split::before_replacing(txn, shard, slices);
         source.fork_at_gap::<Split>(position, replica, prepare).await.map_err(unavailable)
     }

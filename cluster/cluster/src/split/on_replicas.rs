@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::{Fork, Split};
-use stratum_stack::{Condition, Replica};
+use stratum_stack::{Condition, DatasetId, Replica};
 use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
@@ -22,6 +22,8 @@ pub(crate) enum SplitStep {
     /// later.
     Secure(Position),
     Release(LogId),
+    /// To a child shard whose split is over, before a dataset is made on it.
+    Admit(DatasetId),
 }
 
 impl Node {
@@ -49,6 +51,9 @@ impl Node {
                 replica.flush().await.map_err(unavailable)?;
                 // It may have been found damaged meanwhile.
                 replica.catch_up().await.map(drop).map_err(unavailable)
+            }
+            SplitStep::Admit(dataset) => {
+                self.soon(layer.admit(dataset)).await?.map_err(unavailable)
             }
             SplitStep::Release(child) => {
                 self.soon(layer.release(child)).await?.map_err(unavailable)

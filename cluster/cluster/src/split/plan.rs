@@ -2,7 +2,7 @@
 
 use stratum_layers::split::Fork;
 use stratum_log::{Chain, MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version};
-use stratum_stack::Slice;
+use stratum_stack::{Format, Slice};
 use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
@@ -31,7 +31,8 @@ impl Node {
         self.refresh_own_map().await?;
         let slices = upper_halves(&self.map(), shard);
         check(shard, &record, &slices)?;
-        self.survey_rooms().await.check_split(shard, &record.replicas)?;
+        let rooms = self.survey_rooms().await;
+        rooms.check_split(shard, &record.replicas)?;
 
         let start = child_start(chain.live().start);
         let first = Chain::starting_at(start, record.child_loglet(&chain), self.new_salt());
@@ -41,6 +42,8 @@ impl Node {
         let mut planned = record.clone();
         planned.lineage.children.push(child);
         planned.lineage.split = Some(plan.clone());
+        let is_understood = self.map().common_format() >= Format::Third;
+        planned.lineage.last_split_at = is_understood.then(|| rooms.bulk_of(shard));
         // Every split changes the record, so if it is the same the ranges are too.
         let begin = |now: Option<ShardRecord>| (now? == record).then(|| planned.clone());
         if !self.update(Key::Shard(shard), begin).await.map_err(unavailable)? {

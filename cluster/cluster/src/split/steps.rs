@@ -15,7 +15,7 @@ use crate::admin::{Order, Task, unavailable};
 use crate::map::{Key, Lineage, ShardRecord, SplitPlan};
 use crate::{AdminError, Node, Purpose};
 
-/// Children's indexes begin here, so that no new dataset is spread over them.
+/// Children's indexes begin here, clear of those of the shards that are made empty.
 const FIRST_CHILD_INDEX: u32 = 1 << 31;
 const SPLIT_STEP_WAIT: Duration = Duration::from_secs(30);
 /// How long a quorum that is ready for the fork waits for the rest, which it would hold up.
@@ -143,7 +143,7 @@ impl ShardRecord {
     ) -> Self {
         Self {
             purpose: Purpose::Databases(FIRST_CHILD_INDEX + child.0),
-            lineage: Lineage { parent: Some(parent), children: Vec::new(), split },
+            lineage: Lineage { parent: Some(parent), children: Vec::new(), split, ..self.lineage },
             skips: Vec::new(),
             eras: Default::default(),
             chosen_era: None,

@@ -61,6 +61,12 @@ impl Node {
         join_all(nodes.iter().filter(is_asked).map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// Whether `node` says that it could lead the shard as well as any.
+    pub(crate) async fn is_fit_to_lead(&self, node: NodeId, shard: LogId) -> bool {
+        let request = AskFitness { shard: Some(shard), has_stepped_down: false };
+        self.peers().call(node, &request, ANSWER_WAIT).await == Ok(Fitness::Fit)
+    }
+
     pub(crate) fn serve_fitness(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |asker, AskFitness { shard, has_stepped_down }, responder| {

@@ -136,6 +136,8 @@ impl Replica {
         let floor = TokenFloor { value: floor.value.max(start.position.0), ..floor };
         let floor = floor.max(txn.get_value(TOKEN_FLOOR)?.unwrap_or_default());
         txn.put_value(TOKEN_FLOOR, &floor);
+        // The entries that admitted them may be among those that are lost.
+        datasets.values().flatten().for_each(|&dataset| txn.admit(dataset));
         for level in self.levels.iter() {
             let datasets = datasets.get(level.name).map_or(&[][..], Vec::as_slice);
             txn.as_owner(level.tag, |txn| level.machine.on_loss(txn, floor.value, datasets))?;

@@ -3,6 +3,7 @@
 
 mod frontends;
 mod nodes;
+mod placement;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ pub fn of(overview: &Overview) -> Vec<Finding> {
         let what = "This node is not protected against a wrong data folder";
         Severity::Warning.finding(what, "See docs/operations.md#growing-from-one-node.").with([why])
     }));
+    findings.extend(placement::of(overview));
     findings.extend(frontends::of(overview));
     findings.sort_by_key(|finding| finding.severity);
     findings

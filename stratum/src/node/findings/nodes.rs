@@ -13,14 +13,18 @@ pub(super) fn works(node: &NodeStatus) -> bool {
     node.answers && node.disk.failure.is_none()
 }
 
-pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
+pub(super) fn of(overview: &Overview) -> Vec<Finding> {
     type Test = fn(&NodeStatus) -> bool;
+    let nodes = &overview.nodes;
     let those = |test: Test| nodes.iter().filter(move |node| test(node));
     let ids = |test| Vec::from_iter(those(test).map(|node| node.member.id));
 
     let is_silent: Test = |it| !it.answers && !is_idle(it);
-    let advice = "Restart what has stopped, or mend the network. Where there are nodes to spare, others take \
-        over after `replace_after`. For a machine that is gone, see docs/runbook.md.";
+    let advice = &format!(
+        "Restart what has stopped, or mend the network. {} For a machine that is gone, see \
+         docs/runbook.md.",
+        repair(overview, &Vec::from_iter(those(is_silent)))
+    );
     let silent =
         Warning.about("nodes", &ids(is_silent), ["does not answer", "do not answer"], advice);
     let refusals = those(is_silent).filter_map(|it| it.refusal.clone());
@@ -83,6 +87,31 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         ),
     ];
     findings.into_iter().flatten().collect()
+}
+
+/// When others will take the places of the `silent`, if they will.
+fn repair(overview: &Overview, silent: &[&NodeStatus]) -> String {
+    let is_active = |node: &NodeStatus| node.member.state == MemberState::Active;
+    let spares = || overview.nodes.iter().filter(|it| works(it) && is_active(it));
+    let has_spare = |shard| spares().any(|it| !it.member.shards.contains(shard));
+    let held = BTreeSet::from_iter(silent.iter().flat_map(|it| &it.member.shards));
+    let (delay, usual) = (overview.repair_delay(), overview.controller.replace_after);
+    let time = humantime_serde::re::humantime::format_duration(delay);
+    if overview.meta_store_down.is_some() {
+        "Nothing is repaired while the MetaStore is down.".into()
+    } else if !held.is_empty() && !held.into_iter().any(has_spare) {
+        "No node is left to take over, so nothing is repaired until one returns or joins.".into()
+    } else if !silent.iter().copied().any(is_active) {
+        "Repair is due now, for each shard that has a majority and a node with room to go to."
+            .into()
+    } else if delay > usual {
+        format!(
+            "So many at once are an outage, and repair begins only when they have been down for \
+             {time}. `stratum node drain` begins it now."
+        )
+    } else {
+        format!("Repair begins when a node has been down for {time} (`replace_after`).")
+    }
 }
 
 /// It has little left once its stores have compacted.

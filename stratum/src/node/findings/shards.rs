@@ -105,7 +105,7 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
 }
 
 /// One finding for all the shards that `trouble` says something of. The commonest words come first.
-fn gather(
+pub(super) fn gather(
     severity: Severity,
     shards: &[&ShardStatus],
     words: [&str; 2],

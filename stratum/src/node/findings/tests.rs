@@ -126,3 +126,44 @@ fn connections_that_the_survivors_could_not_hold_are_warned_of() {
     assert!(connect(&mut cluster, 17_000).is_empty());
     assert!(connect(&mut cluster, 18_000)[0].contains("ports are full"));
 }
+
+#[test]
+fn the_advice_says_when_repair_begins() {
+    let advice = |cluster: &Overview| {
+        super::of(cluster).into_iter().find(|it| it.what.contains("not answer")).unwrap().advice
+    };
+    let (mut small, mut large) = (healthy(5), healthy(50));
+    (small.nodes[1].answers, large.nodes[1].answers) = (false, false);
+    assert!(advice(&small).contains("No node is left to take over"));
+    assert!(advice(&large).contains("down for 1m "));
+    large.nodes[1].member.state = MemberState::Lost;
+    assert!(advice(&large).contains("due now"));
+    large.nodes[..17].iter_mut().for_each(|node| node.answers = false);
+    assert!(advice(&large).contains("down for 30m."));
+    large.meta_store_down = Some("it has no majority".into());
+    assert!(advice(&large).contains("Nothing is repaired"));
+}
+
+#[test]
+fn an_oversized_shard_a_majority_in_one_zone_and_a_misspelt_zone_are_named() {
+    let mut cluster = healthy(50);
+    cluster.shards[1].load.bytes = 60 << 30;
+    cluster.shards[2].load.bytes = 70 << 30;
+    cluster.shards[3].log_servers[..3].copy_from_slice(&[4, 5, 6].map(NodeId));
+    cluster.leader_zone = Some("Z1".into());
+    let expected = [
+        "Warning: s3 is far over its size limit [71680 MiB, where `split_above_mib` is 32768 MiB]",
+        r"Warning: s4 stops if one zone fails [zone \z1\ has 3 of 5 copies]",
+        "Warning: `leader_zone` is Z1, and no node is in that zone []",
+    ];
+    assert_eq!(said(&cluster), expected);
+
+    let mut cluster = healthy(5);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.member.location.zone = format!("z{}", index % 2);
+    }
+    let said = said(&cluster);
+    assert!(
+        said[0].starts_with("Note: s1 stops") && said[1].starts_with("Note: The MetaStore stops")
+    );
+}

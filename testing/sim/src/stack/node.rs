@@ -124,6 +124,7 @@ impl StackSystem {
                 host,
                 self.read_hangs.lock().entry(id).or_default().clone(),
             )),
+            leader_zone: None,
             spread_reads_above: u64::MAX,
             disk_reserve_bytes: None,
             stack: Arc::new(move |parts| system.stack(parts)),

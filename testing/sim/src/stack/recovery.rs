@@ -2,6 +2,7 @@
 //! must outlast a slow node.
 
 mod last_copies;
+mod new_tables;
 mod repeats;
 mod stores;
 
@@ -27,6 +28,7 @@ use stratum_table::{Partition, Table};
 use stratum_types::{LogId, NodeId, Position};
 
 pub use self::last_copies::*;
+pub use self::new_tables::*;
 pub use self::repeats::*;
 pub use self::stores::*;
 use super::inspector::Inspector;

@@ -14,13 +14,18 @@ fn losing(nodes: u32, is_lost: impl Fn(u32) -> bool) -> Layout {
     layout(nodes, |n| (n % 3, 0), |n| if is_lost(n) { LOST } else { Presence::default() })
 }
 
-fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
+pub fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
     let shard = |(id, placement)| Shard {
         id: LogId(id),
         placement,
         moving: None,
         replicas_wanted: None,
-        weight: Weight::IDLE,
+        bulk: Bulk::default(),
+        last_split: None,
+        has_datasets: true,
+        is_pinned: false,
+        is_sweeping: false,
+        is_splitting: false,
         disk_bytes: 100,
         is_anchored: false,
         is_busy: false,
@@ -159,7 +164,7 @@ fn a_grown_cluster_gets_five_copies_and_even_shares() {
 #[test]
 fn busy_shards_part_and_anchored_ones_stay() {
     let mut shards = shards([on(1..=5), on(1..=5), on(6..=10), on(6..=10)]);
-    (shards[0].weight, shards[1].weight) = (Weight(9000), Weight(9000));
+    (shards[0].bulk.load, shards[1].bulk.load) = (160_000, 160_000);
     shards[0].is_anchored = true;
     settle(&plain(10), &mut shards);
     assert_eq!([&shards[0].placement, &shards[1].placement], [&on(1..=5), &on(6..=10)]);
@@ -214,4 +219,17 @@ fn a_shard_goes_only_where_its_disk_has_room() {
     assert_eq!(plan(&with_spare(plain(7), |_| 70), &two, &[]), []);
     let steps = plan(&with_spare(plain(7), |node| if node == 7 { 110 } else { 0 }), &two, &[]);
     assert!(steps[0].to.contains(NodeId(7)), "{steps:?}");
+}
+
+#[test]
+fn a_repair_does_not_wait_for_moves_that_only_balance() {
+    let mut shards = shards([on(2..=6), on(2..=6), on(1..=5)]);
+    for (shard, to) in shards.iter_mut().zip([on(7..=11), on(12..=16)]) {
+        shard.moving = Some(Move { id: 0, from: on(2..=6), to, reason: Reason::Balance });
+    }
+    let steps = plan(&losing(20, |n| n == 1), &shards, &[]);
+    assert_eq!(
+        Vec::from_iter(steps.iter().map(|it| (it.shard.0, it.reason))),
+        [(2, Reason::Repair)]
+    );
 }

@@ -253,8 +253,8 @@ fn holders_of(survey: &Survey, shard: LogId) -> Vec<NodeId> {
 
 /// The stores that still own the range of `shard`, of the nearest of `ancestors` that has any.
 fn sources_for(map: &Map, survey: &Survey, shard: LogId, ancestors: &[LogId]) -> Vec<Source> {
-    let slices = map.inheritance_of(shard);
     for &ancestor in ancestors {
+        let slices = map.inheritance_from(ancestor, shard);
         let mut stores = eligible_stores(map, survey, ancestor);
         stores.retain(|(_, store)| slices.iter().all(|&slice| store.ownership.can_cede(slice)));
         stores.sort_by_key(|(_, store)| Reverse(store.position));

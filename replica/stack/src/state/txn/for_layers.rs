@@ -11,7 +11,7 @@ use stratum_types::{Mark, SegmentId};
 
 use super::{Savepoint, Txn};
 use crate::state::{FORMAT, OWNERSHIP, PLAYER, work};
-use crate::{Failure, FailureKind, Fault, Format, Ownership, Tag, View};
+use crate::{DatasetId, Failure, FailureKind, Fault, Format, Ownership, Tag, View};
 
 /// A [`Txn`], and what only a layer may do with one. A database is given the `Txn` alone, and has
 /// no way back from that:
@@ -86,6 +86,13 @@ impl LayerTxn {
     pub fn set_ownership(&mut self, ownership: Ownership) {
         self.as_owner(PLAYER, |txn| txn.put_value(OWNERSHIP, &ownership));
         self.txn.base.ownership = Some(Arc::new(ownership));
+    }
+
+    /// Lets the shard have a part of a dataset that is younger than it is.
+    pub fn admit(&mut self, dataset: DatasetId) {
+        if let Some(ownership) = self.ownership().admitting(dataset) {
+            self.set_ownership(ownership);
+        }
     }
 
     pub fn mark(&self) -> Savepoint {

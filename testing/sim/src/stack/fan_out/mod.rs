@@ -170,6 +170,39 @@ fn a_split_that_was_planned_before_a_drop_ends_and_its_child_has_the_drop() {
     });
 }
 
+#[test]
+fn new_datasets_go_to_a_child_too_and_are_listed_configured_split_and_dropped_there() {
+    run(5, async |rig| {
+        rig.filled(NAME).await;
+        rig.split_at(rig.any_node(), NAME).await.unwrap();
+        let mut parts = Vec::new();
+        for name in ["a", "b", "c"] {
+            rig.filled(name).await;
+            let dataset = rig.call(|_, served| async move { served.find_latest(name).await }).await;
+            parts.extend(dataset.unwrap().ranges.iter().map(|range| range.shard.0));
+        }
+        parts.sort();
+        assert_eq!(parts, [1, 1, 2, 2, 3, 3]);
+
+        let split = |node: Node, _| async move { Ok(node.split_shard(LogId(3)).await) };
+        rig.call(split).await.unwrap();
+        rig.cluster.nodes.iter().for_each(|&node| rig.cluster.machine(node).kill());
+        // Until every sweep is over.
+        rig.sim.sleep(ms(20_000)).await;
+        for name in [NAME, "a", "b", "c"] {
+            assert_eq!(rig.list::<true, _>(name, 5, || ready(())).await, (0..ITEMS).collect());
+            let id = rig.call(|_, served| async move {
+                served.configure(name, |dials| Ok(dials.insert(1, 7))).await?;
+                served.dataset(name).await
+            });
+            assert_eq!(rig.dials(id.await).await, [[(1, 7)].into()].into());
+            assert!(
+                rig.call(|_, served| async move { served.drop_dataset(name, None).await }).await
+            );
+        }
+    });
+}
+
 /// The command is taken back and sent again as a costly one, and only then does the drop count.
 #[test]
 fn a_drop_that_is_much_work_deletes_every_key() {

@@ -53,6 +53,7 @@ impl Nodes {
             meta: self.site.settings.clone(),
             controller: Default::default(),
             stores: Arc::new(MemoryStores::new(&host, Arc::default())),
+            leader_zone: None,
             spread_reads_above: u64::MAX,
             disk_reserve_bytes: None,
             stack: Arc::new(|parts| standard_layers(parts, Default::default()).serve(Shelf)),

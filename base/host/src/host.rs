@@ -33,6 +33,10 @@ pub trait Machine: Send + Sync + 'static {
     }
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
+    /// See [`Host::time_on_each_core`].
+    fn time_on_each_core(&self) -> Duration {
+        Duration::ZERO
+    }
     fn note_busy(&self) {}
     /// See [`Host::work_for`]. Says whether the running task must yield, to take its new place.
     fn assign_task(&self, _: Owner) -> bool {
@@ -182,6 +186,11 @@ impl Host {
         let (work, result) = with_result(work);
         self.machine.spawn_brief(work);
         result
+    }
+
+    /// The CPU time that the process has used, divided by the cores that it may use.
+    pub fn time_on_each_core(&self) -> Duration {
+        self.machine.time_on_each_core()
     }
 
     pub fn network(&self) -> &dyn Network {

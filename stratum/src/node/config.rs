@@ -131,8 +131,8 @@ pub struct Tuning {
     /// While a log grows faster than this and the sequencer's links lag by 10 ms, its servers pass
     /// it on to each other, so that it sends one copy and not four. Raise it between regions.
     pub relay_above_mib_per_second: u64,
-    /// With more reads a second than this, a shard's are spread over its replicas. The default is
-    /// 300,000 for each of `threads` (4 if not set) if there are twice as many cores, and else 50,000.
+    /// A shard's reads are spread over its replicas once its leader's cores are full, or there are more
+    /// a second than this. The default is 300,000 for each of `threads` (4 if not set).
     pub spread_reads_above: Option<u64>,
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
@@ -301,10 +301,7 @@ impl Tuning {
     }
 
     pub fn spread_reads_above(&self) -> u64 {
-        let (cores, threads) = (cores(), self.threads.unwrap_or(4));
-        // Spread reads cost over twice the CPU, so a sequencer with room keeps them for long.
-        let each = if cores >= 2 * threads { 300_000 } else { 50_000 };
-        self.spread_reads_above.unwrap_or(each * threads.min(cores) as u64)
+        self.spread_reads_above.unwrap_or(300_000 * self.threads.unwrap_or(4) as u64)
     }
 
     fn check(&self) -> anyhow::Result<()> {

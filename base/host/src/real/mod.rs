@@ -11,7 +11,7 @@ mod watermark;
 use std::io;
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
@@ -53,6 +53,13 @@ impl Machine for RealMachine {
         // The monotonic clock stops while the machine is suspended, which would stretch a lease.
         let reading = clock_gettime(ClockId::Boottime);
         Instant::after_boot(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
+    }
+
+    fn time_on_each_core(&self) -> Duration {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let reading = clock_gettime(ClockId::ProcessCPUTime);
+        Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32) / *CORES as u32
     }
 
     fn wall_time(&self) -> WallTime {

@@ -1,9 +1,4 @@
-//! How large and how busy this node's replicas are, and spreading the reads of one that is too
-//! busy.
-//!
-//! Reads are cheapest at the sequencer, so routes name it alone. A hot key cannot be split or
-//! moved away from its load, so beyond some rate the holder has routes name every replica. The
-//! others then ask it once for each batch of reads how far it has applied.
+//! How large and how busy this node's replicas are.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,12 +11,10 @@ use stratum_stack::{Claim, Load, Replica};
 use stratum_store::COMPACTION_BYTES_MAX;
 use stratum_types::LogId;
 
+use super::hot_reads::{Busyness, Heat};
 use crate::Node;
-use crate::map::Key;
 
 const TICK: Duration = Duration::from_secs(1);
-/// Reads go back to the holder once they have been under half of the limit for this long.
-const COOLING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLoad {
@@ -48,7 +41,7 @@ impl ShardLoad {
 struct Meter {
     counts: Load,
     read_at: Instant,
-    hot_at: Instant,
+    heat: Heat,
     /// The room that the two halves of a split need, until each has rewritten its own rows.
     _sweep: Option<Claim>,
 }
@@ -71,14 +64,20 @@ impl Meter {
 impl Node {
     pub(crate) async fn measure_loads(&self) {
         let mut meters = BTreeMap::<LogId, Meter>::new();
+        let (mut busyness, _handler) = Busyness::serve(self);
         loop {
             self.host().sleep(TICK).await;
+            let is_saturated = busyness.measure(self.host());
             let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
             meters.retain(|shard, _| shards.contains(shard));
             for replica in shards.into_iter().filter_map(|shard| self.replica(shard)) {
                 let (shard, now) = (replica.shard(), self.host().now());
-                let first =
-                    || Meter { counts: replica.load(), read_at: now, hot_at: now, _sweep: None };
+                let first = || Meter {
+                    counts: replica.load(),
+                    read_at: now,
+                    heat: Heat::at(now),
+                    _sweep: None,
+                };
                 let meter = meters.entry(shard).or_insert_with(first);
                 let load = meter.read(&replica, now);
                 // As much as one compaction writes is counted for every store.
@@ -90,25 +89,8 @@ impl Node {
                     false
                 });
                 if replica.members().leader == self.id() {
-                    self.spread_reads_if_hot(&replica, load, meter).await;
+                    self.spread_reads_if_hot(&replica, load, is_saturated, &mut meter.heat).await;
                 }
-            }
-        }
-    }
-
-    async fn spread_reads_if_hot(&self, replica: &Replica, load: ShardLoad, meter: &mut Meter) {
-        let (shard, limit) = (replica.shard(), self.settings().spread_reads_above);
-        let was_hot = self.map().hot.contains(&shard);
-        let sharers = if was_hot { replica.members().replicas.len() as u64 } else { 1 };
-        let reads = load.reads_per_second * sharers;
-        if reads > limit / 2 {
-            meter.hot_at = meter.read_at;
-        }
-        let is_hot = reads > limit || (was_hot && meter.read_at - meter.hot_at < COOLING_TIME);
-        if is_hot != was_hot {
-            let noting = self.update(Key::Hot(shard), |_| Some(is_hot));
-            if let Ok(Ok(_)) = self.host().timeout(TICK, noting).await {
-                tracing::info!(is_hot, "the reads of {shard} are to be routed anew");
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod databases;
 mod deferred_trims;
+mod hot_reads;
 mod layers;
 mod load;
 mod log;

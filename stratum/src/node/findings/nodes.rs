@@ -1,6 +1,6 @@
 //! Findings about nodes, and their disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stratum_cluster::{MemberState, NodeStatus, Overview};
 

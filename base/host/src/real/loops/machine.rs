@@ -58,6 +58,10 @@ impl Machine for OnLoops {
         self.base.now()
     }
 
+    fn time_on_each_core(&self) -> std::time::Duration {
+        self.base.time_on_each_core()
+    }
+
     fn wall_time(&self) -> WallTime {
         self.base.wall_time()
     }

@@ -87,6 +87,12 @@ impl Split {
         self.context.propose(&Header::Fork(fork)).await.map(drop)
     }
 
+    /// For both halves, just before a fork. The sweep keeps it up, so that each half rewrites the files
+    /// that they share only once, without the other's rows.
+    pub fn postpone_compaction(&self) {
+        self.context.store().postpone_compaction();
+    }
+
     /// Lets the log be trimmed again, once a quorum of the child shard's stores is durable.
     pub async fn release(&self, child: LogId) -> Result<(), Failure> {
         self.context.propose(&Header::Release(child)).await.map(drop)
@@ -223,6 +229,7 @@ impl Split {
         while is_sweeping.wait_for(|&is_sweeping| is_sweeping).await.is_ok() {
             let leads = self.context.log().members().leader == self.context.me();
             let began = host.now();
+            self.postpone_compaction();
             let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
             let rest = (SWEEP_REST * (host.now() - began)).min(LEADER_CHECK);
             host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;

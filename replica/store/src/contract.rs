@@ -128,6 +128,11 @@ pub trait Store: Any + Send + Sync {
         0
     }
 
+    /// Says that a [`reclaim`](Self::reclaim) is coming, so that for the next seconds the store should
+    /// compact only if it must. Files that it shares with a fork would meanwhile take their space twice.
+    /// Cheap.
+    fn postpone_compaction(&self) {}
+
     /// Whether an earlier build left files that are slow to read, until a [`reclaim`](Self::reclaim)
     /// has rewritten them. Cheap.
     fn wants_rewriting(&self) -> bool {

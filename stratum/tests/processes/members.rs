@@ -332,3 +332,23 @@ fn recover_finds_a_shard_that_moved_to_nodes_that_no_map_knows_of() {
         printed(&cluster, &["table", "--timeout", "60", "get", "t", "p", "new"]).contains("a=b")
     );
 }
+
+#[test]
+fn leaders_go_to_the_preferred_zone_and_return_after_its_nodes_do() {
+    let tuning = "leader_zone='z2',balance_after='250ms',replace_after='1h'";
+    let mut cluster = start(5, &["--shards", "4", "--zones", "3", "--tune", tuning]);
+    let await_leaders = |cluster: &ScratchCluster, expected: [u32; 4]| {
+        eventually(|| {
+            let shards = cluster.status()?.shards;
+            let mut leaders = Vec::from_iter(shards.iter().filter_map(|it| it.status.sequencer));
+            leaders.sort();
+            ensure!(leaders == expected.map(NodeId), "the leaders are {leaders:?}");
+            Ok(())
+        })
+        .unwrap();
+    };
+    await_leaders(&cluster, [2, 2, 5, 5]);
+    cluster.terminate(NodeId(5)).unwrap();
+    cluster.restart(NodeId(5)).unwrap();
+    await_leaders(&cluster, [2, 2, 5, 5]);
+}

@@ -37,7 +37,11 @@ impl Node {
         let layer = layer.ok_or_else(|| unavailable("this build has no split layer"))?;
         match split_step {
             SplitStep::Prepare(child) => {
-                self.soon(self.until_replica(child)).await?;
+                let halves = [&replica, &self.soon(self.until_replica(child)).await?];
+                halves
+                    .iter()
+                    .filter_map(|it| it.layer::<Split>())
+                    .for_each(|it| it.postpone_compaction());
                 let log = self.log(child).ok_or_else(|| unavailable("the child shard has left"))?;
                 log.barrier().await.map_err(unavailable)?;
                 self.save_map().await?;

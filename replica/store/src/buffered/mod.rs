@@ -322,6 +322,10 @@ impl Store for Buffered {
         self.0.deletions.load(Relaxed)
     }
 
+    fn postpone_compaction(&self) {
+        self.0.below.postpone_compaction();
+    }
+
     fn wants_rewriting(&self) -> bool {
         self.0.below.wants_rewriting()
     }

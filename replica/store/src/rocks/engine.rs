@@ -9,7 +9,7 @@ use rocksdb::{
 };
 
 use super::block_cache::BlockCache;
-use super::merging::{UNMERGED_BYTES, UNMERGED_FILES};
+use super::merging::{UNMERGED_BYTES, UNMERGED_FILES_POSTPONED};
 use super::paced_deleter::PacedDeleter;
 use super::throttle::Throttle;
 
@@ -72,7 +72,7 @@ impl RocksEngine {
         options.set_block_based_table_factory(&table);
         options.set_compression_type(DBCompressionType::None);
 
-        options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES as i32);
+        options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES_POSTPONED as i32);
         // Writes wait for compaction by themselves. RocksDB's own limits would only have a reclaim
         // wait, for ever on a disk too full to compact, and keep the store from being opened again.
         options.set_level_zero_slowdown_writes_trigger(UNREACHED_FILES);
@@ -145,6 +145,8 @@ mod tests {
         let engine = RocksEngine::new(1 << 20);
         let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
         let current = store.current();
+        // Else the first write would set the trigger anew.
+        current.merging.stop_waiting(current.db());
         // With these the store has a level above its last, as one of some gigabytes does.
         let small =
             [("max_bytes_for_level_base", "4M"), ("level0_file_num_compaction_trigger", "1")];

@@ -2,11 +2,13 @@
 //!
 //! A compaction rewrites the whole level below, so the more files it takes at once, the less each row
 //! costs. But a range seeks in every unmerged file, and those take space. So a store lets more of them
-//! gather only while memory answers all of its ranges, and its disk has room.
+//! gather only while memory answers all of its ranges, and its disk has room. It also does while a
+//! split is swept: a compaction then would copy rows that are about to go, out of files that must stay.
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::DB;
@@ -15,12 +17,32 @@ use stratum_host::DiskSpace;
 use crate::COMPACTION_BYTES_MAX;
 
 /// How many unmerged files start a compaction.
-pub(super) const UNMERGED_FILES: u64 = 6;
+const UNMERGED_FILES: u64 = 6;
 /// Each store draws one of these, so that a shard's replicas do not compact in step.
 const UNMERGED_FILES_UNREAD: Range<u64> = 10..14;
+/// While compaction is postponed, and until a store's first write or range. Writes wait at 24.
+pub(super) const UNMERGED_FILES_POSTPONED: u64 = 18;
 /// So many bytes of them start one too. It is also the size of the level that they go into.
 pub(super) const UNMERGED_BYTES: u64 = COMPACTION_BYTES_MAX / 2;
 const FREE_BYTES_MIN: u64 = 2 * COMPACTION_BYTES_MAX;
+const POSTPONED_FOR: Duration = Duration::from_secs(10);
+/// One compaction is a small part of a larger store, whose sweep is also too long to wait for.
+const POSTPONED_BYTES_MAX: u64 = 2 * COMPACTION_BYTES_MAX;
+
+/// When a store was last asked to postpone compaction. It lapses, so that no failure can leave it on.
+#[derive(Default)]
+pub(super) struct Postponement(Mutex<Option<Instant>>);
+
+impl Postponement {
+    pub fn renew(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    pub fn holds_for(&self, store_bytes: u64) -> bool {
+        let is_recent = self.0.lock().is_some_and(|asked| asked.elapsed() < POSTPONED_FOR);
+        is_recent && store_bytes <= POSTPONED_BYTES_MAX
+    }
+}
 
 pub(super) struct Merging {
     files: AtomicU64,
@@ -28,18 +50,25 @@ pub(super) struct Merging {
     files_unread: u64,
     /// Since the last review.
     has_had_range: AtomicBool,
+    is_postponed: AtomicBool,
 }
 
 impl Default for Merging {
     fn default() -> Self {
         let Range { start, end } = UNMERGED_FILES_UNREAD;
         let files_unread = start + RandomState::new().hash_one(()) % (end - start);
-        let (setting, has_had_range) = Default::default();
-        Self { files: UNMERGED_FILES.into(), setting, files_unread, has_had_range }
+        let (setting, has_had_range, is_postponed) = Default::default();
+        let files = UNMERGED_FILES_POSTPONED.into();
+        Self { files, setting, files_unread, has_had_range, is_postponed }
     }
 }
 
 impl Merging {
+    /// It takes effect at the next review.
+    pub fn postpone(&self, is_postponed: bool) {
+        self.is_postponed.store(is_postponed, Relaxed);
+    }
+
     /// Says whether it should now [stop waiting](Self::stop_waiting).
     pub fn note_range(&self) -> bool {
         let is_first = !self.has_had_range.load(Relaxed) && !self.has_had_range.swap(true, Relaxed);
@@ -51,9 +80,7 @@ impl Merging {
         let has_room = DiskSpace::at(db.path()).is_ok_and(|it| it.free_bytes >= FREE_BYTES_MIN);
         let is_unread = !self.has_had_range.swap(false, Relaxed);
         let may_wait = unmerged + 1 >= UNMERGED_FILES && is_unread && has_room;
-        let files = if may_wait { self.files_unread } else { UNMERGED_FILES };
-        self.merge_at(db, files);
-        files
+        self.merge_at(db, if may_wait { self.files_unread } else { UNMERGED_FILES })
     }
 
     /// *Slow.*
@@ -61,12 +88,14 @@ impl Merging {
         self.merge_at(db, UNMERGED_FILES);
     }
 
-    fn merge_at(&self, db: &DB, files: u64) {
+    fn merge_at(&self, db: &DB, files: u64) -> u64 {
+        let files = if self.is_postponed.load(Relaxed) { UNMERGED_FILES_POSTPONED } else { files };
         let _alone = self.setting.lock();
         if self.files.swap(files, Relaxed) != files {
             // It takes effect even if the disk has no room for RocksDB's note of it.
             let _ = db.set_options(&[("level0_file_num_compaction_trigger", &files.to_string())]);
         }
+        files
     }
 }
 
@@ -76,6 +105,30 @@ mod tests {
 
     use super::*;
     use crate::{Direction, RocksEngine, RocksStore, Store};
+
+    #[test]
+    fn a_fork_that_postpones_compaction_keeps_the_files_that_it_shares() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+        let [parent, child] =
+            ["s1", "s2"].map(|name| RocksStore::open(&engine, &folder.path().join(name)).unwrap());
+        let row = || [(&b"key"[..], Some(&b"value"[..]))].into_iter();
+        let sweep = |store: &RocksStore| {
+            for _ in 1..UNMERGED_FILES {
+                store.postpone_compaction();
+                store.write(&mut row()).unwrap();
+                assert_eq!(store.snapshot().range(b"a", b"z", Direction::Forward).count(), 1);
+            }
+            let current = store.current();
+            current.db().wait_for_compact(&Default::default()).unwrap();
+            current.db().property_int_value(num_files_at_level(0)).unwrap().unwrap()
+        };
+        sweep(&parent);
+        let shared = sweep(&parent);
+        child.postpone_compaction();
+        child.fork_from(&parent, &mut row()).unwrap();
+        assert!(shared > UNMERGED_FILES, "{shared}");
+        assert_eq!(sweep(&child), shared + UNMERGED_FILES);
+    }
 
     #[test]
     fn files_gather_while_no_range_reads_them_and_are_merged_once_one_does() {

@@ -53,6 +53,7 @@ struct Inner {
     numbered: AtomicU64,
     /// Whether a generation that has no [`Tag`] is to draw one.
     wants_trailers: AtomicBool,
+    postponement: merging::Postponement,
 }
 
 impl RocksStore {
@@ -76,9 +77,18 @@ impl RocksStore {
         };
         let (numbered, current) = (AtomicU64::new(generation.number), RwLock::new(generation));
         let (root, engine) = (root.to_owned(), engine.clone());
-        let wants_trailers = AtomicBool::new(false);
+        let (wants_trailers, postponement) = Default::default();
         let index_room = IndexRoom::within(&engine.blocks);
-        let inner = Inner { root, engine, options, index_room, current, numbered, wants_trailers };
+        let inner = Inner {
+            root,
+            engine,
+            options,
+            index_room,
+            current,
+            numbered,
+            wants_trailers,
+            postponement,
+        };
         let store = Self(Arc::new(inner));
         store.make_room_for_indexes();
         Ok(store)
@@ -146,6 +156,7 @@ impl Store for RocksStore {
     ) -> Result<(), StoreError> {
         let (engine, current) = (&self.0.engine, self.current());
         let (tag, draft) = (self.tag_for(&current)?, self.next_draft());
+        current.merging.postpone(self.0.postponement.holds_for(self.size()));
         let for_long_keys = current.has_long_keys().then(|| engine.options_for_keys(true));
         let options = for_long_keys.as_ref().unwrap_or(self.options());
         ingest::write(engine, &current, options, &draft, tag, changes, check)?;
@@ -188,6 +199,10 @@ impl Store for RocksStore {
 
     fn is_read_overdue(&self) -> bool {
         self.0.current.read().reads.is_overdue()
+    }
+
+    fn postpone_compaction(&self) {
+        self.0.postponement.renew();
     }
 
     fn wants_rewriting(&self) -> bool {

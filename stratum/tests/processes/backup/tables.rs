@@ -107,3 +107,23 @@ fn tables_come_back_as_they_were_between_two_looks_at_the_map() {
         curl.ok("GET tables/old/watch?once");
     }
 }
+
+#[test]
+fn a_table_that_was_made_on_a_child_shard_comes_back() {
+    let (scratch, cluster) = (TempDir::new().unwrap(), launch("up", 1));
+    let (place, curl) = (scratch.path().display(), Curl::new(&cluster, "root"));
+    curl.ok("PUT tables/old");
+    printed(&cluster, &words("shard split s1"));
+    printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
+    wait(&cluster);
+    curl.ok("PUT tables/t?shards=2");
+    assert_eq!(cluster.status().unwrap().shards.len(), 2);
+    (10..30).for_each(|n| put(&curl, n, ""));
+    let time = wait(&cluster);
+    drop(cluster);
+
+    let restored = launch(&format!("restore {place} --at {time}"), 1);
+    let curl = Curl::new(&restored, "root");
+    (30..50).for_each(|n| put(&curl, n, ""));
+    assert_eq!(curl.sorts("tables/t/rows?limit=9").len(), 40);
+}

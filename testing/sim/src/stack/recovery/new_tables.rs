@@ -2,7 +2,7 @@
 
 use stratum_host::sim::Sim;
 use stratum_serving::Directory;
-use stratum_stack::{Dataset, DatasetId};
+use stratum_stack::DatasetId;
 use stratum_table::{Command, Partition, Table};
 use stratum_table_api::partition_hash;
 
@@ -24,14 +24,14 @@ pub fn recover_keeps_a_table_that_was_made_on_a_child_and_its_parent(
         for shard in [SHARD, child] {
             node.split_shard(shard).await.expect("all is well");
         }
-        let new = scene.create_on_every_shard().await;
+        scene.create_on_every_shard().await;
         node.split_shard(child).await.expect("all is well");
         sim.sleep(ms(12_000)).await;
         SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
         scene.recover().await;
         sim.sleep(ms(20_000)).await;
         scene.assert_rows().await;
-        scene.assert_filled(&new).await;
+        scene.assert_filled().await;
     })
 }
 
@@ -48,15 +48,15 @@ pub fn recover_lets_a_child_serve_a_table_that_its_store_never_admitted(
         scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
         SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
         scene.recover().await;
-        scene.fill(new.id).await;
+        scene.fill(new).await;
         sim.sleep(ms(20_000)).await;
         scene.assert_rows().await;
-        scene.assert_filled(&new).await;
+        scene.assert_filled().await;
     })
 }
 
 impl Scene {
-    async fn create_on_every_shard(&self) -> Dataset {
+    async fn create_on_every_shard(&self) -> DatasetId {
         let node = self.node(MEMBERS[0]);
         let old = Directory::<Table>::find(&node, table::NAME).expect("it was made");
         let creating = Directory::<Table>::create(&node, "new", old.ranges.len() as u32);
@@ -64,7 +64,7 @@ impl Scene {
         let new = Directory::<Table>::find(&node, "new").expect("it was made");
         assert!(!new.made_on_children.is_empty(), "{new:?}");
         self.fill(new.id).await;
-        Dataset::clone(&new)
+        new.id
     }
 
     async fn fill(&self, id: DatasetId) {
@@ -78,8 +78,9 @@ impl Scene {
         }
     }
 
-    async fn assert_filled(&self, dataset: &Dataset) {
+    async fn assert_filled(&self) {
         let stage = &self.system.stage;
+        let dataset = stage.newest::<Table>("new").expect("it was made");
         for name in partitions() {
             let hash = partition_hash(name.as_bytes());
             let replica = stage.replica(SECOND_FIVE[0], dataset.shard_of(hash));

@@ -9,6 +9,7 @@
 //! is the machinery that calls them.
 
 mod attachments;
+mod caller;
 mod change_log;
 mod configuration;
 mod context;
@@ -37,6 +38,7 @@ mod state;
 pub mod testing;
 
 pub use attachments::{Attachment, Attachments, DatasetWide};
+pub use caller::Caller;
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
@@ -66,7 +68,7 @@ pub use space::{
 };
 pub use stack::{Parts, Stack};
 pub use state::{
-    Era, Eras, LayerTxn, Read, ReadAhead, Savepoint, Tally, TokenFloor, Txn, View, Work,
+    Era, Eras, LayerTxn, Read, ReadAhead, Savepoint, Tally, TokenFloor, Txn, Upcoming, View, Work,
     after_prefix,
 };
 pub use stratum_host::Turns;

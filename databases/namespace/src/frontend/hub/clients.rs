@@ -14,6 +14,7 @@ use super::modes::{self, Mode};
 use super::versions::Versions;
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
+use crate::frontend::listings::Listings;
 use crate::frontend::mailbox::Mailbox;
 use crate::machine::{Event, Notice};
 use crate::model::acl::Acl;
@@ -47,6 +48,7 @@ type BySession = BTreeMap<SessionId, (Client, Arc<hub::Mailbox<Rules>>)>;
 #[derive(Default)]
 pub(in crate::frontend) struct Rules {
     pub(super) by_session: BySession,
+    pub(super) listings: Arc<Listings>,
     deletions: Deletions,
     pub(super) versions: Versions,
     /// Of the last event.
@@ -59,6 +61,7 @@ impl Protocol for Rules {
     type Lapse = Hangup;
     /// A client that has missed notices connects again, and its watches are compared with the tree.
     const HAS_HISTORY: bool = false;
+    const READS_AFTER_NOTICE: bool = true;
 
     fn hear(&mut self, played: &Played<Event>, fan_out: &mut FanOut<Self>) {
         let mut ancestors = Ancestors::before(played);

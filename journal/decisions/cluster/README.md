@@ -1,6 +1,7 @@
 # Decisions: running a cluster
 
 - [A controller with nothing to remember](controller.md)
+- [Placement by load](placement-by-load.md)
 - [A budget for disks](disk-budget.md)
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)

@@ -4,13 +4,12 @@
 //! cluster has too few shards to give every node one, the heaviest split far below those limits.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId};
 
 use super::ControllerSettings;
-use super::plan::Shard;
+use super::plan::{Shard, nodes_in_flux};
 use crate::placement::{Bulk, COPIES, Layout, Weight};
 
 /// Under these parts of the limits, a shard is not worth splitting even for nodes that have nothing.
@@ -56,8 +55,7 @@ pub(super) fn shards_to_split(
     }));
     worthwhile.sort_by_key(|it| Reverse((it.weight(), it.bulk.bytes)));
 
-    let busy = shards.iter().filter(|shard| shard.is_splitting && !shard.is_down);
-    let mut engaged = BTreeSet::from_iter(busy.flat_map(|shard| shard.placement.nodes()));
+    let mut engaged = nodes_in_flux(shards);
     let (mut lacking, mut chosen) = (shards_lacking(layout, shards), Vec::new());
     for shard in worthwhile {
         // One that is not ready keeps its turn, or lighter ones would use up the nodes.

@@ -241,6 +241,7 @@ impl Controller {
             // Moving the namespace would make its clients reconnect.
             is_anchored: record.purpose == Purpose::HOME,
             is_sweeping: self.tally.is_sweeping(id),
+            is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),
             is_busy: record.is_recovering || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),

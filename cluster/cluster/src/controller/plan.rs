@@ -33,6 +33,8 @@ pub(super) struct Shard {
     pub is_pinned: bool,
     /// Its size may include rows that it is about to delete.
     pub is_sweeping: bool,
+    /// Its size and load may still be those from before a split.
+    pub is_unmeasured: bool,
     pub is_splitting: bool,
     /// It is not moved merely to even things out.
     pub is_anchored: bool,
@@ -239,6 +241,8 @@ impl<'a> Planner<'a> {
         {
             replicas.extend(shard.placement.servers.iter().map(|&node| (node, shard)));
         }
+        let unweighed = nodes_in_flux(self.shards);
+        replicas.retain(|(_, it)| !it.placement.servers.iter().any(|it| unweighed.contains(it)));
         replicas.sort_by_key(|&(node, shard)| Reverse((self.layout.burden(node), shard.weight())));
         for (heavy, shard) in replicas {
             if !self.has_budget(shard) || self.has_step_for(shard.id) {
@@ -307,6 +311,12 @@ impl<'a> Planner<'a> {
         self.layout.add(&to, shard.weight());
         self.steps.push(Step { shard: shard.id, to, reason });
     }
+}
+
+/// The nodes whose burdens a split is changing. Nothing is decided by those until they are known.
+pub(super) fn nodes_in_flux(shards: &[Shard]) -> BTreeSet<NodeId> {
+    let changing = shards.iter().filter(|it| (it.is_splitting || it.is_unmeasured) && !it.is_down);
+    changing.flat_map(|shard| shard.placement.nodes()).collect()
 }
 
 /// The members that the MetaStore should have, if not these.

@@ -138,10 +138,13 @@ impl Tally {
         self.census.disk_of(node)?.headroom
     }
 
-    /// Whether a shard may hold rows that it has given away or dropped.
     pub fn is_sweeping(&self, shard: LogId) -> bool {
-        let is_new = |it: &Gauge| self.taken.is_none_or(|at| at < it.changed + REPORT_DELAY);
-        self.gauges.get(&shard).is_none_or(|it| it.is_sweeping || is_new(it))
+        self.gauges.get(&shard).is_some_and(|it| it.is_sweeping)
+    }
+
+    /// Whether a shard is so new, or has split so lately, that its figures may be from before that.
+    pub fn is_unmeasured(&self, shard: LogId) -> bool {
+        self.gauges.get(&shard).is_some_and(|it| self.taken < Some(it.changed + REPORT_DELAY))
     }
 
     /// Whether a node is not known to have had any trouble within the last `time`.

@@ -25,6 +25,7 @@ pub fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
         has_datasets: true,
         is_pinned: false,
         is_sweeping: false,
+        is_unmeasured: false,
         is_splitting: false,
         disk_bytes: 100,
         is_anchored: false,
@@ -232,4 +233,11 @@ fn a_repair_does_not_wait_for_moves_that_only_balance() {
         Vec::from_iter(steps.iter().map(|it| (it.shard.0, it.reason))),
         [(2, Reason::Repair)]
     );
+}
+
+#[test]
+fn no_shard_makes_way_for_halves_that_have_not_been_measured() {
+    let mut shards = shards(vec![on(1..=5); 3]);
+    shards[2].is_unmeasured = true;
+    assert_eq!(plan(&plain(10), &shards, &[]), []);
 }

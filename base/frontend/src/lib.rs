@@ -9,6 +9,7 @@ mod framed;
 mod frames;
 mod gathered;
 mod grpc;
+mod handshake_queue;
 mod header_table;
 mod health;
 mod http;
@@ -27,6 +28,7 @@ pub use aside::run_aside;
 pub use fields::count_fields;
 pub use framed::{Frame, FramedSocket};
 pub use grpc::{permit_of, refuse, serve_grpc};
+pub use handshake_queue::HandshakeQueue;
 pub use health::Health;
 pub use http::serve_http;
 pub use lasting::{Lasting, admit_lasting};
@@ -50,7 +52,7 @@ fn head_bytes(head: &axum::http::request::Parts) -> usize {
 }
 
 /// Ends when the connection must be closed, because it holds most of a budget that has overflowed.
-async fn until_evicted(host: &Host, permit: &Permit) {
+pub async fn until_evicted(host: &Host, permit: &Permit) {
     tokio::select! {
         biased;
         () = permit.account().until_evicted() => {}

@@ -1,7 +1,8 @@
 //! A protocol of its own on a listener: takes connections, and keeps their number bounded.
 //!
 //! At the limit, a newcomer takes the place of the oldest stranger: a connection that has not yet
-//! said who it is. So a flood of silent connections cannot lock real clients out.
+//! said who it is. So a flood of silent connections cannot lock real clients out. If there is no
+//! stranger, the newcomer is heard briefly before it is turned away, so that it can renew a session.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use crate::{FramedSocket, until_evicted};
 const ACCEPTS_PER_TURN: u64 = 128;
 /// If the next turn takes this long to come, callers wait to be accepted, and requests to be read.
 const TURN_WAIT_MAX: Duration = Duration::from_millis(100);
+/// For each so many connections that a port may have, it hears one more that it has no room for.
+const CONNECTIONS_PER_SURPLUS: usize = 128;
 
 /// What [`serve_tcp`] does with its connections.
 pub trait Protocol: Send + Sync + 'static {
@@ -30,6 +33,11 @@ pub trait Protocol: Send + Sync + 'static {
     /// Serves one connection, in its client's share of the thread. It must check the caller's
     /// rights, and yield every millisecond or so.
     fn converse(&self, caller: Caller<'_>) -> impl Future<Output = ()> + Send;
+
+    /// Hears who a caller is for whom there is no room. The connection is then closed.
+    fn hear_surplus(&self, _: Caller<'_>) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 
     /// The node is too busy to hear its callers promptly.
     fn note_backlog(&self) {}
@@ -72,6 +80,8 @@ impl From<OverBudget> for Closed {
 /// What a connection's task tells the acceptor, by its number. Each is said once at most.
 enum Progress {
     Greeted(u64),
+    /// Its client has its whole share of the port already.
+    Surplus(u64),
     Ended(u64),
 }
 
@@ -79,6 +89,7 @@ enum Progress {
 struct Connections {
     strangers: BTreeMap<u64, Task>,
     known: BTreeMap<u64, Task>,
+    surplus: BTreeMap<u64, Task>,
 }
 
 impl Connections {
@@ -89,9 +100,11 @@ impl Connections {
     fn note(&mut self, progress: Progress) {
         match progress {
             Progress::Greeted(number) => self.known.extend(self.strangers.remove_entry(&number)),
+            Progress::Surplus(number) => self.surplus.extend(self.strangers.remove_entry(&number)),
             Progress::Ended(number) => {
                 self.strangers.remove(&number);
                 self.known.remove(&number);
+                self.surplus.remove(&number);
             }
         }
     }
@@ -108,10 +121,15 @@ pub async fn serve_tcp(
     protocol: Arc<impl Protocol>,
     open: &Gauge,
 ) {
-    entrance.capacity = Some(protocol.connections_max());
+    let connections_max = protocol.connections_max();
+    (entrance.capacity, entrance.admits_surplus) = (Some(connections_max), true);
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
     loop {
+        if connections.surplus.len() > connections_max.div_ceil(CONNECTIONS_PER_SURPLUS) {
+            connections.surplus.pop_first();
+            protocol.note_backlog();
+        }
         open.set(connections.len() as i64);
         let accepted = tokio::select! {
             biased;
@@ -131,12 +149,21 @@ pub async fn serve_tcp(
             continue;
         }
         number += 1;
-        if connections.len() < protocol.connections_max() || connections.evict_stranger() {
-            let attending =
-                attend(host.clone(), protocol.clone(), admission, address, number, report.clone());
-            connections.strangers.insert(number, host.spawn(attending));
-        } else {
+        let is_surplus = connections.len() >= connections_max && !connections.evict_stranger();
+        let attending = attend(
+            host.clone(),
+            protocol.clone(),
+            admission,
+            address,
+            is_surplus,
+            number,
+            report.clone(),
+        );
+        if is_surplus {
             host.mark("frontend.full");
+            connections.surplus.insert(number, host.spawn(attending));
+        } else {
+            connections.strangers.insert(number, host.spawn(attending));
         }
         if number.is_multiple_of(ACCEPTS_PER_TURN) {
             let yielded = host.now();
@@ -154,6 +181,7 @@ async fn attend(
     protocol: Arc<impl Protocol>,
     admission: Admission,
     address: String,
+    is_surplus: bool,
     number: u64,
     report: mpsc::UnboundedSender<Progress>,
 ) {
@@ -163,7 +191,13 @@ async fn attend(
             let conversing = async move {
                 let greeted = &|| drop(report.send(Progress::Greeted(number)));
                 let socket = FramedSocket::new(stream, same.account());
-                protocol.converse(Caller { socket, permit: &same, address, greeted }).await;
+                let caller = Caller { socket, permit: &same, address, greeted };
+                if is_surplus || same.is_surplus() {
+                    let _ = report.send(Progress::Surplus(number));
+                    protocol.hear_surplus(caller).await;
+                } else {
+                    protocol.converse(caller).await;
+                }
             };
             tokio::select! {
                 biased;

@@ -38,9 +38,9 @@ use self::job::Job;
 use self::mover::Progress;
 use self::plan::{Planner, Shard, Step};
 use self::tally::Tally;
+use crate::Node;
 use crate::map::{Key, Map, Roll, ShardRecord};
 use crate::placement::{Layout, union};
-use crate::{Node, Purpose};
 
 const TICK: Duration = Duration::from_secs(1);
 /// Changes to the map bring the next round forward, but to no sooner than this.
@@ -239,7 +239,7 @@ impl Controller {
             has_datasets: datasets.contains_key(&id),
             is_pinned: record.is_pinned,
             // Moving the namespace would make its clients reconnect.
-            is_anchored: record.purpose == Purpose::HOME,
+            is_anchored: record.purpose.has_default_instance(),
             is_sweeping: self.tally.is_sweeping(id),
             is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),

@@ -53,8 +53,13 @@ impl Copies {
         Arc::new(Self { peers, storage, throttle, logs: Mutex::default(), losses })
     }
 
-    pub fn serve(self: &Arc<Self>) -> [Handler; 3] {
-        [self.serve_fetches::<false>(), self.serve_fetches::<true>(), self.serve_stock_checks()]
+    pub fn serve(self: &Arc<Self>) -> [Handler; 4] {
+        [
+            self.serve_fetches::<false>(),
+            self.serve_fetches::<true>(),
+            self.serve_stock_checks(),
+            self.serve_freed_checks(),
+        ]
     }
 
     pub fn host(&self) -> &Host {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_log::{Chain, LogletId, Segment, SegmentNumber};
+use stratum_log::{Chain, LogletId, Offset, Segment, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_types::LogId;
+use stratum_types::{LogId, NodeId};
 
 use super::Copies;
 use super::backfill::Keeper;
@@ -30,7 +30,34 @@ impl Request for CheckStock {
     type Reply = bool;
 }
 
+/// Asks a server whether it has freed a record.
+#[derive(Serialize, Deserialize)]
+struct CheckFreed {
+    loglet: LogletId,
+    offset: Offset,
+}
+
+impl Message for CheckFreed {
+    const NAME: &'static str = "copies.check_freed";
+}
+
+impl Request for CheckFreed {
+    type Reply = bool;
+}
+
 impl Copies {
+    pub(super) fn serve_freed_checks(&self) -> Handler {
+        let storage = self.storage.clone();
+        self.peers.serve(move |_, CheckFreed { loglet, offset }, responder| {
+            responder.reply(&storage.has_freed(loglet, offset));
+        })
+    }
+
+    /// A server that has freed a record still knows the segment's tail, and so seems to hold it.
+    pub async fn has_freed(&self, node: NodeId, loglet: LogletId, offset: Offset) -> bool {
+        self.peers.call(node, &CheckFreed { loglet, offset }, CHECK_TIME_MAX).await == Ok(true)
+    }
+
     pub(super) fn serve_stock_checks(self: &Arc<Self>) -> Handler {
         let copies = self.clone();
         self.peers.serve(move |_, CheckStock { log, before }, responder| {

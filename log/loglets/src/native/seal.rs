@@ -102,7 +102,13 @@ impl Native {
                     Err(Setback::Unreadable(offset)) => {
                         self.host().mark("native.seal_reply_discounted");
                         for node in holders(&sealed, offset + 1) {
-                            evidence.check_dispensable(node, "it does not supply its records")?;
+                            let why = "it does not supply its records";
+                            // No repair brings back what it freed after a move that has been lost.
+                            if let Err(needed) = evidence.check_dispensable(node, why)
+                                && !self.copies.has_freed(node, self.copy.id, offset).await
+                            {
+                                return Err(needed);
+                            }
                         }
                         sealed.retain(|_, (_, progress)| progress.tail <= offset);
                         continue;

@@ -46,6 +46,11 @@ pub struct Spared {
     pub queue_cost: usize,
 }
 
+impl Spared {
+    /// For a queue whose work was admitted elsewhere.
+    pub const ALL: Self = Self { flow_cost: usize::MAX, queue_cost: usize::MAX };
+}
+
 /// The virtual time at which an item will have been served, and then the order of arrival.
 type Place = (u128, u64);
 
@@ -64,6 +69,7 @@ pub struct FairQueue<T> {
 struct Item<T> {
     flow: Flow,
     cost: usize,
+    arrived: Instant,
     work: T,
 }
 
@@ -141,7 +147,7 @@ impl<T> FairQueue<T> {
         self.arrivals += 1;
         self.cost += cost;
         self.detector.note_offered(cost, arrived);
-        self.items.insert((served_by, self.arrivals), Item { flow, cost, work });
+        self.items.insert((served_by, self.arrivals), Item { flow, cost, arrived, work });
     }
 
     /// In the order in which they will be served, each with its cost.
@@ -151,10 +157,33 @@ impl<T> FairQueue<T> {
 
     /// Takes the next work, to serve it.
     pub fn pop(&mut self, now: Instant) -> Option<T> {
-        let ((served_by, _), Item { flow, cost, work }) = self.items.pop_first()?;
-        self.virtual_now = self.virtual_now.max(served_by);
+        self.pop_placed(now).map(|(_, work)| work)
+    }
+
+    /// Takes the next `count`, to serve them together. They are in the order in which they came, but
+    /// for those that were put first. So only a backlog lets one flow overtake another.
+    pub fn pop_many(&mut self, count: usize, now: Instant) -> impl Iterator<Item = T> + use<T> {
+        let mut taken = Vec::with_capacity(count.min(self.len()));
+        taken.extend(std::iter::from_fn(|| self.pop_placed(now)).take(count));
+        taken.sort_by_key(|&((served_by, arrival), _)| (served_by > 0, arrival));
+        taken.into_iter().map(|(_, work)| work)
+    }
+
+    fn pop_placed(&mut self, now: Instant) -> Option<(Place, T)> {
+        let (place, Item { flow, cost, work, .. }) = self.items.pop_first()?;
+        self.virtual_now = self.virtual_now.max(place.0);
         self.forget(flow, cost);
         self.detector.note_served(cost, self.cost, now);
+        Some((place, work))
+    }
+
+    /// Takes the next work, to refuse it, if it is left from before a great overload was found. To serve
+    /// all of that would keep newer work out for seconds.
+    pub fn pop_stale(&mut self, now: Instant) -> Option<T> {
+        self.detector.overload_at(now)?;
+        let next = self.items.first_entry().filter(|it| now - it.get().arrived > Timing::STALE)?;
+        let Item { flow, cost, work, .. } = next.remove();
+        self.forget(flow, cost);
         Some(work)
     }
 

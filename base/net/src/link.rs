@@ -20,6 +20,7 @@ use crate::calls::Callee;
 use crate::dial::Dialled;
 use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
+use crate::pings::Traffic;
 use crate::strand::{STRANDS, Strand};
 use crate::strangers::Origin;
 use crate::{Peers, dial};
@@ -41,8 +42,9 @@ const GATHERING_PASSES: usize = 4;
 pub(crate) struct Link {
     pub node: NodeId,
     pub vitals: Mutex<Vitals>,
-    /// Whether anything but a ping was sent since the last look.
-    used: AtomicBool,
+    pub traffic: Traffic,
+    /// Whether a tick has been asked for since the last, because of something that was sent.
+    pub is_hastened: AtomicBool,
     outboxes: [Outbox; STRANDS],
     /// What reads the node's connections to us. A new one replaces one that may be half dead.
     pub readers: Mutex<[Option<Task>; STRANDS]>,
@@ -65,7 +67,8 @@ impl Link {
         let link = Arc::new(Self {
             node,
             vitals: Mutex::default(),
-            used: AtomicBool::new(false),
+            traffic: Traffic::default(),
+            is_hastened: AtomicBool::new(false),
             outboxes: Default::default(),
             readers: Mutex::default(),
             callee: Mutex::default(),
@@ -103,19 +106,6 @@ impl Link {
 
     pub fn ping(&self) {
         self.post(Strand::CONTROL, Envelope::Ping, &());
-    }
-
-    /// Says whether this is the first use since the last look.
-    pub fn mark_use(&self) -> bool {
-        !self.used.load(Relaxed) && !self.used.swap(true, Relaxed)
-    }
-
-    pub fn is_marked_used(&self) -> bool {
-        self.used.load(Relaxed)
-    }
-
-    pub fn take_use(&self) -> bool {
-        self.used.swap(false, Relaxed)
     }
 
     /// Drops the connections. After a cut, a new one works sooner than TCP's backoff would allow.

@@ -66,7 +66,7 @@ impl Node {
         let mut meters = BTreeMap::<LogId, Meter>::new();
         let (mut busyness, _handler) = Busyness::serve(self);
         loop {
-            self.host().sleep(TICK).await;
+            self.host().tick(TICK).await;
             let is_saturated = busyness.measure(self.host());
             let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
             meters.retain(|shard, _| shards.contains(shard));

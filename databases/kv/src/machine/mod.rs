@@ -19,7 +19,7 @@ use prost::Message;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn};
+use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming};
 use stratum_types::wire;
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
@@ -27,7 +27,7 @@ pub use self::import::Record;
 pub(crate) use self::large_deletion::may_be_stuck;
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::{KnownCount, Page, first_keys, is_page, next_page, range};
-use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
+use crate::history::{Change, Lease, Revision, Stamp, Totals, Version, current_row};
 use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
@@ -43,6 +43,17 @@ impl Database for Kv {
     type Reply = Reply;
     type Rejection = Refusal;
     type Event = Arc<Event>;
+
+    /// Only a put's key, and those that a transaction compares, which are usually those that it writes.
+    fn look_ahead(mut command: Upcoming<Self>) {
+        let Some(Command::Write(Proto(op))) = command.decode() else { return };
+        let mut will_get = |key: &[u8]| _ = command.will_get(&current_row(key));
+        match op.request {
+            Some(Request::Put(put)) => will_get(&put.key),
+            Some(Request::Txn(txn)) => txn.compare.iter().for_each(|it| will_get(&it.key)),
+            _ => {}
+        }
+    }
 
     fn priority_of(command: &Command) -> Priority {
         match command {

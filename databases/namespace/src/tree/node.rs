@@ -213,7 +213,7 @@ impl Node {
     }
 }
 
-fn node_key(path: impl AsRef<[u8]>) -> Key {
+pub(crate) fn node_key(path: impl AsRef<[u8]>) -> Key {
     key(&[b"n", path.as_ref()])
 }
 

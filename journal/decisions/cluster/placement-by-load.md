@@ -37,7 +37,8 @@ the five disks that the test then lost. Nodes are now not judged until the halve
 was older: `recover` waited for records from a server that had freed them after a move which no map knew of. It now asks the server whether that is so.
 
 With 650 MB and 20,000 operations a second, 15 of 50 nodes had work after a minute, with no stall over 36 ms. The first split's sweep and
-compaction alone took 24 s, and ten shards need four splits in a row.
+compaction alone took 24 s, and ten shards need four splits in a row. With 130 MB and 40,000 a second, all 50 had one replica each after 38 s,
+with no stall over 89 ms. Both runs are from before the rule above, which makes splits on the same nodes wait 3 s for each other.
 
 ## Leaders and reads
 Leaders have the rule that replicas have, by load alone. Both now also need a difference of an eighth, since half of an idle shard's weight is less than

@@ -69,7 +69,6 @@ impl Args {
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
         let runtime = real::event_loop()?;
-        runtime.spawn(huge_pages::take_up_once_grown());
         let served =
             runtime.block_on(serve(config, &self.config, self.insecure, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
@@ -243,6 +242,7 @@ fn settings(
             ..Default::default()
         },
         controller: config.tuning.controller(),
+        leader_zone: config.tuning.leader_zone.clone(),
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),

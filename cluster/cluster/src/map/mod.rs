@@ -7,6 +7,7 @@ mod history;
 mod instances;
 mod json;
 mod lineage;
+mod new_datasets;
 mod placing;
 mod records;
 mod saved;

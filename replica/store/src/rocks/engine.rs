@@ -9,12 +9,12 @@ use rocksdb::{
 };
 
 use super::block_cache::BlockCache;
-use super::merging::{UNMERGED_BYTES, UNMERGED_FILES};
+use super::merging::{UNMERGED_BYTES, UNMERGED_FILES_POSTPONED};
 use super::paced_deleter::PacedDeleter;
 use super::throttle::Throttle;
 
-/// Much of what a flush or a compaction costs is for each block, however small.
-const BLOCK_BYTES: usize = 16 << 10;
+/// A cold get reads a whole block. But much of what a compaction costs is for each, however small.
+const BLOCK_BYTES: usize = 8 << 10;
 /// So many tombstones among twice as many entries make a run.
 const RUN_TOMBSTONES: usize = 16 << 10;
 const UNREACHED_FILES: i32 = 1 << 20;
@@ -79,7 +79,7 @@ impl RocksEngine {
         options.set_block_based_table_factory(&table);
         options.set_compression_type(DBCompressionType::None);
 
-        options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES as i32);
+        options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES_POSTPONED as i32);
         // Writes wait for compaction by themselves. RocksDB's own limits would only have a reclaim
         // wait, for ever on a disk too full to compact, and keep the store from being opened again.
         options.set_level_zero_slowdown_writes_trigger(UNREACHED_FILES);
@@ -148,6 +148,8 @@ mod tests {
         let engine = RocksEngine::new(1 << 20);
         let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
         let current = store.current();
+        // Else the first write would set the trigger anew.
+        current.merging.stop_waiting(current.db());
         // With these the store has a level above its last, as one of some gigabytes does.
         let small =
             [("max_bytes_for_level_base", "4M"), ("level0_file_num_compaction_trigger", "1")];
@@ -205,7 +207,7 @@ mod tests {
             assert!(snapshot.get(&keys[number * 247_213 % keys.len()]).unwrap().is_some());
         }
         let each = (bytes_read() - before) / 1000;
-        assert!(each < 2 * BLOCK_BYTES, "each get read {each} bytes");
+        assert!(each < 32 << 10, "each get read {each} bytes");
     }
 
     #[test]

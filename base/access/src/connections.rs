@@ -76,7 +76,7 @@ pub(crate) struct Counted {
     connections: Arc<Connections>,
     pub fixed_cost: Charge,
     pub principal: Principal,
-    /// The soft quota, if the client had reached it.
+    /// The soft quota, if the client had reached it. The connection then counts against no quota.
     pub beyond: Option<Quota>,
 }
 
@@ -118,13 +118,16 @@ impl Connections {
         if let Some(reached) = quotas.find(|quota| count >= quota.count()) {
             return Err(reached);
         }
-        by_client.insert(client.into(), count + 1);
+        let beyond = soft_quota.filter(|quota| count >= quota.count());
+        if beyond.is_none() {
+            by_client.insert(client.into(), count + 1);
+        }
         drop(by_client);
         Ok(Counted {
             connections: self.clone(),
             fixed_cost: lasting.hold(CONNECTION_BYTES),
             principal,
-            beyond: soft_quota.filter(|quota| count >= quota.count()),
+            beyond,
         })
     }
 
@@ -143,6 +146,9 @@ impl Connections {
 
 impl Drop for Counted {
     fn drop(&mut self) {
+        if self.beyond.is_some() {
+            return;
+        }
         let client = self.fixed_cost.account().client_name();
         let mut by_client = self.connections.by_client.lock();
         match by_client.get_mut(client) {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use stratum_access::{Admission, Entrance, OverBudget, Permit};
 use stratum_host::{Gauge, Host, Task};
 use tokio::sync::mpsc;
@@ -139,7 +140,7 @@ pub async fn serve_tcp(
             }
             accepted = entrance.accept() => accepted,
         };
-        let Ok((admission, address)) = accepted else {
+        let Ok((mut admission, address)) = accepted else {
             // Most likely the process is out of files.
             connections.evict_stranger();
             host.sleep(ACCEPT_PAUSE).await;
@@ -149,7 +150,10 @@ pub async fn serve_tcp(
             continue;
         }
         number += 1;
-        let is_surplus = connections.len() >= connections_max && !connections.evict_stranger();
+        let is_surplus = match connections.len() < connections_max {
+            true => is_unwelcome(&mut admission),
+            false => !connections.evict_stranger(),
+        };
         let attending = attend(
             host.clone(),
             protocol.clone(),
@@ -173,6 +177,15 @@ pub async fn serve_tcp(
             }
         }
     }
+}
+
+/// Whether it is known already that the caller will not be served. It must then take no place, or a
+/// burst of such callers would evict strangers that have one.
+fn is_unwelcome(admission: &mut Admission) -> bool {
+    let Some(outcome) = admission.now_or_never() else { return false };
+    let is_welcome = outcome.as_ref().is_ok_and(|(_, permit)| !permit.is_surplus());
+    *admission = Box::pin(std::future::ready(outcome));
+    !is_welcome
 }
 
 /// A connection's whole life.

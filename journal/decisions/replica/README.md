@@ -7,6 +7,7 @@
 - [Sessions](sessions.md)
 - [Replicated time](replicated-time.md)
 - [Liveness](liveness.md)
+- [One clock for expiry](one-clock-for-expiry.md)
 - [Checksums](checksums.md)
 - [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)
 - [Isolating apply, and skipping an entry](isolating-apply.md)

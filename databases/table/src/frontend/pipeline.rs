@@ -22,7 +22,9 @@ use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
 const TURN_CALLS_MAX: usize = 1024;
-const TURN_BYTES_MAX: usize = 1 << 20;
+/// Well under what the connection reads in a turn, or an overload would queue in the socket, where
+/// nobody sees it and no call can overtake another.
+const TURN_BYTES_MAX: usize = 24 << 10;
 /// Refusing a call, or passing over it, costs next to nothing, as long as it is not decoded.
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.

@@ -69,7 +69,6 @@ impl Args {
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
         let runtime = real::event_loop()?;
-        runtime.spawn(huge_pages::take_up_once_grown());
         let served =
             runtime.block_on(serve(config, &self.config, self.insecure, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,

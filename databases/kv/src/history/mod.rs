@@ -235,7 +235,7 @@ impl Change {
     }
 }
 
-fn current_row(key: &[u8]) -> Vec<u8> {
+pub(crate) fn current_row(key: &[u8]) -> Vec<u8> {
     [&[CURRENT], key].concat()
 }
 

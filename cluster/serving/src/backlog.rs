@@ -11,7 +11,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use stratum_access::Charge;
-use stratum_host::{FairQueue, Flow, Instant, Offer, Spared};
+use stratum_host::{FairQueue, Flow, Instant, Offer, Spared, Timing};
 use stratum_stack::Database;
 
 use crate::limits::SMALL_BYTES_MAX;
@@ -102,11 +102,20 @@ impl<S: Stream<Item = Result<Bytes, E>> + Unpin, E> Backlog<S, E> {
     pub fn front(&mut self, now: Instant) -> Option<&mut Part> {
         self.drop_finished();
         while self.next.is_empty() {
-            let stale = self.waiting.pop_stale(now).map(|part| Part { is_shed: true, ..part });
+            let stale = self.pop_stale(now).map(|part| Part { is_shed: true, ..part });
             self.next.push_back(stale.or_else(|| self.waiting.pop(now))?);
             self.drop_finished();
         }
         self.next.front_mut()
+    }
+
+    /// A client that holds much may have no room to bring in the rest of its queue, and then its
+    /// backlog never looks overloaded.
+    fn pop_stale(&mut self, now: Instant) -> Option<Part> {
+        match !self.waiting.is_empty() && self.charge.account().client_holds_much() {
+            true => self.waiting.pop_older_than(Timing::BURST_MAX, now),
+            false => self.waiting.pop_stale(now),
+        }
     }
 
     /// Charges the caller for what this holds. Call it once a turn.

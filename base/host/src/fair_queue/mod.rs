@@ -13,6 +13,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use stratum_types::ClientId;
 
@@ -181,7 +182,12 @@ impl<T> FairQueue<T> {
     /// all of that would keep newer work out for seconds.
     pub fn pop_stale(&mut self, now: Instant) -> Option<T> {
         self.detector.overload_at(now)?;
-        let next = self.items.first_entry().filter(|it| now - it.get().arrived > Timing::STALE)?;
+        self.pop_older_than(Timing::STALE, now)
+    }
+
+    /// Takes the next work, to refuse it, if it has waited longer than `age`.
+    pub fn pop_older_than(&mut self, age: Duration, now: Instant) -> Option<T> {
+        let next = self.items.first_entry().filter(|it| now - it.get().arrived > age)?;
         let Item { flow, cost, work, .. } = next.remove();
         self.forget(flow, cost);
         Some(work)

@@ -14,6 +14,7 @@ mod large;
 
 use std::cell::LazyCell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use stratum_host::Host;
 use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, Place, Slow, View};
@@ -31,6 +32,8 @@ use crate::limits::{SMALL_BYTES_MAX, TURN_BYTES_MAX, is_turn_full};
 /// since an overload is refused sooner.
 const SLOW_WAITING_MAX: usize = 16_384;
 const LARGE_A_TURN_MAX: usize = 128;
+/// A small read waits about this long for each other stream that has large ones.
+const LARGE_TURN_TIME: Duration = Duration::from_micros(200);
 const PREFETCHED_TOGETHER: usize = 16;
 
 /// A [`Query`](crate::Query), or a [`Closure`] that never leaves this node.
@@ -180,7 +183,8 @@ impl<D: Database, W: Work> Executor<D, W> {
     /// Adds as much again as a turn of small answers may have.
     pub fn answer_large(&mut self, outlet: &mut impl Outlet<W>, host: &Host) {
         let (bytes_max, mut left) = (outlet.waiting().1 + TURN_BYTES_MAX, LARGE_A_TURN_MAX);
-        let Some(large) = &mut self.large else { return };
+        let Some(large) = self.large.as_mut().filter(|large| large.count() > 0) else { return };
+        let turn_end = LazyCell::new(|| host.now() + LARGE_TURN_TIME);
         while !self.awaits_long_read
             && let Some(group) = large.front(outlet, host.now())
         {
@@ -188,6 +192,7 @@ impl<D: Database, W: Work> Executor<D, W> {
                 let (mut reader, mut cold) = (BriefReader::new(view.clone()), VecDeque::new());
                 while left > 0
                     && outlet.waiting().1 < bytes_max
+                    && (host.now() < *turn_end || left == LARGE_A_TURN_MAX)
                     && let Some(read) = group.reads.pop_front()
                 {
                     left -= 1;

@@ -24,7 +24,7 @@ use super::{FIELD_TIME, Frontend, checks};
 const TURN_CALLS_MAX: usize = 1024;
 /// Well under what the connection reads in a turn, or an overload would queue in the socket, where
 /// nobody sees it and no call can overtake another.
-const TURN_BYTES_MAX: usize = 24 << 10;
+const TURN_BYTES_MAX: usize = 48 << 10;
 /// Refusing a call, or passing over it, costs next to nothing, as long as it is not decoded.
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.

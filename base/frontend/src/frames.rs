@@ -12,6 +12,7 @@ const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
 pub(crate) const PADDED: u8 = 8;
 pub(crate) const PRIORITY: u8 = 0x20;
+const SHORT_FRAME_BYTES: usize = 512;
 const PRIORITY_BYTES: usize = 5;
 
 type StreamId = u32;
@@ -25,6 +26,8 @@ pub(crate) enum Arrived {
 
 #[derive(Default)]
 pub(crate) struct Frames {
+    /// What frames of data have had beyond [`SHORT_FRAME_BYTES`], since this was last cleared.
+    pub bulk_bytes: usize,
     head: [u8; HEAD_BYTES],
     /// Of the frame that is arriving.
     received: usize,
@@ -77,7 +80,10 @@ impl Frames {
         self.longest_bytes = self.longest_bytes.max(bytes);
         self.has_forbidden |= kind == PUSH_PROMISE || self.is_in_headers != (kind == CONTINUATION);
         match kind {
-            DATA => return Some(Arrived::Data),
+            DATA => {
+                self.bulk_bytes += bytes.saturating_sub(SHORT_FRAME_BYTES);
+                return Some(Arrived::Data);
+            }
             PRIORITY_FRAME => return Some(Arrived::Stream),
             HEADERS => self.begin_headers(flags, stream),
             CONTINUATION => {}

@@ -32,10 +32,9 @@ const UNCLAIMED_SLOTS_MAX: usize = SLOTS_OF_STREAM * STREAMS_MAX as usize;
 /// After reading this much a connection yields, so that its calls take what has come. `h2` would
 /// otherwise empty the socket before any call had run.
 const TURN_BYTES_MAX: usize = 64 << 10;
-/// It may read more if that is in few frames, which cost little to take. A stream then sees an
+/// It may read more in long frames of data, which cost little to take. A stream then sees an
 /// overload in its own backlog, and can refuse it many times faster than it serves calls.
 const LONG_TURN_BYTES_MAX: usize = 512 << 10;
-const LONG_TURN_SLOTS_MAX: usize = 128;
 
 /// Its clones count what open calls keep in the tables of `h2`.
 pub(crate) type Slot = Arc<()>;
@@ -87,7 +86,7 @@ impl Window {
         context: &Context,
     ) -> Result<(), ForbiddenFrame> {
         let tally = &mut *self.0.lock();
-        tally.arrived = 0;
+        (tally.arrived, tally.frames.bulk_bytes) = (0, 0);
         // Unless the socket is full, `h2` has sent every refusal.
         tally.unclaimed_slots = match tally.is_socket_full {
             true => tally.unclaimed_slots.saturating_sub(calls * SLOTS_OF_STREAM + data_frames),
@@ -149,8 +148,7 @@ impl ReadCounter for Window {
     }
 
     fn poll_turn(&mut self, context: &mut Context) -> Poll<usize> {
-        let has_few_frames = self.0.lock().unclaimed_slots < LONG_TURN_SLOTS_MAX;
-        let bytes_max = if has_few_frames { LONG_TURN_BYTES_MAX } else { TURN_BYTES_MAX };
+        let bytes_max = LONG_TURN_BYTES_MAX.min(TURN_BYTES_MAX + self.0.lock().frames.bulk_bytes);
         self.poll_turn_of(bytes_max, context).map(|()| usize::MAX)
     }
 

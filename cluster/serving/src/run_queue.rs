@@ -22,10 +22,15 @@ pub enum Kind {
     /// One of many rows, such as a scan.
     LargeRead,
     Write,
+    /// A write that first reads its row.
+    Update,
+    /// A write of several rows.
+    Transaction,
 }
 
 impl Kind {
-    pub const ALL: [Self; 3] = [Self::Read, Self::LargeRead, Self::Write];
+    pub const ALL: [Self; 5] =
+        [Self::Read, Self::LargeRead, Self::Write, Self::Update, Self::Transaction];
 
     pub fn of_read(is_large: bool) -> Self {
         if is_large { Self::LargeRead } else { Self::Read }
@@ -35,8 +40,8 @@ impl Kind {
     pub(crate) fn cost(self) -> usize {
         match self {
             Self::Read => 1,
-            Self::LargeRead => 8,
-            Self::Write => 4,
+            Self::LargeRead | Self::Transaction => 8,
+            Self::Write | Self::Update => 4,
         }
     }
 }

@@ -160,7 +160,7 @@ fn a_backlog_refuses_only_the_kind_that_floods_it() {
                 backlog.account();
                 sim.sleep(MILLISECOND).await;
             }
-            fates.check(98);
+            fates.check(101 - Kind::ALL.len() as u64);
         });
     }
 }

@@ -10,6 +10,7 @@ mod batch_get;
 mod checks;
 mod exchange;
 mod json;
+mod kinds;
 mod outbox;
 mod pipeline;
 mod plain_get;

@@ -11,13 +11,14 @@ use prost::{DecodeError, Message};
 use stratum_frontend::{Requests, permit_of, requests_of};
 use stratum_host::Instant;
 use stratum_serving::{Backlog, Kind, Replies};
+use stratum_table_api::Batch;
 use stratum_table_api::limits::{MESSAGE_BYTES_MAX, WRITE_BYTES_MAX};
 use stratum_table_api::pb::{Call, Code, Failure};
-use stratum_table_api::{Batch, fields};
 use tonic::{Status, Streaming};
 
 use super::exchange::Exchange;
-use super::plain_get::{CALL_TAG, PlainGet};
+use super::kinds::kind_of;
+use super::plain_get::PlainGet;
 use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
@@ -29,8 +30,6 @@ const TURN_BYTES_MAX: usize = 48 << 10;
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.
 const CALL_OVERHEAD_MAX: usize = 16;
-const CALL_SCAN: u32 = 3;
-const CALL_WRITE: u32 = 4;
 
 pub(super) struct Pipeline {
     backlog: Backlog<Requests, Status>,
@@ -144,16 +143,6 @@ fn sort_calls(mut message: &[u8], note: &mut dyn FnMut(Kind, usize)) {
         note(kind_of(call), call.len());
     }
     Kind::ALL.into_iter().for_each(|kind| note(kind, message.len()));
-}
-
-/// It goes by the field after the tag, where protobuf libraries put the request.
-fn kind_of(mut call: &[u8]) -> Kind {
-    fields::take_integer(CALL_TAG, &mut call);
-    if fields::take(CALL_WRITE, &mut call).is_some() {
-        Kind::Write
-    } else {
-        Kind::of_read(fields::take(CALL_SCAN, &mut call).is_some())
-    }
 }
 
 /// Gives back a write that must wait its turn to be decoded. Fails only if the call has not even a

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stratum_cluster::{Instance, NewInstance, Node};
+use stratum_cluster::{Instance, NewInstance, Node, Reason};
 use stratum_host::Task;
 use stratum_namespace::Namespace;
 use stratum_stack::Database;
@@ -73,6 +73,10 @@ impl Instances {
         let open =
             node.instances(|it| it.name != Instance::DEFAULT).into_iter().filter(|it| it.is_open);
         let open = BTreeSet::from_iter(open.map(|it| it.shard));
+        let mut history =
+            node.history().into_iter().filter(|it| it.why == Reason::Balance.to_string());
+        let moved = history.find(|event| event.shard.is_some_and(|it| open.contains(&it)));
+        assert!(moved.is_none(), "InstancesStayPut: its clients were disconnected for {moved:?}");
         let is_left = |shard: &&LogId| open.contains(shard) || node.log(**shard).is_some();
         if let Some(shard) = self.kept.lock().keys().find(|it| !open.contains(it)) {
             Err(format!("InstancesLast: {id} lacks the instance on {shard}"))

@@ -66,6 +66,12 @@ pub trait Database: Send + Sync + 'static {
         Priority::Data
     }
 
+    /// Sorts commands into a few kinds, such as puts and transactions. An overloaded shard is shared
+    /// equally among the kinds that wait, so a flood of one does not hold up the others.
+    fn kind_of(_command: &Self::Command) -> u8 {
+        0
+    }
+
     /// The partition that a command is for. Only the shard that owns it applies the command. One
     /// that names none is applied wherever it is sent, and its timers fire on both halves of a
     /// split.
@@ -88,6 +94,12 @@ pub trait Database: Send + Sync + 'static {
     /// what `apply` does, so every build must answer alike for the keys that it can write.
     fn retention_of(_key: &[u8]) -> Option<Duration> {
         None
+    }
+
+    /// Whether the job that has this step need visit a row. It is asked outside apply, so rows that
+    /// clients add to the job's range cannot keep it from ending. A row that is not wanted never is again.
+    fn job_wants(_step: &Self::Command, _key: &[u8], _value: &[u8]) -> bool {
+        true
     }
 
     /// Whether no command has changed anything of a dataset on this shard. Without this, a restore

@@ -187,6 +187,11 @@ fn relayed_clients_keep_every_promise_while_instances_come_and_go() {
 }
 
 #[test]
+fn a_relayed_session_moves_off_a_replica_that_is_cut_off() {
+    run(stratum_sim::stack::a_relayed_session_moves_off_a_replica_that_is_cut_off, 24);
+}
+
+#[test]
 fn shards_of_twenty_replicas_keep_every_promise() {
     let report = run(stratum_sim::stack::simulate_wide, 8);
     assert_reached(&report, "wide", "caught_up");

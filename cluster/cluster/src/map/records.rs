@@ -163,7 +163,7 @@ impl Purpose {
     }
 
     pub fn has_default_instance(&self) -> bool {
-        *self == Self::HOME || matches!(self, Self::Instance(it) if it.is_default())
+        *self == Self::HOME || matches!(self, Self::Instance(_))
     }
 }
 

@@ -4,7 +4,7 @@ use stratum_lab::scratch_cluster::comes_true;
 
 use super::*;
 use crate::kv::endpoints;
-use crate::{PROGRAM, start};
+use crate::start;
 
 fn revision(endpoint: &str) -> i64 {
     header(endpoint)["revision"].as_i64().unwrap()
@@ -40,11 +40,7 @@ fn an_instance_is_restored_beside_itself_or_after_its_drop_or_with_its_cluster()
     eventually(|| cluster.verify()).unwrap();
 
     run(&cluster, "instance drop red --yes");
-    run(&cluster, "backup wait --timeout 5m");
-    run(&cluster, "backup stop");
-    let mut restoring = Command::new(PROGRAM);
-    restoring.arg("restore").arg(archive.path());
-    let restored = ScratchCluster::launch(restoring, 1).unwrap();
+    let restored = restore_on_one_node(&cluster, archive.path());
     assert_eq!(etcdctl(address(&instance(&restored, "earlier"), 1), "get colour"), "colour\nanew");
     assert_eq!(insist(&restored, "ns get /brokers --instance kafka"), "three");
     assert!(!run(&restored, "instance list").contains("red"));

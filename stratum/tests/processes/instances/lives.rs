@@ -144,4 +144,9 @@ fn a_large_new_cluster_gives_each_default_instance_a_shard() {
     let members = etcdctl(&endpoints(&cluster), "member list");
     let is_member = |node| members.contains(&format!(" {node},"));
     assert!(shards[2].status.log_servers.iter().all(is_member), "{members}");
+
+    let archive = tempfile::tempdir().unwrap();
+    run(&cluster, &format!("backup start {} --ship-every 1s", archive.path().display()));
+    let small = restore_on_one_node(&cluster, archive.path());
+    assert_eq!(etcdctl(&endpoints(&small), "get colour"), "colour\nplain");
 }

@@ -79,3 +79,12 @@ fn move_shard(cluster: &ScratchCluster, shard: LogId, nodes: impl IntoIterator<I
     let to = Move { nodes: nodes.into_iter().map(NodeId).collect() };
     eventually(|| cluster.admin().post::<()>(&format!("/v1/shards/{shard}/move"), &to)).unwrap();
 }
+
+/// Ends the cluster's backup, which goes to `archive`, and founds another cluster on all of it.
+fn restore_on_one_node(cluster: &ScratchCluster, archive: &std::path::Path) -> ScratchCluster {
+    run(cluster, "backup wait --timeout 5m");
+    run(cluster, "backup stop");
+    let mut restoring = Command::new(crate::PROGRAM);
+    restoring.arg("restore").arg(archive);
+    ScratchCluster::launch(restoring, 1).unwrap()
+}

@@ -96,6 +96,7 @@ use self::inspector::Digests;
 use self::instances::Instances;
 use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
+pub use self::namespace::relayed::a_relayed_session_moves_off_a_replica_that_is_cut_off;
 use self::node::Process;
 use self::splits::Splits;
 pub use self::stalls::simulate_stalls;

@@ -5,6 +5,7 @@
 
 mod lock;
 mod registers;
+pub mod relayed;
 mod visitor;
 mod watches;
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::{Fork, Split};
-use stratum_stack::{Replica, Status};
+use stratum_stack::{DatasetId, Replica, Status};
 use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
@@ -22,6 +22,8 @@ pub(crate) enum SplitStep {
     /// later.
     Secure(Position),
     Release(LogId),
+    /// To a child shard whose split is over, before a dataset is made on it.
+    Admit(DatasetId),
 }
 
 impl Node {
@@ -35,7 +37,11 @@ impl Node {
         let layer = layer.ok_or_else(|| unavailable("this build has no split layer"))?;
         match split_step {
             SplitStep::Prepare(child) => {
-                self.soon(self.until_replica(child)).await?;
+                let halves = [&replica, &self.soon(self.until_replica(child)).await?];
+                halves
+                    .iter()
+                    .filter_map(|it| it.layer::<Split>())
+                    .for_each(|it| it.postpone_compaction());
                 let log = self.log(child).ok_or_else(|| unavailable("the child shard has left"))?;
                 log.barrier().await.map_err(unavailable)?;
                 self.save_map().await?;
@@ -49,6 +55,9 @@ impl Node {
                 replica.flush().await.map_err(unavailable)?;
                 // It may have been found damaged meanwhile.
                 replica.catch_up().await.map(drop).map_err(unavailable)
+            }
+            SplitStep::Admit(dataset) => {
+                self.soon(layer.admit(dataset)).await?.map_err(unavailable)
             }
             SplitStep::Release(child) => {
                 self.soon(layer.release(child)).await?.map_err(unavailable)

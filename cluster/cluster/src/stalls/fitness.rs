@@ -1,4 +1,4 @@
-//! What a stalled node asks its peers. Nothing is sent while all is well.
+//! What a stalled or stopping node asks its peers. Nothing is sent while all is well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,10 +9,10 @@ use stratum_host::DiskPace;
 use stratum_net::{Handler, Message, Request};
 use stratum_types::{LogId, NodeId};
 
-use super::TICKS_TO_DOUBT;
+use super::{DISK_WAIT, TICKS_TO_DOUBT};
 use crate::Node;
 
-const ANSWER_WAIT: Duration = Duration::from_millis(500);
+const ANSWER_WAIT: Duration = Duration::from_millis(300);
 /// A replica that has stepped down says so at each tick, and is passed over for this long after.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
 
@@ -61,6 +61,12 @@ impl Node {
         join_all(nodes.iter().filter(is_asked).map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// Whether `node` says that it could lead the shard as well as any.
+    pub(crate) async fn is_fit_to_lead(&self, node: NodeId, shard: LogId) -> bool {
+        let request = AskFitness { shard: Some(shard), has_stepped_down: false };
+        self.peers().call(node, &request, ANSWER_WAIT).await == Ok(Fitness::Fit)
+    }
+
     pub(crate) fn serve_fitness(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |asker, AskFitness { shard, has_stepped_down }, responder| {
@@ -76,7 +82,9 @@ impl Node {
         let is_prompt = self.host().disk_pace() == DiskPace::Prompt;
         let makes_progress = |shard| {
             let plays = self.replica(shard).is_some_and(|it| it.status().borrow().view().is_ok());
-            plays && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
+            plays
+                && self.host().write_wait() < DISK_WAIT
+                && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
         };
         let has_lost = !self.loglets().losses().borrow().is_empty();
         if !is_prompt || self.storage().has_failed() || has_lost || self.is_leaving() {

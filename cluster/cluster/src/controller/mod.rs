@@ -238,8 +238,8 @@ impl Controller {
             last_split: self.last_split(&map, id, record),
             has_datasets: datasets.contains_key(&id),
             is_pinned: record.is_pinned,
-            // Moving the namespace would make its clients reconnect.
-            is_anchored: record.purpose.has_default_instance(),
+            // Moving an instance would make its clients reconnect.
+            is_anchored: record.purpose.has_instance(),
             is_sweeping: self.tally.is_sweeping(id),
             is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),

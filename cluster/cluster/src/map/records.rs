@@ -162,7 +162,7 @@ impl Purpose {
         !matches!(self, Self::Bare(_))
     }
 
-    pub fn has_default_instance(&self) -> bool {
+    pub fn has_instance(&self) -> bool {
         *self == Self::HOME || matches!(self, Self::Instance(_))
     }
 }

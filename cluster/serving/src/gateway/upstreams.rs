@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Instant;
+use stratum_host::{Instant, Rounds};
 use stratum_net::{Handler, Message, Peers, Request, Tunnel};
 use stratum_stack::{Database, Format, Handle};
 use stratum_types::NodeId;
@@ -24,12 +24,14 @@ use super::relay::RelayedClient;
 use crate::PATIENCE;
 
 /// So that a storm of clients leaves room at the replica's port for its peers' own connections.
-const DIALS_AT_ONCE: usize = 32;
+const DIALS_AT_ONCE: usize = 128;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Longer than a failover.
-const CHECK_WAIT: Duration = Duration::from_millis(1500);
-/// For other replicas to show that they do better. The one in doubt meanwhile gets twice this.
-const COMPARISON_WAIT: Duration = Duration::from_millis(300);
+/// Twice this outlasts a failover.
+const CHECK_WAIT: Duration = Duration::from_secs(1);
+/// The same before a new connection, which loses nothing by going elsewhere.
+const VETTING_WAIT: Duration = Duration::from_millis(200);
+/// Less than it takes a replica that is cut off to send its clients away.
+const VETTED_FOR: Duration = Duration::from_millis(300);
 const COMPARED_MAX: usize = 4;
 const CHECK_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const AVOID_FOR: Duration = Duration::from_secs(30);
@@ -53,13 +55,22 @@ pub(super) struct Upstreams {
     opened: Notify,
     /// These are tried last until then.
     avoided: Mutex<BTreeMap<NodeId, Instant>>,
+    vetted_until: Mutex<Instant>,
+    vettings: Rounds<()>,
     dials: Semaphore,
 }
 
 impl Default for Upstreams {
     fn default() -> Self {
-        let (in_use, opened, avoided) = Default::default();
-        Self { in_use, opened, avoided, dials: Semaphore::new(DIALS_AT_ONCE) }
+        let (in_use, opened, avoided, vetted_until, vettings) = Default::default();
+        Self {
+            in_use,
+            opened,
+            avoided,
+            vetted_until,
+            vettings,
+            dials: Semaphore::new(DIALS_AT_ONCE),
+        }
     }
 }
 
@@ -85,6 +96,9 @@ impl<D: Database> Shared<D> {
         }
         let upstreams = &self.upstreams;
         let reaching = async {
+            if !self.is_vetted() {
+                upstreams.vettings.join().await;
+            }
             let _turn = upstreams.dials.acquire().await;
             for node in self.replicas_in_order() {
                 let reached = tokio::select! {
@@ -105,6 +119,26 @@ impl<D: Database> Shared<D> {
             None
         };
         self.host().timeout(PATIENCE, reaching).await.ok()?
+    }
+
+    fn is_vetted(&self) -> bool {
+        self.host().now() < *self.upstreams.vetted_until.lock()
+    }
+
+    /// New connections wait for this, so that none is taken back to a replica that has sent it away.
+    async fn keep_vetting_first_choice(&self) {
+        loop {
+            let announce = self.upstreams.vettings.begin().await;
+            if !self.is_vetted()
+                && let Some(&first) = self.replicas_in_order().first()
+            {
+                if self.is_outdone(first, VETTING_WAIT).await {
+                    self.avoid(first);
+                }
+                *self.upstreams.vetted_until.lock() = self.host().now() + VETTED_FOR;
+            }
+            let _ = announce.send(());
+        }
     }
 
     /// Nodes are dealt out evenly to the replicas. Their further choices differ, so that the clients
@@ -140,6 +174,10 @@ impl<D: Database> Shared<D> {
     }
 
     pub(super) async fn keep_checking_upstreams(self: Arc<Self>) {
+        join(self.keep_vetting_first_choice(), self.keep_checking_those_in_use()).await;
+    }
+
+    async fn keep_checking_those_in_use(&self) {
         loop {
             let nodes = {
                 let mut in_use = self.upstreams.in_use.lock();
@@ -150,24 +188,32 @@ impl<D: Database> Shared<D> {
                 self.upstreams.opened.notified().await;
             } else {
                 join_all(nodes.into_iter().map(|node| self.check(node))).await;
-                self.host().sleep(CHECK_INTERVAL).await;
+                self.host().tick(CHECK_INTERVAL).await;
             }
         }
     }
 
-    /// If no other replica serves either, the shard is down or overloaded, and moving would not help.
     async fn check(&self, node: NodeId) {
-        if self.serves_within(CHECK_WAIT, node).await {
-            return;
-        }
-        let others = self.replicas_in_order().into_iter().filter(|&other| other != node);
-        let others = others.take(COMPARED_MAX).map(|it| self.serves_within(COMPARISON_WAIT, it));
-        let (serves, others) =
-            join(self.serves_within(2 * COMPARISON_WAIT, node), join_all(others)).await;
-        if !serves && others.contains(&true) {
+        if self.is_outdone(node, CHECK_WAIT).await {
             self.host().mark("serving.upstream_abandoned");
             self.avoid(node);
             self.upstreams.in_use.lock().remove(&node);
+        }
+    }
+
+    /// Whether `node` fails to serve for twice `wait`, while another replica serves promptly. If none
+    /// does, the shard is down or overloaded, and moving would not help.
+    async fn is_outdone(&self, node: NodeId, wait: Duration) -> bool {
+        let comparing = async {
+            self.host().sleep(wait).await;
+            let others = self.replicas_in_order().into_iter().filter(|&other| other != node);
+            let others = others.take(COMPARED_MAX).map(|it| self.serves_within(wait / 2, it));
+            join(join_all(others), self.host().sleep(wait)).await.0.contains(&true)
+        };
+        tokio::select! {
+            biased;
+            true = self.serves_within(2 * wait, node) => false,
+            does_another = comparing => does_another,
         }
     }
 

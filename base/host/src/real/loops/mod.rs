@@ -16,7 +16,7 @@ mod turn;
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
@@ -44,7 +44,7 @@ struct Loops {
     interrupt: Notify,
     state: Mutex<State>,
     /// Wakes the standby thread.
-    needs_watching: Condvar,
+    alarm: standby::Alarm,
 }
 
 struct State {
@@ -61,7 +61,7 @@ struct State {
     /// How many will begin a turn within the turn interval, without being woken.
     coming: usize,
     idle: IdleThreads<()>,
-    standby: standby::Watch,
+    alarm_due: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,8 +78,8 @@ type Locked<'a> = MutexGuard<'a, State>;
 impl Loops {
     /// They last as long as the process.
     fn new(name: &'static str, clients_max: usize) -> &'static Self {
-        let reactor = super::event_loop();
-        let reactor = reactor.expect("no event loop could be made; raise the limit on open files");
+        let advice = "no event loop could be made; raise the limit on open files";
+        let reactor = super::event_loop().expect(advice);
         let now = Instant::now();
         let state = Mutex::new(State {
             queues: Queues::new(clients_max),
@@ -91,10 +91,10 @@ impl Loops {
             working: 0,
             coming: 0,
             idle: IdleThreads::default(),
-            standby: standby::Watch::Asleep,
+            alarm_due: None,
         });
-        let (interrupt, needs_watching) = Default::default();
-        let loops = &*Box::leak(Box::new(Self { name, reactor, interrupt, state, needs_watching }));
+        let (interrupt, alarm) = (Notify::new(), standby::Alarm::new().expect(advice));
+        let loops = &*Box::leak(Box::new(Self { name, reactor, interrupt, state, alarm }));
         assert!(loops.start_thread("standby", Self::stand_by), "raise the limit on threads");
         loops
     }

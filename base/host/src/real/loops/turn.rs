@@ -60,6 +60,7 @@ impl Loops {
             if now < state.busy_until || state.reactor != Reactor::Free || state.coming > 0 {
                 return now - woke;
             }
+            self.clear_alarm(state);
             self.poll(state, Reactor::Waiting);
             woke = state.last_poll;
         }
@@ -77,13 +78,13 @@ impl Loops {
             match work {
                 Work::Control => self.run_control(state),
                 Work::Job(job) => {
-                    self.have_watched(state);
+                    self.set_alarm(state, now);
                     let _entered = self.reactor.enter();
                     MutexGuard::unlocked(state, job);
                     state.queues.end_job(Instant::now());
                 }
                 Work::Client(task) => {
-                    self.have_watched(state);
+                    self.set_alarm(state, now);
                     let owner = task.metadata().owner.get().copied();
                     let poll = || self.in_reactor(|| task::poll_client(task));
                     let ready_again = MutexGuard::unlocked(state, poll);

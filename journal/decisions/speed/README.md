@@ -30,6 +30,7 @@
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)
 - [Memory that is kept ready](memory-kept-ready.md)
 - [One run queue, and loops that come when they are needed](loops-on-demand.md)
+- [Where a read waits, and why woken loops lose](where-a-read-waits.md)
 - [A pipelined get, from socket to reply](a-pipelined-get.md)
 - [Reads stay at the sequencer](reads-stay-at-the-sequencer.md)
 - [Calls that nothing batches](calls-that-nothing-batches.md)

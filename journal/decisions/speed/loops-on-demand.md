@@ -147,6 +147,6 @@ So we took back one suspect at a time (22dcf229), and ran each build in turn at 
 
 Which part of 3a4d47da costs the 2 ms is not known. Since joining sooner made it worse, it may be a fault in how sockets or control tasks are attended to, and not a trade.
 Finding it is worth a fifth of the CPU. The standby thread again wakes for each lone call, so 200 nodes on five cores again cost more than a142a9c6's did, and
-`collapse_after_client_cut` will probably still not set its scene. The alarm should be brought back by itself.
+`collapse_after_client_cut` will probably still not set its scene. The alarm should be brought back by itself. [It was, and a likely cause was found.](where-a-read-waits.md)
 
 **Judge any change to the loops on an idle machine before it lands.**

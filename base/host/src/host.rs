@@ -135,6 +135,7 @@ impl Host {
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        crate::trial::NAME.set(std::any::type_name_of_val(&task));
         self.machine.spawn(Box::pin(self.enter(task)))
     }
 

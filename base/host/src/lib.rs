@@ -50,3 +50,4 @@ pub use task::{Task, yield_now};
 pub use time::{Instant, WallTime};
 pub use turns::Turns;
 pub use watermark::Watermark;
+pub mod trial;

@@ -58,7 +58,9 @@ impl Barriers {
             let (in_flight, landed) = oneshot::channel::<()>();
             let round = async move {
                 let Self { log, round_time, .. } = &*barriers;
+                let t = stratum_host::trial::stamp();
                 let found = log.find_tail().await;
+                stratum_host::trial::span("stage", "3 round trip", 0, t);
                 *round_time.lock() = log.host.now() - began;
                 // No other round need wait for this one's commit.
                 drop((place, in_flight));

@@ -33,6 +33,7 @@ pub(super) struct Behind(Mutex<VecDeque<Weak<Round>>>);
 
 struct Round {
     tail: Position,
+    t: u64,
     announce: Mutex<Option<Announce>>,
 }
 
@@ -40,6 +41,7 @@ impl Round {
     /// Only the first answer counts.
     fn answer(&self, answer: Result<Position, Failure>) {
         let announce = self.announce.lock().take();
+        if announce.is_some() { stratum_host::trial::span("stage", "4 wait for apply", 0, self.t); }
         let _ = announce.map(|announce| announce.send(answer));
     }
 }
@@ -56,7 +58,7 @@ impl Shared {
 
     /// It answers in time whatever the player does, unless the player has answered first.
     async fn answer_at(&self, tail: Position, announce: Announce) {
-        let round = Arc::new(Round { tail, announce: Mutex::new(Some(announce)) });
+        let round = Arc::new(Round { tail, t: stratum_host::trial::stamp(), announce: Mutex::new(Some(announce)) });
         {
             let mut behind = self.behind.0.lock();
             while behind.pop_front_if(|round| round.strong_count() == 0).is_some() {}
@@ -74,7 +76,10 @@ impl Replica {
         self.shared.view()?;
         let stopped =
             || Err(FailureKind::Unavailable.because("this replica has stopped; try another"));
-        self.shared.view_from(round.await.unwrap_or_else(stopped)?)
+        let t = stratum_host::trial::stamp();
+        let answer = round.await;
+        stratum_host::trial::span("stage", "1 reader joins to resumes", 0, t);
+        self.shared.view_from(answer.unwrap_or_else(stopped)?)
     }
 
     /// A round asks for its tail while earlier ones still wait for the log, or for the player. The log
@@ -109,11 +114,13 @@ impl Replica {
     }
 
     async fn pass_barrier(self, mut announce: Announce) {
+        let t = stratum_host::trial::stamp();
         let tail = tokio::select! {
             biased;
             tail = self.shared.checked_tail(self.barrier()) => tail,
             () = announce.closed() => return,
         };
+        stratum_host::trial::span("stage", "2 replica asks to has tail", 0, t);
         match tail {
             Ok(tail) => self.shared.answer_at(tail, announce).await,
             Err(failure) => _ = announce.send(Err(failure)),

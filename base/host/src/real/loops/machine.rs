@@ -12,6 +12,7 @@ use crate::{Disk, Host, Instant, Machine, Network, Owner, Task, WallTime};
 /// [for clients](Host::for_clients), up to `clients_max` run at once.
 pub fn on_loops(host: &Host, name: &'static str, clients_max: usize) -> Host {
     let loops = Loops::new(name, clients_max.max(1));
+    if name == "loop" { crate::trial::watch(); }
     let of = |class| host.with_machine(|base| Arc::new(OnLoops { base, loops, class }));
     of(Class::Control).serving_clients_on(&of(Class::Clients))
 }
@@ -43,6 +44,8 @@ impl Machine for OnLoops {
     }
 
     fn spawn_brief(&self, work: Box<dyn FnOnce() + Send>) {
+        let queued = crate::trial::stamp();
+        let work = Box::new(move || { let began = crate::trial::stamp(); work(); crate::trial::span("task", "APPLY", queued, began) });
         self.loops.enqueue(|queues, now| queues.push_job(work, now));
     }
 

@@ -14,6 +14,8 @@ pub(super) type Ready = async_task::Runnable<Facts>;
 #[derive(Default)]
 pub(super) struct Facts {
     pub owner: OnceLock<Owner>,
+    name: &'static str,
+    queued: std::sync::atomic::AtomicU64,
 }
 
 thread_local! {
@@ -34,11 +36,11 @@ pub(super) fn spawn(
         waker.get_or_insert_with(|| context.waker().clone());
         work.as_mut().poll(context)
     });
-    let schedule = move |task, how: ScheduleInfo| match how.woken_while_running {
+    let schedule = move |task: Ready, how: ScheduleInfo| match (task.metadata().queued.store(crate::trial::stamp(), std::sync::atomic::Ordering::Relaxed), how.woken_while_running).1 {
         true => READY_AGAIN.set(Some(task)),
         false => queue(task),
     };
-    let builder = Builder::new().metadata(Facts::default()).propagate_panic(true);
+    let builder = Builder::new().metadata(Facts { name: crate::trial::NAME.get(), ..Facts::default() }).propagate_panic(true);
     let (task, handle) = builder.spawn(|_| work, WithInfo(schedule));
     task.schedule();
     let handle = Detached(Some(handle));
@@ -62,7 +64,9 @@ impl Drop for Detached {
 
 /// Returns the task if it is ready again.
 pub(super) fn poll(task: Ready) -> Option<Ready> {
+    let (name, queued, began) = (task.metadata().name, task.metadata().queued.load(std::sync::atomic::Ordering::Relaxed), crate::trial::stamp());
     task.run();
+    crate::trial::span("task", name, queued, began);
     READY_AGAIN.take()
 }
 

@@ -45,7 +45,9 @@ impl Loops {
                 }
             } else {
                 state.coming += 1;
+                let began = crate::trial::stamp();
                 MutexGuard::unlocked(&mut state, || std::thread::sleep(nap));
+                crate::trial::span("wait", "nap", 0, began);
             }
         }
     }
@@ -117,11 +119,13 @@ impl Loops {
         if state.reactor == Reactor::Free {
             (state.reactor, state.last_poll) = (how, Instant::now());
             CLIENTS_WOKEN.set(0);
+ let began = crate::trial::stamp();
             MutexGuard::unlocked(state, || match how {
                 Reactor::Waiting => self.reactor.block_on(self.interrupt.notified()),
                 _ => self.reactor.block_on(tokio::task::yield_now()),
             });
             (state.reactor, state.last_poll) = (Reactor::Free, Instant::now());
+            crate::trial::span(if how == Reactor::Waiting { "wait" } else { "task" }, "reactor", 0, began);
             if CLIENTS_WOKEN.get() >= BUSY_CLIENTS {
                 state.busy_until = state.last_poll + BUSY_FOR;
             }

@@ -51,7 +51,7 @@ impl Pace {
             false => self.stretch.saturating_sub(STEP),
         };
         let spacing = (now - self.last_began).div_f64(requests.max(1) as f64);
-        self.stretch = stretch.min(spacing * WORTHY_REQUESTS).min(Self::STRETCH_MAX);
+        self.stretch = stretch.min(spacing * WORTHY_REQUESTS * crate::knob!("w", 128) as u32 / 128).min(crate::micros!("s", 3500));
         (self.last_began, self.last_requests) = (now, requests);
     }
 }

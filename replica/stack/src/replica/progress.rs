@@ -76,7 +76,7 @@ impl Progress {
     }
 
     pub(super) fn are_batches_brief(&self) -> bool {
-        Duration::from_micros(self.batch_micros.load(Relaxed)) < BRIEF_BATCH_MAX
+        Duration::from_micros(self.batch_micros.load(Relaxed)) < stratum_host::micros!("a", 250).min(BRIEF_BATCH_MAX)
     }
 
     pub(super) fn point(&self) -> Option<Point> {

@@ -8,6 +8,7 @@
 //! needed. `journal/decisions/speed/one-loop.md` has the alternatives.
 
 mod clients;
+mod cpu_share;
 mod machine;
 mod peer_sockets;
 mod queues;
@@ -22,6 +23,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
+use self::cpu_share::CpuShare;
 pub use self::machine::on_loops;
 use self::peer_sockets::PeerSockets;
 pub(super) use self::peer_sockets::adopt;
@@ -60,6 +62,7 @@ struct State {
     running: Vec<Instant>,
     /// A loop has been woken or started, and has yet to run.
     is_loop_coming: bool,
+    cpu_share: CpuShare,
     idle: IdleThreads<()>,
     alarm_due: Option<Instant>,
 }
@@ -96,6 +99,7 @@ impl Loops {
             backlog_since: None,
             running: Vec::new(),
             is_loop_coming: false,
+            cpu_share: CpuShare::default(),
             idle: IdleThreads::default(),
             alarm_due: None,
         });
@@ -154,10 +158,11 @@ impl State {
             return false;
         }
         let awake = self.running.len() as u32 + u32::from(self.watch == Watch::Looking);
+        let patience = if self.cpu_share.is_short() { crate::knob!("c", 16) as u32 * awake } else { 1 };
         awake == 0
             || matches!(self.watch, Watch::Napping | Watch::Waiting)
-            || u64::from(awake) < crate::knob!("max", 99) && (self.queues.backlog() > crate::micros!("b", 500) * awake
-            || self.backlog_since.is_some_and(|since| self.now - since >= crate::micros!("u", 1000)))
+            || u64::from(awake) < crate::knob!("max", 99) && (self.queues.backlog() > crate::micros!("b", 500) * awake * patience
+            || self.backlog_since.is_some_and(|since| self.now - since >= crate::micros!("u", 1000) * patience))
     }
 
     /// Whether some loop runs nothing, and will look at the queues and the sockets when it is time.

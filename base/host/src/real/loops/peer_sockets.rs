@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
-use tokio::io::unix::AsyncFd;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::unix::pipe;
 use tokio::task::coop;
 
 use super::timer::Timer;
@@ -40,7 +40,8 @@ thread_local! {
 }
 
 pub(super) struct PeerSockets {
-    epoll: AsyncFd<OwnedFd>,
+    /// It passes for a pipe, since tokio has no other safe way to watch a file descriptor.
+    epoll: pipe::Receiver,
     /// These two end a wait.
     bell: OwnedFd,
     timer: Timer,
@@ -79,7 +80,7 @@ impl PeerSockets {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         epoll::add(&epoll, &bell, NO_SOCKET, EventFlags::IN | EventFlags::ET)?;
         epoll::add(&epoll, &timer, NO_SOCKET, EventFlags::IN | EventFlags::ET)?;
-        let epoll = AsyncFd::with_interest(epoll, Interest::READABLE)?;
+        let epoll = pipe::Receiver::from_owned_fd_unchecked(epoll)?;
         Ok(Self { epoll, bell, timer, open: Mutex::default() })
     }
 
@@ -94,7 +95,8 @@ impl PeerSockets {
 
     /// Returns when there may be events to collect.
     pub async fn until_ready(&self) {
-        self.epoll.readable().await.expect("the reactor lasts").clear_ready();
+        self.epoll.readable().await.expect("the reactor lasts");
+        let _cleared = self.epoll.try_io::<()>(|| Err(ErrorKind::WouldBlock.into()));
     }
 
     /// Keeps the events for this thread's [`wake_tasks`](Self::wake_tasks).

@@ -86,6 +86,9 @@ impl Queues {
     }
 
     pub fn take(&mut self, now: Instant) -> Option<Work> {
+        if !self.gathering.is_empty() && now - *self.gathering_since.get_or_insert(now) >= crate::micros!("h", 500) {
+            self.end_gathering();
+        }
         let has_other = self.is_control_ready() || !self.jobs.is_empty();
         if self.clients_ready() > 0 && (!has_other || self.is_clients_share(now)) {
             self.overtaken_since = None;
@@ -122,22 +125,19 @@ impl Queues {
     pub fn end_client(
         &mut self,
         owner: Option<Owner>,
-        (began, now): (Instant, Instant),
+        took: Duration,
         ready_again: Option<Ready>,
     ) {
         self.clients_running -= 1;
         // A long time is more likely a preempted thread than a sign of what is to come.
-        let usual = (now - began).min(Duration::from_millis(1));
+        let usual = took.min(Duration::from_millis(1));
         self.client_poll_time = (self.client_poll_time * 63 + usual) / 64;
         match owner {
-            Some(owner) => self.clients.end(owner, now - began, ready_again),
+            Some(owner) => self.clients.end(owner, took, ready_again),
             None => ready_again.into_iter().for_each(|task| self.push_client(task)),
         }
-        if !self.gathering.is_empty() {
-            let waited = now - *self.gathering_since.get_or_insert(began);
-            if self.clients_running + self.clients.ready() == 0 || waited >= crate::micros!("h", 500) {
-                self.end_gathering();
-            }
+        if self.clients_running + self.clients.ready() == 0 {
+            self.end_gathering();
         }
     }
 }

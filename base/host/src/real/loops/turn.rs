@@ -63,6 +63,8 @@ impl Loops {
     /// Runs one piece, and more until none is ready or it is time to look at the sockets. Each has
     /// a poll of its own, and so a fresh budget from tokio that makes it yield on a full socket.
     fn run_ready_work(&'static self, state: &mut Locked) {
+        let began = state.now;
+        let sample = state.cpu_share.begin(began);
         self.reactor.handle().block_on(poll_fn(|context| {
             self.run_next(state);
             if !state.queues.has_work() {
@@ -73,6 +75,10 @@ impl Loops {
             }
             Poll::Ready(())
         }));
+        if let Some(sample) = sample {
+            let ended = state.now;
+            state.cpu_share.end(sample, ended);
+        }
     }
 
     fn run_next(&'static self, state: &mut Locked) {
@@ -91,7 +97,7 @@ impl Loops {
                 self.set_alarm(state);
                 let owner = task.metadata().owner.get().copied();
                 let (ready_again, ended) = (unlocked(state, || task::poll_client(task)), state.now);
-                state.queues.end_client(owner, (began, ended), ready_again);
+                state.queues.end_client(owner, ended - began, ready_again);
             }
         }
         let place = state.running.iter().position(|it| *it == began);

@@ -14,10 +14,19 @@ pub(super) struct IdleThreads<T>(Vec<Arc<Waiter<T>>>);
 pub(super) struct Waiter<T> {
     given: Mutex<Option<T>>,
     woken: Condvar,
+    tid: rustix::thread::Pid,
+    steered: std::sync::atomic::AtomicBool,
 }
 
 impl<T> Waiter<T> {
     pub fn wake(&self) {
+        if crate::knob!("x", 0) == 1 {
+            let mut others = *ALLOWED;
+            others.unset(rustix::thread::sched_getcpu());
+            SEEN.lock().iter().for_each(|it| others.unset(it.1));
+            self.steered.store(true, std::sync::atomic::Ordering::SeqCst);
+            let _ = rustix::thread::sched_setaffinity(Some(self.tid), &others);
+        }
         self.woken.notify_one();
     }
 }
@@ -42,13 +51,42 @@ impl<T> IdleThreads<T> {
 
     /// Lets go of the lock until this thread is given a job. `None` says that it should end.
     pub fn wait<S>(state: &mut MutexGuard<S>, idle: fn(&mut S) -> &mut Self) -> Option<T> {
-        let waiter = Arc::new(Waiter { given: Mutex::new(None), woken: Condvar::new() });
+        let waiter = Arc::new(Waiter { given: Mutex::new(None), woken: Condvar::new(), tid: TID.with(|it| *it), steered: false.into() });
         idle(state).0.push(waiter.clone());
         MutexGuard::unlocked(state, || {
             let (mut given, deadline) = (waiter.given.lock(), Instant::now() + IDLE_TIME_MAX);
-            waiter.woken.wait_while_until(&mut given, |given| given.is_none(), deadline);
+            note_core(false);
+            staying_put(crate::knob!("pi", 0) == 1, || waiter.woken.wait_while_until(&mut given, |given| given.is_none(), deadline));
+            note_core(given.is_some());
+            if waiter.steered.load(std::sync::atomic::Ordering::SeqCst) {
+                let _ = rustix::thread::sched_setaffinity(None, &ALLOWED);
+            }
         });
         idle(state).0.retain(|other| !Arc::ptr_eq(other, &waiter));
         waiter.given.lock().take()
     }
+}
+
+pub(super) fn staying_put<T>(is_on: bool, sleep: impl FnOnce() -> T) -> T {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+    if !is_on {
+        return sleep();
+    }
+    let allowed = sched_getaffinity(None).unwrap();
+    let mut here = CpuSet::new();
+    here.set(sched_getcpu());
+    let _ = sched_setaffinity(None, &here);
+    let result = sleep();
+    let _ = sched_setaffinity(None, &allowed);
+    result
+}
+
+static ALLOWED: std::sync::LazyLock<rustix::thread::CpuSet> = std::sync::LazyLock::new(|| rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).unwrap());
+/// The core on which each thread that is not idle was last seen.
+static SEEN: Mutex<Vec<(rustix::thread::Pid, usize)>> = Mutex::new(Vec::new());
+thread_local! { static TID: rustix::thread::Pid = rustix::thread::gettid(); }
+pub(super) fn note_core(is_awake: bool) {
+    let (tid, mut seen) = (TID.with(|it| *it), SEEN.lock());
+    seen.retain(|it| it.0 != tid);
+    if is_awake { seen.push((tid, rustix::thread::sched_getcpu())); }
 }

@@ -158,7 +158,7 @@ impl State {
             return false;
         }
         let awake = self.running.len() as u32 + u32::from(self.watch == Watch::Looking);
-        let patience = if self.cpu_share.is_short() { crate::knob!("c", 16) as u32 * awake } else { 1 };
+        let patience = if self.cpu_share.is_short() { (crate::knob!("c", 0) as u32 * awake).max(1) } else { 1 };
         awake == 0
             || matches!(self.watch, Watch::Napping | Watch::Waiting)
             || u64::from(awake) < crate::knob!("max", 99) && (self.queues.backlog() > crate::micros!("b", 500) * awake * patience

@@ -107,6 +107,11 @@ impl PeerSockets {
         let _ = EVENTS.with_borrow_mut(wait);
     }
 
+    pub fn poll(&self) {
+        let _ = rustix::event::poll(&mut [rustix::event::PollFd::new(&self.epoll, rustix::event::PollFlags::IN)], None);
+        self.collect(false);
+    }
+
     pub fn wake_tasks(&self) {
         let wake = |events: &mut Vec<_>| events.drain(..).map(|it| self.note(it)).count();
         while EVENTS.with_borrow_mut(wake) >= EVENTS_MAX {

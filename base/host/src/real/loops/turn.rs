@@ -137,7 +137,12 @@ impl Loops {
             if !is_set {
                 self.peer_sockets.ring_after(time_left);
             }
-            self.peer_sockets.collect(true);
+            match crate::knob!("n", 0) {
+                2 => self.peer_sockets.poll(),
+                3 => { std::thread::sleep(time_left.min(crate::micros!("nt", 100))); self.peer_sockets.collect(false) }
+                n => crate::real::idle::staying_put(n == 1, || self.peer_sockets.collect(true)),
+            }
+            crate::real::idle::note_core(true);
         });
         crate::trial::span("wait", "nap", 0, t);
         state.watch = Watch::Looking;
@@ -185,7 +190,7 @@ impl State {
             self.busy_until = self.now + BUSY_FOR;
         }
         let mut turn = crate::micros!("t", 1000);
-        if crate::knob!("grid", 0) == 1 {
+        if crate::knob!("grid", 1) == 1 {
             let wall = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             turn -= Duration::from_nanos((wall.as_nanos() % turn.as_nanos()) as u64);
         }

@@ -14,6 +14,7 @@ pub(super) struct IdleThreads<T>(Vec<Arc<Waiter<T>>>);
 pub(super) struct Waiter<T> {
     given: Mutex<Option<T>>,
     woken: Condvar,
+    at: Mutex<Instant>,
     tid: rustix::thread::Pid,
     steered: std::sync::atomic::AtomicBool,
 }
@@ -27,6 +28,7 @@ impl<T> Waiter<T> {
             self.steered.store(true, std::sync::atomic::Ordering::SeqCst);
             let _ = rustix::thread::sched_setaffinity(Some(self.tid), &others);
         }
+        *self.at.lock() = Instant::now();
         self.woken.notify_one();
     }
 }
@@ -51,13 +53,13 @@ impl<T> IdleThreads<T> {
 
     /// Lets go of the lock until this thread is given a job. `None` says that it should end.
     pub fn wait<S>(state: &mut MutexGuard<S>, idle: fn(&mut S) -> &mut Self) -> Option<T> {
-        let waiter = Arc::new(Waiter { given: Mutex::new(None), woken: Condvar::new(), tid: TID.with(|it| *it), steered: false.into() });
+        let waiter = Arc::new(Waiter { given: Mutex::new(None), woken: Condvar::new(), at: Mutex::new(Instant::now()), tid: TID.with(|it| *it), steered: false.into() });
         idle(state).0.push(waiter.clone());
         MutexGuard::unlocked(state, || {
             let (mut given, deadline) = (waiter.given.lock(), Instant::now() + IDLE_TIME_MAX);
             note_core(false);
             staying_put(crate::knob!("pi", 0) == 1, || waiter.woken.wait_while_until(&mut given, |given| given.is_none(), deadline));
-            note_core(given.is_some());
+            if waiter.at.lock().elapsed() > Duration::from_micros(200) && rand::random::<u8>() < 64 { HOME.set(usize::MAX); }
             if waiter.steered.load(std::sync::atomic::Ordering::SeqCst) {
                 let _ = rustix::thread::sched_setaffinity(None, &ALLOWED);
             }
@@ -68,13 +70,17 @@ impl<T> IdleThreads<T> {
 }
 
 pub(super) fn staying_put<T>(is_on: bool, sleep: impl FnOnce() -> T) -> T {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
     if !is_on {
         return sleep();
     }
     let allowed = sched_getaffinity(None).unwrap();
     let mut here = CpuSet::new();
-    here.set(sched_getcpu());
+    if HOME.get() == usize::MAX {
+        let all = Vec::from_iter((0..256).filter(|it| allowed.is_set(*it)));
+        HOME.set(all[rand::random::<u32>() as usize % all.len()]);
+    }
+    here.set(HOME.get());
     let _ = sched_setaffinity(None, &here);
     let result = sleep();
     let _ = sched_setaffinity(None, &allowed);
@@ -84,7 +90,7 @@ pub(super) fn staying_put<T>(is_on: bool, sleep: impl FnOnce() -> T) -> T {
 static ALLOWED: std::sync::LazyLock<rustix::thread::CpuSet> = std::sync::LazyLock::new(|| rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).unwrap());
 /// The core on which each thread that is not idle was last seen.
 static SEEN: Mutex<Vec<(rustix::thread::Pid, usize)>> = Mutex::new(Vec::new());
-thread_local! { static TID: rustix::thread::Pid = rustix::thread::gettid(); }
+thread_local! { static HOME: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) }; static TID: rustix::thread::Pid = rustix::thread::gettid(); }
 pub(super) fn note_core(is_awake: bool) {
     let (tid, mut seen) = (TID.with(|it| *it), SEEN.lock());
     seen.retain(|it| it.0 != tid);

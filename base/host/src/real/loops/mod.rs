@@ -63,6 +63,10 @@ struct State {
     /// A loop has been woken or started, and has yet to run.
     is_loop_coming: bool,
     cpu_share: CpuShare,
+    napping: usize,
+    worked: Duration,
+    window: Instant,
+    is_one_spare: bool,
     idle: IdleThreads<()>,
     alarm_due: Option<Instant>,
 }
@@ -99,6 +103,7 @@ impl Loops {
             backlog_since: None,
             running: Vec::new(),
             is_loop_coming: false,
+            napping: 0, worked: Duration::ZERO, window: now, is_one_spare: false,
             cpu_share: CpuShare::default(),
             idle: IdleThreads::default(),
             alarm_due: None,
@@ -133,7 +138,7 @@ impl Loops {
                 MutexGuard::unlocked(state, || self.peer_sockets.ring());
             }
             Watch::Nobody | Watch::Looking => {
-                state.backlog_since = None;
+                (state.backlog_since, state.is_one_spare, state.window, state.worked) = (None, false, state.now, Duration::ZERO);
                 let Some(idle) = state.idle.choose(()).ok() else {
                     state.is_loop_coming = self.start_thread(self.name, Self::run);
                     return state.is_loop_coming;
@@ -154,20 +159,20 @@ impl Loops {
 
 impl State {
     fn needs_loop(&self) -> bool {
-        if self.is_loop_coming || !self.queues.has_work() {
+        if self.is_loop_coming || self.napping > 0 || !self.queues.has_work() {
             return false;
         }
         let awake = self.running.len() as u32 + u32::from(self.watch == Watch::Looking);
         let patience = if self.cpu_share.is_short() { (crate::knob!("c", 0) as u32 * awake).max(1) } else { 1 };
         awake == 0
             || matches!(self.watch, Watch::Napping | Watch::Waiting)
-            || u64::from(awake) < crate::knob!("max", 99) && (self.queues.backlog() > crate::micros!("b", 500) * awake * patience
+            || u64::from(awake) < crate::knob!("max", 99) && (crate::knob!("m", 1) == 0 && self.queues.backlog() > crate::micros!("b", 500) * awake * patience
             || self.backlog_since.is_some_and(|since| self.now - since >= crate::micros!("u", 1000) * patience))
     }
 
     /// Whether some loop runs nothing, and will look at the queues and the sockets when it is time.
     fn is_a_loop_free(&self) -> bool {
-        self.watch != Watch::Nobody || self.is_loop_coming
+        self.watch != Watch::Nobody || self.is_loop_coming || self.napping > 0
     }
 }
 const _: Duration = Duration::ZERO;

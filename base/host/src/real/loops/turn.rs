@@ -47,6 +47,26 @@ impl Loops {
             }
             if state.queues.has_work() {
                 self.run_ready_work(state);
+            } else if let (Some(next_turn), 1) = (state.next_turn, crate::knob!("m", 1)) {
+                let others = state.running.len() + state.napping + usize::from(state.watch != Watch::Nobody);
+                let window = state.now - state.window;
+                if window >= crate::micros!("win", 30000) {
+                    state.is_one_spare = state.worked * 100 < window * (others as u32 * crate::knob!("k", 70) as u32);
+                    (state.window, state.worked) = (state.now, Duration::ZERO);
+                }
+                if state.napping > 0 && std::mem::take(&mut state.is_one_spare) {
+                    return;
+                }
+                let nap = crate::micros!("nt", 150) * (1 + state.napping as u32 * crate::knob!("nx", 1) as u32);
+                let nap = if next_turn > state.now { nap.min(next_turn - state.now) } else { Duration::from_micros(1) };
+                state.napping += 1;
+                let t = crate::trial::stamp();
+                unlocked(state, || std::thread::sleep(nap));
+                crate::trial::span("wait", "nap", 0, t);
+                state.napping -= 1;
+                if state.watch == Watch::Nobody {
+                    self.look(state);
+                }
             } else if state.is_a_loop_free() {
                 return;
             } else if state.running.iter().any(|began| state.now - *began < crate::micros!("held", 400)) {
@@ -100,6 +120,8 @@ impl Loops {
                 state.queues.end_client(owner, ended - began, ready_again);
             }
         }
+        let took = state.now - began;
+        state.worked += took;
         let place = state.running.iter().position(|it| *it == began);
         state.running.swap_remove(place.expect("it was added above"));
     }

@@ -11,9 +11,15 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(10);
 /// It belongs under a lock, with whatever decides that a thread is needed.
 pub(super) struct IdleThreads<T>(Vec<Arc<Waiter<T>>>);
 
-struct Waiter<T> {
+pub(super) struct Waiter<T> {
     given: Mutex<Option<T>>,
     woken: Condvar,
+}
+
+impl<T> Waiter<T> {
+    pub fn wake(&self) {
+        self.woken.notify_one();
+    }
 }
 
 impl<T> Default for IdleThreads<T> {
@@ -27,12 +33,11 @@ impl<T> IdleThreads<T> {
         Self(Vec::new())
     }
 
-    /// Gives `job` back if no thread is idle.
-    pub fn wake_one(&mut self, job: T) -> Result<(), T> {
+    /// Gives `job` to a thread, which the caller must wake, or gives it back if none is idle.
+    pub fn choose(&mut self, job: T) -> Result<Arc<Waiter<T>>, T> {
         let Some(waiter) = self.0.pop() else { return Err(job) };
         *waiter.given.lock() = Some(job);
-        waiter.woken.notify_one();
-        Ok(())
+        Ok(waiter)
     }
 
     /// Lets go of the lock until this thread is given a job. `None` says that it should end.

@@ -15,7 +15,8 @@ static IDLE: Mutex<IdleThreads<(Handle, Job)>> = Mutex::new(IdleThreads::new());
 /// A thread starts whenever none is idle, so work that hangs takes nothing that other work needs.
 /// Any timer that the work sets is `runtime`'s.
 pub(super) fn spawn(runtime: Handle, work: Job) {
-    let Err(first) = IDLE.lock().wake_one((runtime, work)) else { return };
+    let chosen = IDLE.lock().choose((runtime, work));
+    let Err(first) = chosen.map(|idle| idle.wake()) else { return };
     let run = |(runtime, work): (Handle, Job)| {
         let _entered = runtime.enter();
         work();

@@ -12,6 +12,7 @@ use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::loops::adopt;
 use super::names::NAMES;
 use crate::network::SILENCE_MAX;
 use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
@@ -103,7 +104,7 @@ impl Network for Tcp {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        Ok(Box::new(self.dial_any(&NAMES.resolve(address).await?).await?))
+        adopt(self.dial_any(&NAMES.resolve(address).await?).await?)
     }
 }
 
@@ -135,7 +136,7 @@ impl Listener for Port {
             self.accepted += 1;
             self.files_open = stream.as_raw_fd() as u64;
             if self.files_open < self.spare.taken_from(self.files) {
-                return Ok((without_handshake(Box::new(stream)), from.to_string()));
+                return Ok((without_handshake(adopt(stream)?), from.to_string()));
             }
         }
     }

@@ -251,3 +251,56 @@ fn every_socket_and_timer_is_served_while_loops_come_go_and_are_held() {
         }
     });
 }
+
+/// The last bytes and the end of the stream may come in one event, and the sender fills its socket.
+#[test]
+fn control_tasks_send_streams_of_any_length_to_their_ends_whether_the_node_is_busy_or_not() {
+    with_loops(2, async |control, _| {
+        let transfer = |length: usize| {
+            let own = control.clone();
+            control.run(async move {
+                let (address, sent) =
+                    (unused_address(), Vec::from_iter((0..251).cycle().take(length)));
+                let mut listener = own.network().listen(&address).await.unwrap();
+                let mut near = own.network().connect(&address).await.unwrap();
+                let (mut far, _) = listener.accept().await.unwrap().0.await.unwrap();
+                let mut received = Vec::new();
+                let sending = async {
+                    near.write_all(&sent).await?;
+                    near.shutdown().await
+                };
+                tokio::try_join!(far.read_to_end(&mut received), sending).unwrap();
+                drop(near);
+                while far.write_all(&[0; 1000]).await.is_ok() {}
+                received == sent
+            })
+        };
+        for requests in [0, usize::MAX] {
+            control.note_batch(requests);
+            assert_eq!(join_all([0, 1, 4096, 300_000, 20 << 20].map(transfer)).await, [true; 5]);
+        }
+    });
+}
+
+#[test]
+fn a_control_task_runs_though_the_client_that_woke_it_hangs_and_others_never_rest() {
+    with_loops(1, async |control, clients| {
+        let spin = async {
+            loop {
+                yield_now().await;
+            }
+        };
+        let mut flood = Some(spin);
+        for is_flooded in [false, true] {
+            let _flood = flood.take_if(|_| is_flooded).map(|spin| control.spawn(spin));
+            let ((work, begun), (ran, has_run), own) =
+                (hold(), oneshot::channel(), control.clone());
+            let _holding = clients.spawn(async move {
+                own.spawn(async move { ran.send(()).unwrap() }).detach();
+                work();
+            });
+            let _release = begun.await.unwrap();
+            has_run.await.unwrap();
+        }
+    });
+}

@@ -28,6 +28,7 @@ pub(super) struct ClientQueue<T> {
     connections: HashMap<u64, Connection<T>>,
     /// By the first client in `turns`, since its turn began.
     spent: Duration,
+    ready: usize,
 }
 
 enum Turn<T> {
@@ -45,19 +46,22 @@ struct Connection<T> {
 
 impl<T> Default for ClientQueue<T> {
     fn default() -> Self {
-        let (turns, clients, connections, spent) = Default::default();
-        Self { turns, clients, connections, spent }
+        let (turns, clients, connections, spent, ready) = Default::default();
+        Self { turns, clients, connections, spent, ready }
     }
 }
 
 impl<T> ClientQueue<T> {
-    /// Whether [`take`](Self::take) would give a task.
-    pub fn has_task(&self) -> bool {
-        !self.turns.is_empty()
+    /// How many tasks [`take`](Self::take) would give, if none of them ended.
+    pub fn ready(&self) -> usize {
+        self.ready
     }
 
     pub fn push(&mut self, task: T, owner: Option<Owner>) {
-        let Some(owner) = owner else { return self.turns.push_back(Turn::Task(task)) };
+        let Some(owner) = owner else {
+            self.ready += 1;
+            return self.turns.push_back(Turn::Task(task));
+        };
         match self.connections.entry(owner.connection) {
             Entry::Occupied(known) => known.into_mut().waiting.push_back(task),
             Entry::Vacant(new) => {
@@ -73,10 +77,12 @@ impl<T> ClientQueue<T> {
             self.turns.push_back(Turn::Client(client));
         }
         tasks.push_back(task);
+        self.ready += 1;
     }
 
     /// If the task has an owner, [`end`](Self::end) must follow.
     pub fn take(&mut self) -> Option<T> {
+        self.ready = self.ready.checked_sub(1)?;
         if self.spent >= SLICE && matches!(self.turns.front(), Some(Turn::Client(_))) {
             self.turns.rotate_left(1);
             self.spent = Duration::ZERO;
@@ -109,7 +115,10 @@ impl<T> ClientQueue<T> {
         *followers = if follows { *followers + 1 } else { 0 };
         waiting.extend(ready_again);
         match waiting.pop_front() {
-            Some(next) if follows => self.turns.push_front(Turn::Task(next)),
+            Some(next) if follows => {
+                self.ready += 1;
+                self.turns.push_front(Turn::Task(next));
+            }
             Some(next) => self.offer(next, owner.client),
             None => drop(entry.remove()),
         }
@@ -165,6 +174,6 @@ mod tests {
             assert_eq!((queue.take(), queue.take()), (Some(task), None));
             queue.end(owner, SLICE, None);
         }
-        assert!(!queue.has_task() && queue.clients.is_empty() && queue.connections.is_empty());
+        assert!(queue.turns.is_empty() && queue.clients.is_empty() && queue.connections.is_empty());
     }
 }

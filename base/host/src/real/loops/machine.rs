@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 
-use super::{CLIENTS_WOKEN, Loops, task};
+use super::{Loops, Watch, task};
 use crate::{Disk, Host, Instant, Machine, Network, Owner, Task, WallTime};
 
 /// `host`, but on new threads, which start as the load needs them and end when it does not. Its own
@@ -32,18 +32,19 @@ impl Machine for OnLoops {
     fn spawn(&self, work: BoxFuture<'static, ()>) -> Task {
         let (loops, class) = (self.loops, self.class);
         task::spawn(work, move |woken| {
-            loops.enqueue(|queues, now| match class {
-                Class::Control => queues.push_control(woken, now),
-                Class::Clients => {
-                    CLIENTS_WOKEN.set(CLIENTS_WOKEN.get() + 1);
-                    queues.push_client(woken, now);
+            loops.enqueue(|state| match class {
+                Class::Control => {
+                    // A loop that sleeps has given up waiting for this client.
+                    let is_awaited = matches!(state.watch, Watch::Nobody | Watch::Looking);
+                    state.queues.push_control(woken, is_awaited && task::is_client_running());
                 }
+                Class::Clients => state.queues.push_client(woken),
             });
         })
     }
 
     fn spawn_brief(&self, work: Box<dyn FnOnce() + Send>) {
-        self.loops.enqueue(|queues, now| queues.push_job(work, now));
+        self.loops.enqueue(|state| state.queues.push_job(work));
     }
 
     fn note_busy(&self) {

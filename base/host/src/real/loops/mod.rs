@@ -1,75 +1,88 @@
 //! Runs a node's work on as few threads as its load needs.
 //!
-//! Waking a thread costs as much as dozens of requests do. So control tasks, clients' tasks and
-//! apply batches share one set of sockets and timers, and one *loop* runs them all to completion:
-//! work that is woken wakes no thread if a loop is sure to come by. Another loop joins in only
-//! when a backlog lasts, or when some work holds its thread. A loop that finds too little to do
-//! leaves it to the others. `journal/decisions/speed/one-loop.md` has the alternatives.
+//! Waking a thread costs as much as dozens of requests do, and a task that moves to another finds
+//! its data in no cache. So one *loop* runs control tasks, clients' tasks and brief apply batches
+//! to completion: work that is woken wakes no thread if a loop is sure to come by. Another loop
+//! joins in only while there is more work than should be waited for, or when some work holds its
+//! thread. The last to run out of work watches the sockets, and the others sleep until they are
+//! needed. `journal/decisions/speed/one-wait-for-a-read.md` has the alternatives.
 
 mod clients;
+mod cpu_share;
 mod machine;
+mod peer_sockets;
 mod queues;
 mod standby;
 mod task;
+mod timer;
 mod turn;
 
-use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
+use self::cpu_share::CpuShare;
 pub use self::machine::on_loops;
+use self::peer_sockets::PeerSockets;
+pub(super) use self::peer_sockets::adopt;
 use self::queues::Queues;
+use self::timer::Timer;
 use super::idle::IdleThreads;
 use super::isolated::STACK_BYTES;
 
-/// A backlog that has lasted this long gets another loop. A shorter one is usually just an apply
-/// batch and the readers whom one barrier has let go, and one loop serves those for less than two.
-const BACKLOG_TIME_MAX: Duration = Duration::from_millis(2);
-/// If nobody has looked at the sockets for this long, then every loop is held by its work.
-const BLIND_TIME_MAX: Duration = Duration::from_millis(2);
-
-thread_local! {
-    /// How many clients' tasks this thread has woken since it began its last poll.
-    static CLIENTS_WOKEN: Cell<usize> = const { Cell::new(0) };
-}
+/// Another loop joins in when each has this much work ahead of it.
+const BACKLOG_MAX: Duration = Duration::from_micros(500);
+/// It also does when a backlog has lasted this long, whatever was predicted.
+const BACKLOG_AGE_MAX: Duration = Duration::from_millis(1);
+/// With no core to spare, both grow by this factor for each loop that there is.
+const CROWDED_PATIENCE: u32 = 16;
 
 struct Loops {
     name: &'static str,
-    /// It has the tasks' sockets and timers, and runs only what a library gives to `tokio::spawn`.
+    /// It has the timers and the clients' sockets, and runs only what a library gives to `tokio::spawn`.
     reactor: Runtime,
     /// Ends a wait in the reactor.
     interrupt: Notify,
+    peer_sockets: PeerSockets,
     state: Mutex<State>,
     /// Wakes the standby thread.
-    needs_watching: Condvar,
+    alarm: Timer,
 }
 
 struct State {
     queues: Queues,
-    reactor: Reactor,
-    last_poll: Instant,
-    /// Until then, loops sleep by the clock between turns, and no message wakes them.
+    /// The latest reading of the clock by any loop.
+    now: Instant,
+    watch: Watch,
+    /// At the peers' sockets.
+    last_look: Instant,
+    /// While the node is busy: when a loop is next to look at the clients' sockets and the timers.
+    next_turn: Option<Instant>,
+    /// The last turn for which the peers' sockets were set to ring.
+    ringing_for: Option<Instant>,
     busy_until: Instant,
-    last_loop_added: Instant,
-    /// How much longer the loops have slept than worked, since one last joined or left.
-    slack: Duration,
-    /// How many loops are running work, or are in the reactor.
-    working: usize,
-    /// How many will begin a turn within the turn interval, without being woken.
-    coming: usize,
+    /// Since when there has always been work that another loop could take.
+    backlog_since: Option<Instant>,
+    /// When each piece of work that is running began.
+    running: Vec<Instant>,
+    /// A loop has been woken or started, and has yet to run.
+    is_loop_coming: bool,
+    cpu_share: CpuShare,
     idle: IdleThreads<()>,
-    standby: standby::Watch,
+    alarm_due: Option<Instant>,
 }
 
+/// What the one loop that attends to the sockets is doing.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Reactor {
-    Free,
-    /// A loop is in it, and will be back at once.
-    Polling,
-    /// A loop sleeps in it until there is work.
+enum Watch {
+    Nobody,
+    /// It will be back at once.
+    Looking,
+    /// It sleeps until a peer's message or the next turn.
+    Napping,
+    /// It sleeps until any message or timer.
     Waiting,
 }
 
@@ -78,45 +91,65 @@ type Locked<'a> = MutexGuard<'a, State>;
 impl Loops {
     /// They last as long as the process.
     fn new(name: &'static str, clients_max: usize) -> &'static Self {
-        let reactor = super::event_loop();
-        let reactor = reactor.expect("no event loop could be made; raise the limit on open files");
-        let now = Instant::now();
+        let advice = "no event loop could be made; raise the limit on open files";
+        let (reactor, alarm) = (super::event_loop().expect(advice), Timer::new().expect(advice));
+        let peer_sockets = (reactor.enter(), PeerSockets::new()).1.expect(advice);
+        let (now, interrupt) = (Instant::now(), Notify::new());
         let state = Mutex::new(State {
             queues: Queues::new(clients_max),
-            reactor: Reactor::Free,
-            last_poll: now,
+            now,
+            watch: Watch::Nobody,
+            last_look: now,
+            next_turn: None,
+            ringing_for: None,
             busy_until: now,
-            last_loop_added: now,
-            slack: Duration::ZERO,
-            working: 0,
-            coming: 0,
+            backlog_since: None,
+            running: Vec::new(),
+            is_loop_coming: false,
+            cpu_share: CpuShare::default(),
             idle: IdleThreads::default(),
-            standby: standby::Watch::Asleep,
+            alarm_due: None,
         });
-        let (interrupt, needs_watching) = Default::default();
-        let loops = &*Box::leak(Box::new(Self { name, reactor, interrupt, state, needs_watching }));
+        let loops = Self { name, reactor, interrupt, peer_sockets, state, alarm };
+        let loops = &*Box::leak(Box::new(loops));
         assert!(loops.start_thread("standby", Self::stand_by), "raise the limit on threads");
         loops
     }
 
-    fn enqueue(&'static self, push: impl FnOnce(&mut Queues, Instant)) {
-        let (now, mut state) = (Instant::now(), self.state.lock());
-        push(&mut state.queues, now);
-        self.add_loop_if_needed(&mut state, now);
+    fn enqueue(&'static self, push: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        push(&mut state);
+        self.add_loop_if_needed(&mut state);
     }
 
-    fn add_loop_if_needed(&'static self, state: &mut State, now: Instant) {
-        if state.reactor == Reactor::Waiting {
-            if state.queues.backlog_since().is_some() {
-                (state.reactor, state.last_poll) = (Reactor::Polling, now);
-                self.interrupt.notify_one();
-            }
-        } else if state.needs_loop(now)
-            && (state.idle.wake_one(()).is_ok() || self.start_thread(self.name, Self::run))
-        {
-            state.coming += 1;
-            (state.last_loop_added, state.slack) = (now, Duration::ZERO);
+    fn add_loop_if_needed(&'static self, state: &mut Locked) {
+        if state.needs_loop() {
+            self.add_loop(state);
         }
+    }
+
+    /// Says whether it did. Waking a thread takes long, so the lock is let go meanwhile.
+    fn add_loop(&'static self, state: &mut Locked) -> bool {
+        match state.watch {
+            Watch::Waiting => {
+                state.watch = Watch::Looking;
+                MutexGuard::unlocked(state, || self.interrupt.notify_one());
+            }
+            Watch::Napping => {
+                state.watch = Watch::Looking;
+                MutexGuard::unlocked(state, || self.peer_sockets.ring());
+            }
+            Watch::Nobody | Watch::Looking => {
+                state.backlog_since = None;
+                let Some(idle) = state.idle.choose(()).ok() else {
+                    state.is_loop_coming = self.start_thread(self.name, Self::run);
+                    return state.is_loop_coming;
+                };
+                state.is_loop_coming = true;
+                MutexGuard::unlocked(state, || idle.wake());
+            }
+        }
+        true
     }
 
     /// Says whether it did. Those that there are can do the work, if more slowly.
@@ -127,16 +160,21 @@ impl Loops {
 }
 
 impl State {
-    fn needs_loop(&self, now: Instant) -> bool {
-        let has_lasted = |since: Instant| now - since.max(self.last_loop_added) >= BACKLOG_TIME_MAX;
-        match (self.coming, self.working) {
-            (1.., _) => false,
-            (0, 0) => true,
-            (0, _) => self.queues.backlog_since().is_some_and(has_lasted) || self.is_blind(now),
+    fn needs_loop(&self) -> bool {
+        if self.is_loop_coming || !self.queues.has_work() {
+            return false;
         }
+        let awake = self.running.len() as u32 + u32::from(self.watch == Watch::Looking);
+        let patience = if self.cpu_share.is_short() { CROWDED_PATIENCE * awake } else { 1 };
+        let has_lasted = |since| self.now - since >= BACKLOG_AGE_MAX * patience;
+        awake == 0
+            || matches!(self.watch, Watch::Napping | Watch::Waiting)
+            || self.queues.backlog() > BACKLOG_MAX * awake * patience
+            || self.backlog_since.is_some_and(has_lasted)
     }
 
-    fn is_blind(&self, now: Instant) -> bool {
-        self.reactor == Reactor::Free && now - self.last_poll >= BLIND_TIME_MAX
+    /// Whether some loop runs nothing, and will look at the queues and the sockets when it is time.
+    fn is_a_loop_free(&self) -> bool {
+        self.watch != Watch::Nobody || self.is_loop_coming
     }
 }

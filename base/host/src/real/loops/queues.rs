@@ -8,126 +8,134 @@ use super::task::Ready;
 use crate::Owner;
 use crate::real::isolated::Job;
 
-/// Clients' tasks go first for this long, so that one read round or append carries all the requests
-/// of a turn. Control tasks and jobs then overtake any number of them.
-const HEAD_START: Duration = Duration::from_micros(200);
+/// Control tasks and jobs go first, but after so long in a row the clients have their share.
+const CONTROL_SHARE: Duration = Duration::from_micros(400);
+const CLIENTS_SHARE: Duration = Duration::from_micros(200);
+const GATHERING_TIME_MAX: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct Queues {
     /// These run one at a time, so protocol code sees no more interleavings than on one thread.
     control: VecDeque<Ready>,
     is_control_running: bool,
-    /// Since when control tasks have been ready, with nobody running them.
-    control_since: Option<Instant>,
-    /// With the time at which each was queued.
-    jobs: VecDeque<(Instant, Job)>,
-    /// The clients get their head start after each job too.
-    last_job_ended: Option<Instant>,
+    /// Control tasks that clients have woken. They wait for the other clients, so that one read round
+    /// or append carries all the requests of a turn.
+    gathering: VecDeque<Ready>,
+    gathering_since: Option<Instant>,
+    jobs: VecDeque<Job>,
+    /// Since when clients have waited behind control tasks and jobs.
+    overtaken_since: Option<Instant>,
+    clients_first_until: Option<Instant>,
     clients: ClientQueue<Ready>,
-    /// When the clients last had nothing to do.
-    clients_since: Option<Instant>,
-    /// How many more loops may run clients' tasks. Those beyond it are left for the other work.
-    clients_room: usize,
+    /// No more loops than this run clients' tasks. Those beyond it are left for the other work.
+    clients_max: usize,
+    clients_running: usize,
+    /// A moving average.
+    client_poll_time: Duration,
 }
 
+/// The `end_` of a task's kind must follow.
 pub(super) enum Work {
-    /// The right to [`Queues::next_control`], until [`Queues::end_control`].
-    Control,
+    Control(Ready),
     Job(Job),
-    /// [`Queues::end_client`] must follow.
     Client(Ready),
 }
 
 impl Queues {
     pub fn new(clients_max: usize) -> Self {
-        Self { clients_room: clients_max, ..Self::default() }
+        Self { clients_max, ..Self::default() }
     }
 
-    pub fn push_control(&mut self, task: Ready, now: Instant) {
-        self.control.push_back(task);
-        if !self.is_control_running {
-            self.control_since.get_or_insert(now);
-        }
+    pub fn push_control(&mut self, task: Ready, is_for_client: bool) {
+        if is_for_client { &mut self.gathering } else { &mut self.control }.push_back(task);
     }
 
-    pub fn push_job(&mut self, job: Job, now: Instant) {
-        self.jobs.push_back((now, job));
+    pub fn push_job(&mut self, job: Job) {
+        self.jobs.push_back(job);
     }
 
-    pub fn push_client(&mut self, task: Ready, now: Instant) {
+    pub fn push_client(&mut self, task: Ready) {
         let owner = task.metadata().owner.get().copied();
         self.clients.push(task, owner);
-        if self.clients.has_task() {
-            self.clients_since.get_or_insert(now);
-        }
     }
 
-    /// Since when there has been work that another loop could take.
-    pub fn backlog_since(&self) -> Option<Instant> {
-        let clients = self.clients_since.filter(|_| self.may_take_client());
-        [self.control_since, self.jobs.front().map(|job| job.0), clients]
-            .into_iter()
-            .flatten()
-            .min()
+    /// How many clients' tasks could run now.
+    pub fn clients_ready(&self) -> usize {
+        if self.clients_running < self.clients_max { self.clients.ready() } else { 0 }
+    }
+
+    fn is_control_ready(&self) -> bool {
+        !self.is_control_running && !self.control.is_empty()
+    }
+
+    /// Whether [`take`](Self::take) would give anything.
+    pub fn has_work(&self) -> bool {
+        self.clients_ready() > 0 || self.is_control_ready() || !self.jobs.is_empty()
+    }
+
+    /// How long the clients' tasks that any loop could take would keep one busy, going by recent ones.
+    pub fn backlog(&self) -> Duration {
+        self.client_poll_time * self.clients_ready() as u32
+    }
+
+    /// Says whether any control task was waiting for clients.
+    pub fn end_gathering(&mut self) -> bool {
+        let was_any = !self.gathering.is_empty();
+        self.gathering_since = None;
+        self.control.append(&mut self.gathering);
+        was_any
     }
 
     pub fn take(&mut self, now: Instant) -> Option<Work> {
-        let has_client = self.may_take_client();
-        let is_due = |since| !has_client || now - since >= HEAD_START;
-        if self.control_since.is_some_and(is_due) && self.begin_control() {
-            return Some(Work::Control);
+        if !self.gathering.is_empty()
+            && now - *self.gathering_since.get_or_insert(now) >= GATHERING_TIME_MAX
+        {
+            self.end_gathering();
         }
-        let is_next =
-            |job: &mut (Instant, Job)| is_due(self.last_job_ended.unwrap_or(job.0).max(job.0));
-        if let Some((_, job)) = self.jobs.pop_front_if(is_next) {
-            return Some(Work::Job(job));
+        let has_other = self.is_control_ready() || !self.jobs.is_empty();
+        if self.clients_ready() > 0 && (!has_other || self.is_clients_share(now)) {
+            self.overtaken_since = None;
+            self.clients_running += 1;
+            return self.clients.take().map(Work::Client);
         }
-        let task = has_client.then(|| self.clients.take())??;
-        if !self.clients.has_task() {
-            self.clients_since = None;
+        // A control task starts each job, so jobs cannot keep those waiting.
+        self.jobs.pop_front().map(Work::Job).or_else(|| self.take_control().map(Work::Control))
+    }
+
+    fn is_clients_share(&mut self, now: Instant) -> bool {
+        if now - *self.overtaken_since.get_or_insert(now) >= CONTROL_SHARE {
+            self.clients_first_until = Some(now + CLIENTS_SHARE);
         }
-        self.clients_room -= 1;
-        Some(Work::Client(task))
+        self.clients_first_until.is_some_and(|until| now < until)
     }
 
-    pub fn end_job(&mut self, now: Instant) {
-        self.last_job_ended = Some(now);
+    fn take_control(&mut self) -> Option<Ready> {
+        let task = self.control.pop_front_if(|_| !self.is_control_running)?;
+        self.is_control_running = true;
+        Some(task)
     }
 
-    fn may_take_client(&self) -> bool {
-        self.clients.has_task() && self.clients_room > 0
+    pub fn take_any_control(&mut self) -> Option<Ready> {
+        self.end_gathering();
+        self.take_control()
     }
 
-    pub fn end_client(
-        &mut self,
-        owner: Option<Owner>,
-        (began, now): (Instant, Instant),
-        ready_again: Option<Ready>,
-    ) {
-        self.clients_room += 1;
-        match (owner, ready_again) {
-            (Some(owner), ready_again) => self.clients.end(owner, now - began, ready_again),
-            (None, Some(task)) => self.push_client(task, now),
-            (None, None) => {}
-        }
-        if self.clients.has_task() {
-            self.clients_since.get_or_insert(now);
-        }
-    }
-
-    /// Says whether control tasks were waiting for a thread. If so, they are now the caller's.
-    pub fn begin_control(&mut self) -> bool {
-        let were_waiting = self.control_since.take().is_some();
-        self.is_control_running |= were_waiting;
-        were_waiting
-    }
-
-    pub fn next_control(&mut self) -> Option<Ready> {
-        self.control.pop_front()
-    }
-
-    pub fn end_control(&mut self, now: Instant) {
+    pub fn end_control(&mut self, ready_again: Option<Ready>) {
         self.is_control_running = false;
-        self.control_since = (!self.control.is_empty()).then_some(now);
+        self.control.extend(ready_again);
+    }
+
+    pub fn end_client(&mut self, owner: Option<Owner>, took: Duration, ready_again: Option<Ready>) {
+        self.clients_running -= 1;
+        // A long time is more likely a preempted thread than a sign of what is to come.
+        let usual = took.min(Duration::from_millis(1));
+        self.client_poll_time = (self.client_poll_time * 63 + usual) / 64;
+        match owner {
+            Some(owner) => self.clients.end(owner, took, ready_again),
+            None => ready_again.into_iter().for_each(|task| self.push_client(task)),
+        }
+        if self.clients_running + self.clients.ready() == 0 {
+            self.end_gathering();
+        }
     }
 }

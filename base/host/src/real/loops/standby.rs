@@ -1,49 +1,52 @@
 //! The thread that notices when every loop is held by its work, which they cannot do themselves.
 //!
-//! It then adds a loop. It also runs the control tasks itself, so heartbeats, seals and the
-//! MetaStore go on even if no thread can be started. It runs nothing else, so nothing can hold it.
+//! It sleeps on an alarm that the loops keep putting off, so it wakes only when they are held. It
+//! then adds a loop. If no thread can be started it runs the control tasks itself, so that
+//! heartbeats, seals and the MetaStore go on. It runs nothing else, so nothing can hold it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use parking_lot::MutexGuard;
+use super::{Loops, State};
 
-use super::{BLIND_TIME_MAX, Loops, Reactor, State};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Watch {
-    Asleep,
-    /// Nothing that could hold a loop has begun since the last look.
-    Quiet,
-    Active,
-}
+/// Loops are held if none has looked at the sockets for this long. It is noticed within twice that.
+const BLIND_TIME_MAX: Duration = Duration::from_millis(2);
 
 impl Loops {
     /// Must come before any work that could hold its loop.
-    pub(super) fn have_watched(&self, state: &mut State) {
-        if std::mem::replace(&mut state.standby, Watch::Active) == Watch::Asleep {
-            self.needs_watching.notify_one();
+    pub(super) fn set_alarm(&self, state: &mut State) {
+        if state.alarm_due.is_none_or(|due| due - state.now < BLIND_TIME_MAX) {
+            state.alarm_due = Some(state.now + 2 * BLIND_TIME_MAX);
+            self.alarm.set(2 * BLIND_TIME_MAX);
+        }
+    }
+
+    /// For a loop that is about to wait in the reactor, and so sees all that the standby thread would.
+    pub(super) fn clear_alarm(&self, state: &mut State) {
+        if state.alarm_due.take().is_some() {
+            self.alarm.set(Duration::ZERO);
         }
     }
 
     pub(super) fn stand_by(&'static self) {
-        let mut state = self.state.lock();
         loop {
-            self.needs_watching.wait_while(&mut state, |state| state.standby == Watch::Asleep);
-            state.standby = Watch::Quiet;
-            MutexGuard::unlocked(&mut state, || std::thread::sleep(BLIND_TIME_MAX));
-            let now = Instant::now();
-            self.add_loop_if_needed(&mut state, now);
-            if state.is_blind(now) {
-                self.poll(&mut state, Reactor::Polling);
-                if state.queues.begin_control() {
-                    self.run_control(&mut state);
-                    // A loop may have gone to sleep meanwhile, and there may be control tasks left.
-                    self.add_loop_if_needed(&mut state, Instant::now());
+            self.alarm.wait();
+            let state = &mut self.state.lock();
+            (state.alarm_due, state.now) = (None, Instant::now());
+            if state.is_a_loop_free() {
+                continue;
+            }
+            if state.now - state.last_look >= BLIND_TIME_MAX && !self.add_loop(state) {
+                self.look(state);
+                let until = state.now + BLIND_TIME_MAX;
+                while state.now < until
+                    && let Some(task) = state.queues.take_any_control()
+                {
+                    self.reactor.handle().block_on(async { self.run_control(state, task) });
                 }
+                // A loop may have come free and gone to sleep meanwhile.
+                self.add_loop_if_needed(state);
             }
-            if state.standby == Watch::Quiet && state.reactor == Reactor::Waiting {
-                state.standby = Watch::Asleep;
-            }
+            self.set_alarm(state);
         }
     }
 }

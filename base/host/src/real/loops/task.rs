@@ -17,6 +17,7 @@ pub(super) struct Facts {
 }
 
 thread_local! {
+    static IS_CLIENT_RUNNING: Cell<bool> = const { Cell::new(false) };
     /// While a client's task that has no owner is polled: the one that it has asked for, if any.
     static ASSIGNED: Cell<Option<Option<Owner>>> = const { Cell::new(None) };
     /// The task that was woken during its own poll.
@@ -69,11 +70,18 @@ pub(super) fn poll(task: Ready) -> Option<Ready> {
 /// The same for a client's task, which may [`assign`] itself.
 pub(super) fn poll_client(task: Ready) -> Option<Ready> {
     ASSIGNED.set(task.metadata().owner.get().is_none().then_some(None));
+    IS_CLIENT_RUNNING.set(true);
     let ready_again = poll(task);
+    IS_CLIENT_RUNNING.set(false);
     if let (Some(Some(owner)), Some(task)) = (ASSIGNED.take(), &ready_again) {
         task.metadata().owner.get_or_init(|| owner);
     }
     ready_again
+}
+
+/// Whether this thread is in a client's task.
+pub(super) fn is_client_running() -> bool {
+    IS_CLIENT_RUNNING.get()
 }
 
 /// Says whether the running task had no owner. If so it must wake itself, to get this one.

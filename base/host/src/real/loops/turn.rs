@@ -1,25 +1,30 @@
 //! What a loop does: it looks at the sockets, runs all that is ready, and sleeps.
 //!
 //! An idle node wakes for each message, so a lone client never waits. A loop that did so under load
-//! would always be busy, at any rate. So there it sleeps by the clock, which spares senders the cost
-//! of waking it, and then takes all that has come. One with a backlog does not sleep at all.
+//! would always be busy, at any rate. So there it reads its clients' sockets only once in each
+//! *turn*, and all their reads share one round. It still wakes for each message of a peer, so a
+//! request waits for one turn to begin, and for none after that.
 
-use std::time::{Duration, Instant};
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::MutexGuard;
 
+use super::peer_sockets::OF_CONTROL;
 use super::queues::Work;
-use super::task;
-use super::{CLIENTS_WOKEN, Locked, Loops, Reactor};
+use super::task::{self, Ready};
+use super::{Locked, Loops, State, Watch};
 use crate::control::as_control;
 use crate::real::idle::IdleThreads;
 
-/// How often a busy loop looks at the sockets. Each message waits half of this.
-const TURN: Duration = Duration::from_micros(400);
-/// A loop leaves once the loops have slept this much longer than they worked. Read barriers release
-/// work in bursts, and one that left between two would make the next longer.
-const SLACK_MAX: Duration = Duration::from_millis(4);
-/// The node is busy if one look at the sockets wakes so many clients' tasks.
+/// A busy node's requests wait half of this.
+const TURN: Duration = Duration::from_millis(1);
+/// How often a loop that has work looks at the peers' sockets.
+const LOOK_PERIOD: Duration = Duration::from_micros(150);
+/// The sockets are not left to a loop whose piece of work has already taken this long.
+const HELD_AFTER: Duration = Duration::from_micros(400);
+/// The node is busy if one look at the sockets leaves so many clients' tasks ready.
 const BUSY_CLIENTS: usize = 4;
 const BUSY_FOR: Duration = Duration::from_millis(8);
 
@@ -28,103 +33,176 @@ impl Loops {
         self.state.lock().busy_until = Instant::now() + BUSY_FOR;
     }
 
-    /// A loop's life. It begins each turn as one that was `coming`.
+    /// A loop's life.
     pub(super) fn run(&'static self) {
-        let mut state = self.state.lock();
+        let state = &mut self.state.lock();
         loop {
-            state.coming -= 1;
-            state.working += 1;
-            let worked = self.work_until_rest(&mut state);
-            state.working -= 1;
-            let nap = TURN.saturating_sub(worked);
-            state.slack = (state.slack + nap).saturating_sub(worked);
-            if state.reactor == Reactor::Waiting || (state.coming > 0 && state.slack >= SLACK_MAX) {
-                state.slack = Duration::ZERO;
-                if IdleThreads::wait(&mut state, |state| &mut state.idle).is_none() {
-                    return;
-                }
-            } else {
-                state.coming += 1;
-                MutexGuard::unlocked(&mut state, || std::thread::sleep(nap));
+            (state.is_loop_coming, state.now) = (false, Instant::now());
+            self.work_while_needed(state);
+            if IdleThreads::wait(state, |state| &mut state.idle).is_none() {
+                return;
             }
         }
     }
 
-    /// While the node is not busy, the last loop stays in here and sleeps in the reactor. Returns
-    /// how long it has worked since it last slept.
-    fn work_until_rest(&'static self, state: &mut Locked) -> Duration {
-        let mut woke = Instant::now();
-        self.poll(state, Reactor::Polling);
+    /// Returns when there is nothing to do, and another loop will see to what comes next.
+    fn work_while_needed(&'static self, state: &mut Locked) {
         loop {
-            let now = self.run_ready_work(state);
-            if now < state.busy_until || state.reactor != Reactor::Free || state.coming > 0 {
-                return now - woke;
+            if state.is_look_due() {
+                self.look(state);
             }
-            self.poll(state, Reactor::Waiting);
-            woke = state.last_poll;
-        }
-    }
-
-    /// Returns the time at which there was none left.
-    fn run_ready_work(&'static self, state: &mut Locked) -> Instant {
-        loop {
-            let now = Instant::now();
-            if state.reactor == Reactor::Free && now - state.last_poll >= TURN {
-                self.poll(state, Reactor::Polling);
-            }
-            let Some(work) = state.queues.take(now) else { return now };
-            self.add_loop_if_needed(state, now);
-            match work {
-                Work::Control => self.run_control(state),
-                Work::Job(job) => {
-                    self.have_watched(state);
-                    let _entered = self.reactor.enter();
-                    MutexGuard::unlocked(state, job);
-                    state.queues.end_job(Instant::now());
-                }
-                Work::Client(task) => {
-                    self.have_watched(state);
-                    let owner = task.metadata().owner.get().copied();
-                    let poll = || self.in_reactor(|| task::poll_client(task));
-                    let ready_again = MutexGuard::unlocked(state, poll);
-                    state.queues.end_client(owner, (now, Instant::now()), ready_again);
+            if state.queues.has_work() {
+                self.run_ready_work(state);
+            } else if state.is_a_loop_free() {
+                return;
+            } else if state.running.iter().any(|began| state.now - *began < HELD_AFTER) {
+                return self.set_alarm(state);
+            } else if !state.queues.end_gathering() {
+                match state.next_turn {
+                    Some(next_turn) => self.nap(state, next_turn),
+                    None => self.wait(state),
                 }
             }
         }
     }
 
-    /// Runs control tasks until none is ready, or it is time to look at the sockets.
-    pub(super) fn run_control(&self, state: &mut Locked) {
-        let began = Instant::now();
-        let mut now = began;
-        while now - began < TURN {
-            let Some(task) = state.queues.next_control() else { break };
-            let poll = || as_control(|| self.in_reactor(|| task::poll(task)));
-            let ready_again = MutexGuard::unlocked(state, poll);
-            now = Instant::now();
-            ready_again.into_iter().for_each(|task| state.queues.push_control(task, now));
+    /// Runs one piece, and more until none is ready or it is time to look at the sockets. Each has
+    /// a poll of its own, and so a fresh budget from tokio that makes it yield on a full socket.
+    fn run_ready_work(&'static self, state: &mut Locked) {
+        let began = state.now;
+        let sample = state.cpu_share.begin(began);
+        self.reactor.handle().block_on(poll_fn(|context| {
+            self.run_next(state);
+            if !state.queues.has_work() {
+                state.backlog_since = None;
+            } else if !state.is_look_due() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            Poll::Ready(())
+        }));
+        if let Some(sample) = sample {
+            let ended = state.now;
+            state.cpu_share.end(sample, ended);
         }
-        state.queues.end_control(now);
     }
 
-    /// This gives the task the reactor, and a budget that makes it yield on a full socket.
-    fn in_reactor<T>(&self, poll: impl FnOnce() -> T) -> T {
-        self.reactor.handle().block_on(async { poll() })
+    fn run_next(&'static self, state: &mut Locked) {
+        let began = state.now;
+        let Some(work) = state.queues.take(began) else { return };
+        state.running.push(began);
+        state.backlog_since = state.queues.has_work().then(|| state.backlog_since.unwrap_or(began));
+        self.add_loop_if_needed(state);
+        match work {
+            Work::Control(task) => self.run_control(state, task),
+            Work::Job(job) => {
+                self.set_alarm(state);
+                unlocked(state, job);
+            }
+            Work::Client(task) => {
+                self.set_alarm(state);
+                let owner = task.metadata().owner.get().copied();
+                let (ready_again, ended) = (unlocked(state, || task::poll_client(task)), state.now);
+                state.queues.end_client(owner, ended - began, ready_again);
+            }
+        }
+        let place = state.running.iter().position(|it| *it == began);
+        state.running.swap_remove(place.expect("it was added above"));
     }
 
-    /// Wakes the tasks whose sockets or timers are ready, unless another loop is doing so.
-    pub(super) fn poll(&self, state: &mut Locked, how: Reactor) {
-        if state.reactor == Reactor::Free {
-            (state.reactor, state.last_poll) = (how, Instant::now());
-            CLIENTS_WOKEN.set(0);
-            MutexGuard::unlocked(state, || match how {
-                Reactor::Waiting => self.reactor.block_on(self.interrupt.notified()),
-                _ => self.reactor.block_on(tokio::task::yield_now()),
+    pub(super) fn run_control(&'static self, state: &mut Locked, task: Ready) {
+        OF_CONTROL.set(Some(&self.peer_sockets));
+        let ready_again = unlocked(state, || as_control(|| task::poll(task)));
+        OF_CONTROL.set(None);
+        state.queues.end_control(ready_again);
+    }
+
+    /// Wakes the tasks that have something to do, of those whose time it is. Nobody else may be watching.
+    pub(super) fn look(&self, state: &mut Locked) {
+        state.watch = Watch::Looking;
+        unlocked(state, || {
+            self.peer_sockets.collect(false);
+            self.peer_sockets.wake_tasks();
+        });
+        self.end_look(state);
+    }
+
+    fn nap(&self, state: &mut Locked, next_turn: Instant) {
+        // The timer's event may have been collected already.
+        state.now = Instant::now();
+        let time_left = next_turn - state.now;
+        if time_left.is_zero() {
+            return;
+        }
+        let is_set = state.ringing_for.replace(next_turn) == Some(next_turn);
+        state.watch = Watch::Napping;
+        unlocked(state, || {
+            if !is_set {
+                self.peer_sockets.ring_after(time_left);
+            }
+            self.peer_sockets.collect(true);
+        });
+        state.watch = Watch::Looking;
+        MutexGuard::unlocked(state, || self.peer_sockets.wake_tasks());
+        self.end_look(state);
+    }
+
+    fn wait(&self, state: &mut Locked) {
+        self.clear_alarm(state);
+        state.watch = Watch::Waiting;
+        let waiting = async {
+            tokio::select! {
+                biased;
+                () = self.peer_sockets.until_ready() => true,
+                () = self.interrupt.notified() => false,
+            }
+        };
+        let has_message = unlocked(state, || self.reactor.block_on(waiting));
+        state.watch = Watch::Looking;
+        if has_message {
+            MutexGuard::unlocked(state, || {
+                self.peer_sockets.collect(false);
+                self.peer_sockets.wake_tasks();
             });
-            (state.reactor, state.last_poll) = (Reactor::Free, Instant::now());
-            if CLIENTS_WOKEN.get() >= BUSY_CLIENTS {
-                state.busy_until = state.last_poll + BUSY_FOR;
-            }
         }
+        state.begin_turn();
+        (state.watch, state.last_look) = (Watch::Nobody, state.now);
     }
+
+    fn end_look(&self, state: &mut Locked) {
+        if state.next_turn.is_none_or(|due| due <= state.now) {
+            unlocked(state, || self.reactor.block_on(tokio::task::yield_now()));
+            state.begin_turn();
+        }
+        (state.watch, state.last_look) = (Watch::Nobody, state.now);
+    }
+}
+
+impl State {
+    /// Follows each look at the clients' sockets.
+    fn begin_turn(&mut self) {
+        if self.queues.clients_ready() >= BUSY_CLIENTS {
+            self.busy_until = self.now + BUSY_FOR;
+        }
+        self.next_turn = (self.now < self.busy_until).then(next_turn);
+    }
+
+    fn is_look_due(&self) -> bool {
+        let due = self.last_look + LOOK_PERIOD;
+        self.watch == Watch::Nobody && self.now >= self.next_turn.map_or(due, |it| it.min(due))
+    }
+}
+
+/// Then reads the clock, which is the one reading that `work` costs.
+fn unlocked<T>(state: &mut Locked, work: impl FnOnce() -> T) -> T {
+    let (result, ended) = MutexGuard::unlocked(state, || (work(), Instant::now()));
+    state.now = state.now.max(ended);
+    result
+}
+
+/// Turns follow the wall clock. Where clocks agree, a peer's question finds the node awake, and the
+/// answer shares a packet with its own question.
+fn next_turn() -> Instant {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Instant::now() + TURN - Duration::from_nanos((wall.as_nanos() % TURN.as_nanos()) as u64)
 }

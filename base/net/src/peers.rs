@@ -17,6 +17,7 @@ use crate::inbound::Handlers;
 use crate::link::Link;
 use crate::pace::Pace;
 use crate::strand::Strand;
+use crate::tunnel::Tunnels;
 use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
 
 const RECENT_CALLERS_MAX: usize = 4;
@@ -39,6 +40,7 @@ struct Shared {
     /// Those to other nodes that are not dormant.
     active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
     handlers: Handlers,
+    tunnels: Tunnels,
     calls: Calls,
     pace: Mutex<Pace>,
     health_changes: watch::Sender<()>,
@@ -48,8 +50,8 @@ struct Shared {
     refusals: Mutex<BTreeMap<NodeId, String>>,
     /// Newest first.
     recent_callers: Mutex<Vec<NodeId>>,
-    /// Wakes the watch on health when a quiet link is used.
-    link_used: Notify,
+    /// Wakes the ticker when a link begins or ceases to need every tick.
+    ticks_changed: Notify,
 }
 
 impl Peers {
@@ -77,17 +79,18 @@ impl Peers {
             links: RwLock::default(),
             active_links: Mutex::default(),
             handlers: Handlers::default(),
+            tunnels: Tunnels::default(),
             pace: Mutex::default(),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
             duplicate_refusals: watch::Sender::default(),
             refusals: Mutex::default(),
             recent_callers: Mutex::default(),
-            link_used: Notify::new(),
+            ticks_changed: Notify::new(),
         };
         let peers = Self { shared: Arc::new(shared), topic: 0 };
         host.spawn(peers.clone().accept_from(listener)).detach();
-        host.spawn(peers.clone().watch_health()).detach();
+        host.spawn(peers.clone().keep_ticking()).detach();
         Ok(peers)
     }
 
@@ -198,6 +201,9 @@ impl Peers {
         }
         async move {
             let reply = answered.await.map_err(|_| CallError::Unreachable(to))??;
+            if !R::IS_ROUTINE {
+                call.peers.link(to).traffic.note_reply_heard();
+            }
             drop(call);
             wire::decode_message(&reply).map_err(|error| {
                 tracing::warn!("{to} sent a bad reply: {error}");
@@ -254,22 +260,20 @@ impl Peers {
         let link = self.link(to);
         if M::IS_ROUTINE {
             self.note_routine_use(&link)
-        } else {
+        } else if !matches!(head, Envelope::Reply(_)) || link.traffic.note_reply_sent() {
             self.note_use(&link)
         }
         link.post(by, head, body)
     }
 
-    pub(crate) fn note_use(&self, link: &Arc<Link>) {
-        if link.mark_use() {
-            self.hasten(link);
-        }
-    }
-
     /// Must follow whatever makes a link need every tick.
     pub(crate) fn hasten(&self, link: &Arc<Link>) {
         self.rouse(link);
-        self.shared.link_used.notify_one();
+        self.reconsider_ticks();
+    }
+
+    pub(crate) fn reconsider_ticks(&self) {
+        self.shared.ticks_changed.notify_one();
     }
 
     /// Must follow whatever ends a link's dormancy, with its vitals unlocked.
@@ -303,8 +307,8 @@ impl Peers {
         self.shared.active_links.lock().values().cloned().collect()
     }
 
-    pub(crate) async fn until_used(&self) {
-        self.shared.link_used.notified().await;
+    pub(crate) async fn until_ticks_change(&self) {
+        self.shared.ticks_changed.notified().await;
     }
 
     pub(crate) fn announce_health_change(&self) {
@@ -327,6 +331,14 @@ impl Peers {
 
     pub(crate) fn handlers(&self) -> &Handlers {
         &self.shared.handlers
+    }
+
+    pub(crate) fn tunnels(&self) -> &Tunnels {
+        &self.shared.tunnels
+    }
+
+    pub(crate) fn route<M: Message>(&self) -> Route {
+        Route::of::<M>(self.topic)
     }
 }
 

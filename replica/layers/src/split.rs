@@ -12,8 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Applied, Condition, Context, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
-    Position, Read, Roles, Rule, Slice, Sweep, View,
+    Applied, Context, DatasetId, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
+    Position, Read, Roles, Rule, Slice, Status, Sweep, View,
 };
 use stratum_types::{LogId, Mark, SegmentId};
 use tokio::sync::watch;
@@ -58,6 +58,8 @@ pub enum Header {
     /// Enough of this child shard's stores are durable.
     Release(LogId),
     Sweep,
+    /// A dataset is about to be made on this child shard.
+    Admit(DatasetId),
 }
 
 pub struct Split {
@@ -85,9 +87,20 @@ impl Split {
         self.context.propose(&Header::Fork(fork)).await.map(drop)
     }
 
+    /// For both halves, just before a fork. The sweep keeps it up, so that each half rewrites the files
+    /// that they share only once, without the other's rows.
+    pub fn postpone_compaction(&self) {
+        self.context.store().postpone_compaction();
+    }
+
     /// Lets the log be trimmed again, once a quorum of the child shard's stores is durable.
     pub async fn release(&self, child: LogId) -> Result<(), Failure> {
         self.context.propose(&Header::Release(child)).await.map(drop)
+    }
+
+    /// Lets a child shard have a part of a new dataset, whose ID must have been drawn after the fork.
+    pub async fn admit(&self, dataset: DatasetId) -> Result<(), Failure> {
+        self.context.propose(&Header::Admit(dataset)).await.map(drop)
     }
 
     /// Names the child shard whenever a store is loaded that has yet to release one. The entry that
@@ -99,15 +112,15 @@ impl Split {
     /// Waits until this replica stands at a fork. It stays there until it is told to
     /// [`go_on`](Self::go_on), after a restart too.
     pub async fn until_forking(&self) -> (Fork, Position) {
-        let (mut due, mut condition) = (self.due.subscribe(), self.context.condition());
+        let (mut due, mut status) = (self.due.subscribe(), self.context.status());
         loop {
             let _ = due.wait_for(Option::is_some).await;
             let Some((fork, position)) = due.borrow().clone() else { continue };
-            let is_there = |now: &Condition| now.view().is_ok_and(|it| it.position() == position);
+            let is_there = |now: &Status| now.view().is_ok_and(|it| it.position() == position);
             tokio::select! {
                 biased;
                 _ = due.changed() => {}
-                _ = condition.wait_for(is_there) => return (fork, position),
+                _ = status.wait_for(is_there) => return (fork, position),
             }
         }
     }
@@ -216,6 +229,7 @@ impl Split {
         while is_sweeping.wait_for(|&is_sweeping| is_sweeping).await.is_ok() {
             let leads = self.context.log().members().leader == self.context.me();
             let began = host.now();
+            self.postpone_compaction();
             let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
             let rest = (SWEEP_REST * (host.now() - began)).min(LEADER_CHECK);
             host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;
@@ -241,6 +255,7 @@ impl Layer for Split {
             }
             Header::Release(child) => Self::apply_release(txn, child)?,
             Header::Sweep => self.apply_sweep(txn, &rest)?,
+            Header::Admit(dataset) => txn.admit(dataset),
         }
         rest.apply(txn)
     }

@@ -11,10 +11,14 @@ use stratum_types::{LogId, NodeId, Position};
 
 use super::membership::members_of;
 use super::{AdminError, unavailable};
+use crate::controller::repair_delay;
 use crate::fleet::{Census, Playing, Report};
 use crate::map::{Map, ShardRecord};
 use crate::recovery::GAP;
-use crate::{DiskHealth, FrontendHealth, Member, Move, Node, Purpose, ShardLoad};
+use crate::{
+    ControllerSettings, DiskHealth, FrontendHealth, Member, MemberState, Move, Node, Purpose,
+    ShardLoad,
+};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
 /// For a shard that is down. What each of its nodes says is among its problems.
@@ -29,9 +33,21 @@ pub struct Overview {
     pub unprotected: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
+    /// These two are as the node that was asked has them.
+    #[serde(skip)]
+    pub controller: ControllerSettings,
+    #[serde(skip)]
+    pub leader_zone: Option<String>,
 }
 
 impl Overview {
+    /// How long a node must have been down before it is replaced, given how many are down now.
+    pub fn repair_delay(&self) -> Duration {
+        let staying = self.nodes.iter().filter(|it| it.member.state == MemberState::Active);
+        let missed = staying.clone().filter(|it| !it.answers || it.disk.failure.is_some());
+        repair_delay(missed.count(), staying.count(), self.controller.replace_after)
+    }
+
     /// Whom to [resume](Node::resume) without, in order to end every wait that can be ended so.
     pub fn resumable_without(&self) -> Option<BTreeSet<NodeId>> {
         let waits =
@@ -147,7 +163,17 @@ impl Node {
         let answers = |node| census.has_answered(node);
         let mut waits = native::waits(self.peers(), down, answers, REPORT_WAIT).await;
         shards.iter_mut().for_each(|it| it.awaited = waits.remove(&it.id).unwrap_or_default());
-        Overview { nodes, meta_store, meta_store_down, unprotected, shards }
+        let (controller, leader_zone) =
+            (self.settings().controller, self.settings().leader_zone.clone());
+        Overview {
+            nodes,
+            meta_store,
+            meta_store_down,
+            unprotected,
+            shards,
+            controller,
+            leader_zone,
+        }
     }
 
     /// Also returns the live loglet of each shard that is down, unless only a recovery can end that.
@@ -169,7 +195,8 @@ impl Node {
             let down = why_down(&status, &reports, meta_store_down);
             Some(ShardStatus { datasets, down, ..status })
         };
-        let shards = Vec::from_iter(map.shards.iter().filter_map(describe));
+        let open = map.shards.iter().filter(|(_, record)| record.stage.is_open());
+        let shards = Vec::from_iter(open.filter_map(describe));
         let down = shards.iter().filter(|shard| shard.down.is_some() && !shard.is_recovering);
         let down = down.map(|it| (it.id, map.chains[&it.id].live().config.clone())).collect();
         let nodes = members_of(map, meta_members).into_iter().map(|member| {
@@ -221,7 +248,7 @@ fn describe(
     let silent =
         record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
     let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
-    let runs_stack = matches!(record.purpose, Purpose::Databases(_));
+    let runs_stack = record.purpose.runs_stack();
     let idle = record.replicas.iter().chain(&live.servers).filter_map(|&node| {
         let is_replica = runs_stack && record.replicas.contains(&node);
         let problem = match reports.get(&node) {
@@ -278,7 +305,7 @@ fn why_down(
         let reasons = ["its recovery is unfinished"].into_iter().chain(meta_store_down);
         return Some(Vec::from_iter(reasons).join("; "));
     }
-    let runs_stack = matches!(shard.purpose, Purpose::Databases(_));
+    let runs_stack = shard.purpose.runs_stack();
     // A recovery that was cut short leaves a gap, which only some nodes may have heard of.
     let is_before_gap = |it: &Playing| it.applied + GAP / 2 <= shard.committed;
     let serves =

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use stratum_log::LogletConfig;
 use stratum_loglets::{local, native};
-use stratum_types::{LogId, NodeId};
+use stratum_types::NodeId;
 
 use super::{Map, Purpose, ShardRecord};
 use crate::placement::{COPIES, Layout, Placement, Presence, Weight, majority, union};
@@ -145,18 +145,13 @@ impl Map {
         let replicas = record.placement().replicas;
         let raised = replicas.iter().filter(present).filter_map(format_of).min();
         let having_it = replicas.iter().filter(|node| format_of(node) >= raised).count();
-        let has_format = matches!(record.purpose, Purpose::Databases(_));
+        let has_format = record.purpose.runs_stack();
         let raised = raised.filter(|_| has_format && having_it >= majority(replicas.len()));
         let too_old = self.nodes.iter().filter(|(_, it)| Some(it.format()) < raised);
         too_old.map(|(&node, _)| node).collect()
     }
 
-    pub fn has_dataset_on(&self, shard: LogId) -> bool {
-        let mut datasets = self.datasets.values().flat_map(|by_name| by_name.values());
-        datasets.any(|dataset| dataset.ranges.iter().any(|range| range.shard == shard))
-    }
-
-    /// The index of the first shard that a new dataset gets.
+    /// The index of the first shard that a new dataset may get.
     pub fn first_dataset_shard(&self) -> u32 {
         (self.size() >= HOME_APART_FROM_NODES).into()
     }

@@ -27,6 +27,9 @@ const TICK: Duration = Duration::from_millis(500);
 const TICKS_TO_STALL: u32 = 6;
 /// Well below that, so that replicas which are equally stuck never look fit to each other.
 const TICKS_TO_DOUBT: u32 = 2;
+/// A replica waits for its disk if it lags this much while a write has taken twice as long. That is
+/// cause only to hand over its sequencer, which costs clients next to nothing if it was needless.
+const DISK_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Stalls {
@@ -77,13 +80,28 @@ impl Node {
         let stalled = Notify::new();
         let watching = async {
             loop {
-                self.host().sleep(TICK).await;
+                self.host().tick(TICK).await;
                 if self.look_for_stalls().await {
                     stalled.notify_one();
                 }
             }
         };
-        futures::join!(watching, self.hand_over_when(&stalled));
+        let watching_disk = async {
+            loop {
+                self.host().until_write_takes(2 * DISK_WAIT).await;
+                let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
+                if shards.into_iter().any(|shard| self.waits_for_disk(shard)) {
+                    stalled.notify_one();
+                }
+                self.host().sleep(DISK_WAIT / 2).await;
+            }
+        };
+        futures::join!(watching, watching_disk, self.hand_over_when(&stalled));
+    }
+
+    fn waits_for_disk(&self, shard: LogId) -> bool {
+        self.host().write_wait() >= 2 * DISK_WAIT
+            && self.replica(shard).is_some_and(|it| it.lag() >= DISK_WAIT)
     }
 
     /// Returns whether there may be something to hand over.
@@ -96,14 +114,14 @@ impl Node {
         let mut has_failed = is_hung;
         for (shard, hosted) in &hosted {
             let Ok(Some(replica)) = &hosted.replica else { continue };
-            let condition = replica.condition();
+            let status = replica.status();
             // Such a replica refuses its clients already, and the log must be kept for it.
             let awaits_store = matches!(
-                *condition.borrow(),
-                Condition::NeedsSnapshot(_) | Condition::Loading | Condition::Mismatched(_)
+                status.borrow().condition(),
+                Condition::NeedsSnapshot { .. } | Condition::Loading | Condition::Mismatched(_)
             );
             let is_stuck = stepped_down.contains(shard) && !awaits_store;
-            replica.set_stepped_down(is_stuck && condition.borrow().view().is_ok());
+            replica.set_stepped_down(is_stuck && status.borrow().view().is_ok());
             has_failed |= is_stuck;
         }
         let stalls = &mut *self.stalls().lock();
@@ -122,8 +140,7 @@ impl Node {
         let mut progress = BTreeMap::new();
         for (&shard, hosted) in hosted.iter().filter(|(shard, _)| self.is_replica_of(**shard)) {
             let replica = hosted.replica.as_ref().ok().and_then(Option::as_ref);
-            let applied =
-                replica.and_then(|it| Some(it.condition().borrow().view().ok()?.position()));
+            let applied = replica.and_then(|it| Some(it.status().borrow().view().ok()?.position()));
             let has_work = applied.is_none() || replica.is_some_and(|it| !it.lag().is_zero());
             let before = self.stalls().lock().progress.get(&shard).copied();
             // A disk may hang for reads alone, and then entries are still applied.

@@ -19,15 +19,16 @@ mod missed;
 mod outlines;
 mod queries;
 mod servers;
+mod spreading;
 mod traffic;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join3};
+use futures::future::join4;
 use stratum_access::{Entrance, Gate, Resource};
-use stratum_frontend::serve_tcp;
-use stratum_host::{Gauge, Host, Metrics, Turns};
+use stratum_frontend::{HandshakeQueue, serve_tcp};
+use stratum_host::{Gauge, Host, Metrics};
 use stratum_layers::liveness::Liveness;
 use stratum_serving::{Pinned, Served};
 use stratum_stack::{Database, Handle};
@@ -36,17 +37,13 @@ pub use self::browse::{Look, Sight};
 use self::hub::Hub;
 use self::outlines::SharedOutlines;
 pub use self::servers::keep_listing_servers;
+use self::spreading::Moves;
 use self::traffic::Traffic;
 use crate::Namespace;
 use crate::model::SessionId;
 
 /// Rights are to the namespace as a whole. Within it, ACLs decide.
 const WHOLE: Resource = Resource::all_of(Namespace::NAME);
-
-/// So many connections may stand in line for a thread in order to send a large reply. The rest of a
-/// herd waits aside, so that small calls need not wait behind it.
-const LARGE_REPLIES_MAX: usize = 16;
-const ONE_CLIENT_LARGE_REPLIES_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -59,6 +56,8 @@ pub struct Settings {
     pub notification_bytes_max: usize,
     /// Each takes some of every replica's memory. One client may have a quarter of them.
     pub ttl_nodes_max: u64,
+    /// Whether to hang up on idle clients while this node has more than its share of the sessions.
+    pub spreads_sessions: bool,
     /// Only for the word `conf` to tell.
     pub port: u16,
 }
@@ -71,6 +70,7 @@ impl Default for Settings {
             connections_max: usize::MAX,
             notification_bytes_max: 4 << 20,
             ttl_nodes_max: 1_000_000,
+            spreads_sessions: false,
             port: 0,
         }
     }
@@ -94,7 +94,8 @@ pub async fn serve(
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         outlines: SharedOutlines::default(),
-        large_replies: Turns::new(LARGE_REPLIES_MAX, ONE_CLIENT_LARGE_REPLIES_MAX),
+        joining: HandshakeQueue::default(),
+        moves: Moves::default(),
         traffic: Traffic::new(metrics_of(&handle)),
         pinned,
         handle,
@@ -123,7 +124,8 @@ struct Frontend {
     liveness: Arc<Liveness>,
     hub: Hub,
     outlines: SharedOutlines,
-    large_replies: Turns,
+    joining: HandshakeQueue,
+    moves: Moves,
     traffic: Traffic,
     settings: Settings,
 }
@@ -135,20 +137,16 @@ impl Frontend {
 
     /// In one task, so that a node without clients starts one thread for it.
     async fn keep_up(self: Arc<Self>) {
-        join3(
+        join4(
             self.hub.keep_notifying(self.host()),
             self.keep_checking_isolation(),
             self.wake_all_when_leaving(),
+            self.keep_spreading_sessions(),
         )
         .await;
     }
 
     fn keep_alive(&self, session: SessionId) {
         self.liveness.keep_alive::<Namespace>(session.number());
-    }
-
-    /// A pause before trying again what was refused.
-    fn back_off(&self) -> BoxFuture<'static, ()> {
-        self.host().sleep(self.host().jitter(Duration::from_millis(20)))
     }
 }

@@ -5,6 +5,7 @@
 //! and a server that the log has left [frees](release) its copies once the others have theirs.
 
 mod backfill;
+mod erasure;
 mod fetch;
 mod headers;
 mod healing;
@@ -52,8 +53,13 @@ impl Copies {
         Arc::new(Self { peers, storage, throttle, logs: Mutex::default(), losses })
     }
 
-    pub fn serve(self: &Arc<Self>) -> [Handler; 3] {
-        [self.serve_fetches::<false>(), self.serve_fetches::<true>(), self.serve_stock_checks()]
+    pub fn serve(self: &Arc<Self>) -> [Handler; 4] {
+        [
+            self.serve_fetches::<false>(),
+            self.serve_fetches::<true>(),
+            self.serve_stock_checks(),
+            self.serve_freed_checks(),
+        ]
     }
 
     pub fn host(&self) -> &Host {
@@ -80,6 +86,9 @@ impl Copies {
     }
 
     pub fn adopt(self: &Arc<Self>, log: LogId, chain: Arc<Chain>) {
+        if self.is_erased(log) {
+            return;
+        }
         let mut logs = self.logs.lock();
         let copies = logs.entry(log).or_default();
         let rank = |chain: &Chain| (chain.live().number, chain.trimmed());

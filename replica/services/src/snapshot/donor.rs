@@ -66,6 +66,8 @@ impl Donor {
                 responder.reply(&tokio::select! {
                     biased;
                     () = lending.context.host().until_disk_hangs() => Err("its disk hangs".into()),
+                    // A node that stores no log makes no other write that is timed.
+                    never = lending.context.host().probe_disk_while_idle() => match never {},
                     lent = lending.lend(receiver, borrow) => lent,
                 });
             };
@@ -114,8 +116,8 @@ impl Donor {
             return Err(format!("{NO_STORE}: its own has met damage, and is being audited"));
         }
         // One that is loading, or that has stepped down, has a store all the same.
-        let refusal = |why| match *self.context.condition().borrow() {
-            Condition::NeedsSnapshot(_) | Condition::Halted(_) => format!("{NO_STORE}: {why}"),
+        let refusal = |why| match self.context.status().borrow().condition() {
+            Condition::NeedsSnapshot { .. } | Condition::Halted(_) => format!("{NO_STORE}: {why}"),
             Condition::Playing(_) | Condition::Loading | Condition::Mismatched(_) => {
                 format!("{why}")
             }

@@ -19,6 +19,8 @@ use crate::{Tag, View};
 const KEPT_UP_FOR: Duration = Duration::from_secs(30);
 /// Apply then goes on, and meets a disk that hangs by itself.
 const WAIT_MAX: Duration = Duration::from_millis(100);
+/// More entries than this are not decoded on a loop.
+const BRIEF_BYTES_MAX: usize = 128 << 10;
 const THREADS_MAX: usize = 16;
 /// Fewer would wait less for each other, and cost more hand-offs.
 const ROWS_A_THREAD_MIN: usize = 8;
@@ -67,13 +69,17 @@ impl FetchAhead {
 
 async fn fetch_all(replica: Replica, view: View, entries: Vec<Bytes>) -> usize {
     let host = replica.shared.peers.host().clone();
-    let finding = host.isolate_if_slow(move || {
+    let is_brief = entries.iter().map(Bytes::len).sum::<usize>() <= BRIEF_BYTES_MAX;
+    let find_cold = move || {
         let mut wanted = WantedRows::of(view);
         let find = || entries.iter().for_each(|it| replica.levels.look_into(it, &mut wanted));
         let _apply_meets_it_again = replica.shared.peers.host().contain_panic(find);
         wanted.into_cold()
-    });
-    let cold = finding.await;
+    };
+    let cold = match is_brief {
+        true => host.isolate_if_slow(find_cold).await,
+        false => host.isolate(find_cold).await,
+    };
     let rows = cold.len();
     let parts = cold.split(rows.div_ceil(THREADS_MAX).max(ROWS_A_THREAD_MIN));
     join_all(parts.into_iter().map(|part| host.isolate(|| part.fetch()))).await;
@@ -91,6 +97,9 @@ impl Levels {
     fn look_from(&self, lowest: usize, bytes: &[u8], wanted: &mut WantedRows) -> Option<()> {
         let (&tag, own) = bytes.split_first_chunk().filter(|_| !wanted.is_full())?;
         let index = (lowest..self.len()).find(|&index| self[index].tag == Tag(tag))?;
+        if let Some((_, rows)) = self.hooks.job_rows.iter().find(|(level, _)| *level == index) {
+            return rows(own).map(|rows| rows.look_ahead(wanted));
+        }
         let mut rest = self[index].machine.look_ahead(own, wanted)?;
         let Some((_, lengths)) = self.hooks.lengths.iter().find(|(level, _)| *level == index)
         else {

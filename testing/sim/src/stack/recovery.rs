@@ -2,6 +2,7 @@
 //! must outlast a slow node.
 
 mod last_copies;
+mod new_tables;
 mod repeats;
 mod stores;
 
@@ -27,6 +28,7 @@ use stratum_table::{Partition, Table};
 use stratum_types::{LogId, NodeId, Position};
 
 pub use self::last_copies::*;
+pub use self::new_tables::*;
 pub use self::repeats::*;
 pub use self::stores::*;
 use super::inspector::Inspector;
@@ -1353,7 +1355,7 @@ fn recover_both_halves(sim: &Sim, holder: NodeId) -> Result<(), String> {
                 }
                 let mut children = stage.ids.iter().filter_map(|&it| stage.replica(it, child_id));
                 let has_skipped = |it: Replica| {
-                    it.condition()
+                    it.status()
                         .borrow()
                         .view()
                         .is_ok_and(|it| it.position() > forked_at + 1_000_000)
@@ -3669,7 +3671,7 @@ impl Scene {
             loop {
                 match node
                     .replica(child)
-                    .filter(|it| it.condition().borrow().view().is_ok_and(|it| it.position().0 > 0))
+                    .filter(|it| it.status().borrow().view().is_ok_and(|it| it.position().0 > 0))
                 {
                     Some(replica) => return replica,
                     None => self.cluster.sim.sleep(ms(1) / 10).await,

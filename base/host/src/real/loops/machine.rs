@@ -35,7 +35,7 @@ impl Machine for OnLoops {
             loops.enqueue(|state| match class {
                 Class::Control => {
                     // A loop that sleeps has given up waiting for this client.
-                    let is_awaited = matches!(state.watch, Watch::Nobody | Watch::Looking);
+                    let is_awaited = state.watch != Watch::Waiting;
                     state.queues.push_control(woken, is_awaited && task::is_client_running());
                 }
                 Class::Clients => state.queues.push_client(woken),

@@ -3,12 +3,11 @@
 //! Waking a thread costs as much as dozens of requests do, and a task that moves to another finds
 //! its data in no cache. So one *loop* runs control tasks, clients' tasks and brief apply batches
 //! to completion: work that is woken wakes no thread if a loop is sure to come by. Another loop
-//! joins in only while there is more work than should be waited for, or when some work holds its
-//! thread. The last to run out of work watches the sockets, and the others sleep until they are
-//! needed. `journal/decisions/speed/one-wait-for-a-read.md` has the alternatives.
+//! joins in only when a backlog lasts, or when some work holds its thread. It stays until the others
+//! could do without it, since a kernel may leave a thread that it has just woken on a busy core.
+//! `journal/decisions/speed/loops-that-stay.md` has the alternatives.
 
 mod clients;
-mod cpu_share;
 mod machine;
 mod peer_sockets;
 mod queues;
@@ -16,6 +15,7 @@ mod standby;
 mod task;
 mod timer;
 mod turn;
+mod utilization;
 
 use std::time::{Duration, Instant};
 
@@ -23,21 +23,17 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
-use self::cpu_share::CpuShare;
 pub use self::machine::on_loops;
 use self::peer_sockets::PeerSockets;
 pub(super) use self::peer_sockets::adopt;
 use self::queues::Queues;
 use self::timer::Timer;
+use self::utilization::Utilization;
 use super::idle::IdleThreads;
 use super::isolated::STACK_BYTES;
 
-/// Another loop joins in when each has this much work ahead of it.
-const BACKLOG_MAX: Duration = Duration::from_micros(500);
-/// It also does when a backlog has lasted this long, whatever was predicted.
-const BACKLOG_AGE_MAX: Duration = Duration::from_millis(1);
-/// With no core to spare, both grow by this factor for each loop that there is.
-const CROWDED_PATIENCE: u32 = 16;
+/// A backlog that has lasted this long gets another loop.
+const BACKLOG_TIME_MAX: Duration = Duration::from_millis(1);
 
 struct Loops {
     name: &'static str,
@@ -60,8 +56,6 @@ struct State {
     last_look: Instant,
     /// While the node is busy: when a loop is next to look at the clients' sockets and the timers.
     next_turn: Option<Instant>,
-    /// The last turn for which the peers' sockets were set to ring.
-    ringing_for: Option<Instant>,
     busy_until: Instant,
     /// Since when there has always been work that another loop could take.
     backlog_since: Option<Instant>,
@@ -69,7 +63,8 @@ struct State {
     running: Vec<Instant>,
     /// A loop has been woken or started, and has yet to run.
     is_loop_coming: bool,
-    cpu_share: CpuShare,
+    napping: u32,
+    utilization: Utilization,
     idle: IdleThreads<()>,
     alarm_due: Option<Instant>,
 }
@@ -80,8 +75,6 @@ enum Watch {
     Nobody,
     /// It will be back at once.
     Looking,
-    /// It sleeps until a peer's message or the next turn.
-    Napping,
     /// It sleeps until any message or timer.
     Waiting,
 }
@@ -101,12 +94,12 @@ impl Loops {
             watch: Watch::Nobody,
             last_look: now,
             next_turn: None,
-            ringing_for: None,
             busy_until: now,
             backlog_since: None,
             running: Vec::new(),
             is_loop_coming: false,
-            cpu_share: CpuShare::default(),
+            napping: 0,
+            utilization: Utilization::since(now),
             idle: IdleThreads::default(),
             alarm_due: None,
         });
@@ -130,25 +123,18 @@ impl Loops {
 
     /// Says whether it did. Waking a thread takes long, so the lock is let go meanwhile.
     fn add_loop(&'static self, state: &mut Locked) -> bool {
-        match state.watch {
-            Watch::Waiting => {
-                state.watch = Watch::Looking;
-                MutexGuard::unlocked(state, || self.interrupt.notify_one());
-            }
-            Watch::Napping => {
-                state.watch = Watch::Looking;
-                MutexGuard::unlocked(state, || self.peer_sockets.ring());
-            }
-            Watch::Nobody | Watch::Looking => {
-                state.backlog_since = None;
-                let Some(idle) = state.idle.choose(()).ok() else {
-                    state.is_loop_coming = self.start_thread(self.name, Self::run);
-                    return state.is_loop_coming;
-                };
-                state.is_loop_coming = true;
-                MutexGuard::unlocked(state, || idle.wake());
-            }
+        if state.watch == Watch::Waiting {
+            state.watch = Watch::Looking;
+            MutexGuard::unlocked(state, || self.interrupt.notify_one());
+            return true;
         }
+        (state.backlog_since, state.utilization) = (None, Utilization::since(state.now));
+        let Ok(idle) = state.idle.choose(()) else {
+            state.is_loop_coming = self.start_thread(self.name, Self::run);
+            return state.is_loop_coming;
+        };
+        state.is_loop_coming = true;
+        MutexGuard::unlocked(state, || idle.wake());
         true
     }
 
@@ -161,20 +147,22 @@ impl Loops {
 
 impl State {
     fn needs_loop(&self) -> bool {
-        if self.is_loop_coming || !self.queues.has_work() {
+        if self.is_loop_coming || self.napping > 0 || !self.queues.has_work() {
             return false;
         }
-        let awake = self.running.len() as u32 + u32::from(self.watch == Watch::Looking);
-        let patience = if self.cpu_share.is_short() { CROWDED_PATIENCE * awake } else { 1 };
-        let has_lasted = |since| self.now - since >= BACKLOG_AGE_MAX * patience;
-        awake == 0
-            || matches!(self.watch, Watch::Napping | Watch::Waiting)
-            || self.queues.backlog() > BACKLOG_MAX * awake * patience
+        let has_lasted = |since| self.now - since >= BACKLOG_TIME_MAX;
+        self.loops() == 0
+            || self.watch == Watch::Waiting
             || self.backlog_since.is_some_and(has_lasted)
+    }
+
+    /// How many are running work, watching the sockets or napping.
+    fn loops(&self) -> u32 {
+        self.running.len() as u32 + u32::from(self.watch != Watch::Nobody) + self.napping
     }
 
     /// Whether some loop runs nothing, and will look at the queues and the sockets when it is time.
     fn is_a_loop_free(&self) -> bool {
-        self.watch != Watch::Nobody || self.is_loop_coming
+        self.watch != Watch::Nobody || self.is_loop_coming || self.napping > 0
     }
 }

@@ -1,35 +1,31 @@
 //! The sockets that control tasks open, which are those to other nodes.
 //!
-//! They have an `epoll` of their own, apart from tokio's. So a loop can wake for a peer's message at
-//! once, and leave its clients' requests to gather until the next turn.
+//! They have an `epoll` of their own, apart from tokio's. So a loop can look for peers' messages
+//! often, and leave its clients' requests to gather until the next turn.
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
+use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
-use rustix::event::{EventfdFlags, Timespec, eventfd};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::unix::pipe;
 use tokio::task::coop;
 
-use super::timer::Timer;
 use crate::Connection;
 
 const EVENTS_MAX: usize = 1024;
 const READ_BYTES_MAX: usize = 256 << 10;
-/// A socket's key is its file descriptor, so none has this.
-const NO_SOCKET: EventData = EventData::new_u64(u64::MAX);
 
 thread_local! {
     /// Set while a control task runs.
@@ -42,9 +38,7 @@ thread_local! {
 pub(super) struct PeerSockets {
     /// It passes for a pipe, since tokio has no other safe way to watch a file descriptor.
     epoll: pipe::Receiver,
-    /// These two end a wait.
-    bell: OwnedFd,
-    timer: Timer,
+    /// By file descriptor.
     open: Mutex<HashMap<u64, Arc<Readiness>>>,
 }
 
@@ -76,43 +70,24 @@ pub(in crate::real) fn adopt(stream: tokio::net::TcpStream) -> io::Result<Box<dy
 impl PeerSockets {
     /// The current runtime is the one for [`until_ready`](Self::until_ready).
     pub fn new() -> io::Result<Self> {
-        let (epoll, timer) = (epoll::create(CreateFlags::CLOEXEC)?, Timer::new()?);
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        epoll::add(&epoll, &bell, NO_SOCKET, EventFlags::IN | EventFlags::ET)?;
-        epoll::add(&epoll, &timer, NO_SOCKET, EventFlags::IN | EventFlags::ET)?;
-        let epoll = pipe::Receiver::from_owned_fd_unchecked(epoll)?;
-        Ok(Self { epoll, bell, timer, open: Mutex::default() })
+        let epoll = pipe::Receiver::from_owned_fd_unchecked(epoll::create(CreateFlags::CLOEXEC)?)?;
+        Ok(Self { epoll, open: Mutex::default() })
     }
 
-    /// Ends the wait that is under way, or else the next, unless events are collected first.
-    pub fn ring(&self) {
-        rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).expect("its count is never full");
-    }
-
-    pub fn ring_after(&self, time: Duration) {
-        self.timer.set(time);
-    }
-
-    /// Returns when there may be events to collect.
+    /// Returns when there may be tasks to wake.
     pub async fn until_ready(&self) {
         self.epoll.readable().await.expect("the reactor lasts");
         let _cleared = self.epoll.try_io::<()>(|| Err(ErrorKind::WouldBlock.into()));
     }
 
-    /// Keeps the events for this thread's [`wake_tasks`](Self::wake_tasks).
-    pub fn collect(&self, may_wait: bool) {
-        let time_max = (!may_wait).then(Timespec::default);
-        // It fails only for a signal.
-        let wait =
-            |events: &mut _| epoll::wait(&self.epoll, spare_capacity(events), time_max.as_ref());
-        let _ = EVENTS.with_borrow_mut(wait);
-    }
-
+    /// Wakes the tasks whose sockets have become ready.
     pub fn wake_tasks(&self) {
-        let wake = |events: &mut Vec<_>| events.drain(..).map(|it| self.note(it)).count();
-        while EVENTS.with_borrow_mut(wake) >= EVENTS_MAX {
-            self.collect(false);
-        }
+        let take_some = |events: &mut Vec<_>| {
+            let at_once = Some(&Timespec::default());
+            epoll::wait(&self.epoll, spare_capacity(events), at_once).expect("it does not sleep");
+            events.drain(..).inspect(|event| self.note(*event)).count()
+        };
+        while EVENTS.with_borrow_mut(take_some) >= EVENTS_MAX {}
     }
 
     fn note(&self, Event { flags, data, .. }: Event) {

@@ -30,8 +30,6 @@ pub(super) struct Queues {
     /// No more loops than this run clients' tasks. Those beyond it are left for the other work.
     clients_max: usize,
     clients_running: usize,
-    /// A moving average.
-    client_poll_time: Duration,
 }
 
 /// The `end_` of a task's kind must follow.
@@ -73,11 +71,6 @@ impl Queues {
         self.clients_ready() > 0 || self.is_control_ready() || !self.jobs.is_empty()
     }
 
-    /// How long the clients' tasks that any loop could take would keep one busy, going by recent ones.
-    pub fn backlog(&self) -> Duration {
-        self.client_poll_time * self.clients_ready() as u32
-    }
-
     /// Says whether any control task was waiting for clients.
     pub fn end_gathering(&mut self) -> bool {
         let was_any = !self.gathering.is_empty();
@@ -86,12 +79,16 @@ impl Queues {
         was_any
     }
 
-    pub fn take(&mut self, now: Instant) -> Option<Work> {
+    pub fn end_gathering_if_late(&mut self, now: Instant) {
         if !self.gathering.is_empty()
             && now - *self.gathering_since.get_or_insert(now) >= GATHERING_TIME_MAX
         {
             self.end_gathering();
         }
+    }
+
+    pub fn take(&mut self, now: Instant) -> Option<Work> {
+        self.end_gathering_if_late(now);
         let has_other = self.is_control_ready() || !self.jobs.is_empty();
         if self.clients_ready() > 0 && (!has_other || self.is_clients_share(now)) {
             self.overtaken_since = None;
@@ -127,9 +124,6 @@ impl Queues {
 
     pub fn end_client(&mut self, owner: Option<Owner>, took: Duration, ready_again: Option<Ready>) {
         self.clients_running -= 1;
-        // A long time is more likely a preempted thread than a sign of what is to come.
-        let usual = took.min(Duration::from_millis(1));
-        self.client_poll_time = (self.client_poll_time * 63 + usual) / 64;
         match owner {
             Some(owner) => self.clients.end(owner, took, ready_again),
             None => ready_again.into_iter().for_each(|task| self.push_client(task)),

@@ -1,7 +1,7 @@
-//! A timer of the kernel's. Unlike tokio's, it is exact to microseconds, and needs no loop to run.
+//! A timer of the kernel's. Unlike tokio's, it needs no loop to run.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -26,11 +26,5 @@ impl Timer {
 
     pub fn wait(&self) {
         while rustix::io::read(&self.0, &mut [0; size_of::<u64>()]) == Err(Errno::INTR) {}
-    }
-}
-
-impl AsFd for Timer {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
     }
 }

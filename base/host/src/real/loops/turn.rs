@@ -2,8 +2,9 @@
 //!
 //! An idle node wakes for each message, so a lone client never waits. A loop that did so under load
 //! would always be busy, at any rate. So there it reads its clients' sockets only once in each
-//! *turn*, and all their reads share one round. It still wakes for each message of a peer, so a
-//! request waits for one turn to begin, and for none after that.
+//! *turn*, and all their reads share one round. It looks for its peers' messages far more often, so a
+//! request waits for one turn to begin, and for none after that. In between it naps by the clock, which
+//! spares senders the cost of waking it, and keeps it on its own core.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -20,10 +21,8 @@ use crate::real::idle::IdleThreads;
 
 /// A busy node's requests wait half of this.
 const TURN: Duration = Duration::from_millis(1);
-/// How often a loop that has work looks at the peers' sockets.
+/// How often a busy node looks at the peers' sockets.
 const LOOK_PERIOD: Duration = Duration::from_micros(150);
-/// The sockets are not left to a loop whose piece of work has already taken this long.
-const HELD_AFTER: Duration = Duration::from_micros(400);
 /// The node is busy if one look at the sockets leaves so many clients' tasks ready.
 const BUSY_CLIENTS: usize = 4;
 const BUSY_FOR: Duration = Duration::from_millis(8);
@@ -51,17 +50,21 @@ impl Loops {
             if state.is_look_due() {
                 self.look(state);
             }
+            let now = state.now;
+            state.queues.end_gathering_if_late(now);
             if state.queues.has_work() {
                 self.run_ready_work(state);
-            } else if state.is_a_loop_free() {
-                return;
-            } else if state.running.iter().any(|began| state.now - *began < HELD_AFTER) {
-                return self.set_alarm(state);
-            } else if !state.queues.end_gathering() {
-                match state.next_turn {
-                    Some(next_turn) => self.nap(state, next_turn),
-                    None => self.wait(state),
+                continue;
+            }
+            let (others, next_turn) = (state.loops(), state.next_turn);
+            match next_turn {
+                Some(_) if state.utilization.needs_only(others, now) => {
+                    return self.set_alarm(state);
                 }
+                Some(next_turn) => self.nap(state, next_turn),
+                None if state.is_a_loop_free() => return,
+                None if state.queues.end_gathering() => {}
+                None => self.wait(state),
             }
         }
     }
@@ -69,8 +72,6 @@ impl Loops {
     /// Runs one piece, and more until none is ready or it is time to look at the sockets. Each has
     /// a poll of its own, and so a fresh budget from tokio that makes it yield on a full socket.
     fn run_ready_work(&'static self, state: &mut Locked) {
-        let began = state.now;
-        let sample = state.cpu_share.begin(began);
         self.reactor.handle().block_on(poll_fn(|context| {
             self.run_next(state);
             if !state.queues.has_work() {
@@ -81,10 +82,6 @@ impl Loops {
             }
             Poll::Ready(())
         }));
-        if let Some(sample) = sample {
-            let ended = state.now;
-            state.cpu_share.end(sample, ended);
-        }
     }
 
     fn run_next(&'static self, state: &mut Locked) {
@@ -120,31 +117,21 @@ impl Loops {
     /// Wakes the tasks that have something to do, of those whose time it is. Nobody else may be watching.
     pub(super) fn look(&self, state: &mut Locked) {
         state.watch = Watch::Looking;
-        unlocked(state, || {
-            self.peer_sockets.collect(false);
-            self.peer_sockets.wake_tasks();
-        });
-        self.end_look(state);
+        unlocked(state, || self.peer_sockets.wake_tasks());
+        if state.next_turn.is_none_or(|due| due <= state.now) {
+            unlocked(state, || self.reactor.block_on(tokio::task::yield_now()));
+            state.begin_turn();
+        }
+        (state.watch, state.last_look) = (Watch::Nobody, state.now);
     }
 
+    /// The more loops are napping already, the less this one is missed.
     fn nap(&self, state: &mut Locked, next_turn: Instant) {
-        // The timer's event may have been collected already.
-        state.now = Instant::now();
-        let time_left = next_turn - state.now;
-        if time_left.is_zero() {
-            return;
-        }
-        let is_set = state.ringing_for.replace(next_turn) == Some(next_turn);
-        state.watch = Watch::Napping;
-        unlocked(state, || {
-            if !is_set {
-                self.peer_sockets.ring_after(time_left);
-            }
-            self.peer_sockets.collect(true);
-        });
-        state.watch = Watch::Looking;
-        MutexGuard::unlocked(state, || self.peer_sockets.wake_tasks());
-        self.end_look(state);
+        state.napping += 1;
+        let (nap, turn_left) = (LOOK_PERIOD * state.napping, next_turn - state.now);
+        // With none left, another loop is just beginning the turn.
+        unlocked(state, || std::thread::sleep(turn_left.clamp(Duration::from_micros(1), nap)));
+        state.napping -= 1;
     }
 
     fn wait(&self, state: &mut Locked) {
@@ -160,20 +147,9 @@ impl Loops {
         let has_message = unlocked(state, || self.reactor.block_on(waiting));
         state.watch = Watch::Looking;
         if has_message {
-            MutexGuard::unlocked(state, || {
-                self.peer_sockets.collect(false);
-                self.peer_sockets.wake_tasks();
-            });
+            MutexGuard::unlocked(state, || self.peer_sockets.wake_tasks());
         }
         state.begin_turn();
-        (state.watch, state.last_look) = (Watch::Nobody, state.now);
-    }
-
-    fn end_look(&self, state: &mut Locked) {
-        if state.next_turn.is_none_or(|due| due <= state.now) {
-            unlocked(state, || self.reactor.block_on(tokio::task::yield_now()));
-            state.begin_turn();
-        }
         (state.watch, state.last_look) = (Watch::Nobody, state.now);
     }
 }

@@ -32,7 +32,8 @@ use self::utilization::Utilization;
 use super::idle::IdleThreads;
 use super::isolated::STACK_BYTES;
 
-/// A backlog that has lasted this long gets another loop.
+/// A backlog that has lasted this long gets another loop. It must last four times as long for each
+/// loop beyond those that the load has lately needed.
 const BACKLOG_TIME_MAX: Duration = Duration::from_millis(1);
 
 struct Loops {
@@ -128,7 +129,7 @@ impl Loops {
             MutexGuard::unlocked(state, || self.interrupt.notify_one());
             return true;
         }
-        (state.backlog_since, state.utilization) = (None, Utilization::since(state.now));
+        state.backlog_since = None;
         let Ok(idle) = state.idle.choose(()) else {
             state.is_loop_coming = self.start_thread(self.name, Self::run);
             return state.is_loop_coming;
@@ -150,7 +151,8 @@ impl State {
         if self.is_loop_coming || self.napping > 0 || !self.queues.has_work() {
             return false;
         }
-        let has_lasted = |since| self.now - since >= BACKLOG_TIME_MAX;
+        let spare = (self.loops() + 1).saturating_sub(self.utilization.loops_needed());
+        let has_lasted = |since| self.now - since >= BACKLOG_TIME_MAX * 4_u32.saturating_pow(spare);
         self.loops() == 0
             || self.watch == Watch::Waiting
             || self.backlog_since.is_some_and(has_lasted)

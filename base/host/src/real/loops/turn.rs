@@ -20,7 +20,7 @@ use crate::control::as_control;
 use crate::real::idle::IdleThreads;
 
 /// A busy node's requests wait half of this.
-const TURN: Duration = Duration::from_millis(1);
+const TURN: Duration = Duration::from_micros(800);
 /// How often a busy node looks at the peers' sockets.
 const LOOK_PERIOD: Duration = Duration::from_micros(150);
 /// The node is busy if one look at the sockets leaves so many clients' tasks ready.
@@ -51,6 +51,7 @@ impl Loops {
                 self.look(state);
             }
             let now = state.now;
+            state.utilization.report(now);
             state.queues.end_gathering_if_late(now);
             if state.queues.has_work() {
                 self.run_ready_work(state);
@@ -58,8 +59,8 @@ impl Loops {
             }
             let (others, next_turn) = (state.loops(), state.next_turn);
             match next_turn {
-                Some(_) if state.utilization.needs_only(others, now) => {
-                    return self.set_alarm(state);
+                Some(_) if state.napping > 0 && others >= state.utilization.loops_needed() => {
+                    return;
                 }
                 Some(next_turn) => self.nap(state, next_turn),
                 None if state.is_a_loop_free() => return,

@@ -11,7 +11,7 @@ Apply passes every tombstone in a range. Replicas compact at different times, so
 256 MiB, which hold millions of deletions. And the cache of ranges took only 16,384 rows of one reading, so a command could pass the same tombstones three times.
 
 ## Fix
-Each replica keeps its tombstones few by itself. What a command does is unchanged, so no format is.
+Each replica keeps its tombstones few by itself. What a command does is unchanged, so no format is. ([Later](../../decisions/speed/cold-rows-and-scans.md), all deletions came to count, and ranges to skip runs.)
 
 - A buffer drains once it has 65,536 deletions of the rows that an etcd client can range over: keys, past versions and a lease's keys. So a compaction comes after some 400,000.
 - A merged file with a long run of tombstones is merged on down to the last level, where they go.

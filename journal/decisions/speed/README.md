@@ -36,3 +36,6 @@
 - [Apply without allocation](apply-without-allocation.md)
 - [A lone ZooKeeper request](a-lone-zookeeper-request.md)
 - [Guiding the release build by a profile](guided-by-a-profile.md), not yet in use
+- [What bounds a flood of writes](what-bounds-a-flood.md)
+- [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
+- [Large values stay with their keys](large-values-stay-with-their-keys.md)

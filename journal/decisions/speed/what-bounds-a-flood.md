@@ -35,7 +35,7 @@ e89081bc took 7.0 to 8.3 cores at 200,000, and 10.7 to 12.3 at 260,000. It also 
 ## Wrong guesses
 - **The congestion window.** It does time an entry until it is applied, but it shrank only once a player was behind. It is unchanged.
 - **Drains and compaction.** One store alone took 350,000 puts a second for 17 s, at 0.7 µs on the writer and 3.1 behind it. The new `stratum_drain_wait_seconds_total` showed
-  no wait in the last three rows above. So drains were neither paced nor staggered further.
+  under 2% in the last three rows above, on the three nodes that we watched. So drains were neither paced nor staggered further.
 - **Prefetching a batch's keys.** A put reads no row, and the store's write already overlaps its misses.
 
 ## Missed

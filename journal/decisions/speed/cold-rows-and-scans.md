@@ -29,6 +29,7 @@ Five nodes on ten cores of a busy machine, at about half of the workload's rates
 
 The first column's last phase had a compaction at full speed. In the first phase, the leader's loops and readers took 3.5, 2.6 and 2.8 cores.
 **Fetching ahead saves no CPU while the files are in memory.** A follower took 0.54 cores before, and then 0.35 on its loop and 0.37 beside it. It should pay on a disk, where we did not time it.
+With 64 MiB for 180,000 rows, b7cf87f9 passed the first two phases at a quarter of their rates, with a p99 of 5.5 and 12.7 ms. Its replicas were then alike.
 
 | a cold get, among six million rows of 100 B with 8 MiB for blocks | KB read, in five files | once merged |
 | --- | --- | --- |

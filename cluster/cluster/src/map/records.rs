@@ -162,8 +162,8 @@ impl Purpose {
         !matches!(self, Self::Bare(_))
     }
 
-    pub fn has_default_instance(&self) -> bool {
-        *self == Self::HOME || matches!(self, Self::Instance(it) if it.is_default())
+    pub fn has_instance(&self) -> bool {
+        *self == Self::HOME || matches!(self, Self::Instance(_))
     }
 }
 

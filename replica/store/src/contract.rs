@@ -128,6 +128,11 @@ pub trait Store: Any + Send + Sync {
         0
     }
 
+    /// Says that a [`reclaim`](Self::reclaim) is coming, so that for the next seconds the store should
+    /// compact only if it must. Files that it shares with a fork would meanwhile take their space twice.
+    /// Cheap.
+    fn postpone_compaction(&self) {}
+
     /// Whether an earlier build left files that are slow to read, until a [`reclaim`](Self::reclaim)
     /// has rewritten them. Cheap.
     fn wants_rewriting(&self) -> bool {
@@ -213,6 +218,11 @@ pub trait Snapshot: Send + Sync {
     /// Whether a `get` would wait for the disk. It takes no longer for a large row.
     fn is_cold(&self, key: &[u8]) -> bool {
         self.get_at_once(key) == Ok(Lookup::Cold)
+    }
+
+    /// Brings these few rows into memory together, if it has a cache. Returns how many bytes it read.
+    fn fetch(&self, _keys: &[&[u8]]) -> Result<usize, StoreError> {
+        Ok(0)
     }
 
     /// A hint that these keys, a few dozen at most, are about to be read. Their cache misses then

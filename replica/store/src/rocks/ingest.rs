@@ -16,7 +16,7 @@ use super::trailer::Tag;
 use crate::{Change, StoreError};
 
 /// A read may have to look in each of these files, so beyond this many writes wait for compaction.
-const UNMERGED_FILES_MAX: u64 = 24;
+pub(super) const UNMERGED_FILES_MAX: u64 = 24;
 const COMPACTION_CHECK: Duration = Duration::from_millis(20);
 
 pub(super) fn write(
@@ -33,7 +33,7 @@ pub(super) fn write(
         return check(0);
     }
     let db = generation.db();
-    wait_for_compaction(engine, generation)?;
+    wait_for_compaction(engine, generation, UNMERGED_FILES_MAX)?;
     let written = write_file(options, draft, tag, changes).and_then(|sum| {
         check(sum)?;
         generation.increments.record(draft, || move_in(db, draft))
@@ -86,6 +86,7 @@ fn write_file<'a>(
 pub(super) fn wait_for_compaction(
     engine: &RocksEngine,
     generation: &Generation,
+    files_max: u64,
 ) -> Result<(), StoreError> {
     let db = generation.db();
     let count = || db.property_int_value(num_files_at_level(0)).map(Option::unwrap_or_default);
@@ -94,7 +95,7 @@ pub(super) fn wait_for_compaction(
         let files = count()?;
         engine.throttle.note_backlog((files + 1).saturating_sub(due));
         // After an error, the ingestion says what went wrong.
-        if files < UNMERGED_FILES_MAX || db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
+        if files < files_max || db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
             return Ok(());
         }
         std::thread::sleep(COMPACTION_CHECK);

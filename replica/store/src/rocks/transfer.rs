@@ -15,6 +15,8 @@ use crate::{Checkpoint, CheckpointFile, Incoming, Snapshot, StoreError};
 
 /// Syncing as it goes keeps a transfer from leaving gigabytes for the log's fsync to wait behind.
 const SYNC_EVERY_BYTES: usize = 4 << 20;
+/// Nobody reads a store that is still arriving, so it need not wait for compaction as soon as one in use.
+const UNMERGED_FILES_MAX: u64 = 2 * ingest::UNMERGED_FILES_MAX;
 
 /// A folder that is removed unless it is kept.
 pub(super) struct Scratch(Option<PathBuf>);
@@ -178,7 +180,7 @@ impl Incoming for ArrivingFiles {
         };
         generation.verify_increment(&arrived, self.new_folder()?.path())?;
         for file in arrived {
-            ingest::wait_for_compaction(&self.store.0.engine, generation)?;
+            ingest::wait_for_compaction(&self.store.0.engine, generation, UNMERGED_FILES_MAX)?;
             ingest::move_in(generation.db(), &file)?;
         }
         generation.measure_keys();

@@ -54,3 +54,9 @@ Later [a writer was paced by the drain](small-rows-outran-the-drain.md). That ma
 
 ## Attacked
 **Broken, and mended: [the flood won nearly every turn](costly-turns-starved-others.md).** Single writes to the flood's own shards still took up to 3 s, as that entry says.
+
+## Storing now counts
+A node now stays busy until the last of its long entries is stored, and a rest counts that time and begins then.
+`the_rest_after_a_long_entry_counts_the_time_to_store_it_and_begins_then` failed before. Writes that cannot be sent in time are also [refused unsent](../../decisions/speed/one-fair-queue.md).
+In one run each, on eight busy cores, the bystander waited 1.8 s before and 1.7 s after, a node took 2.5 and 1.3 GB, and 49 and 4 of the flood's writes ended in doubt.
+So the wait is no shorter, and the issue stays open.

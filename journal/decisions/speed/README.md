@@ -25,14 +25,19 @@
 - [Thrifty rounds](thrifty-rounds.md)
 - [A budget of rounds for the whole node](rounds-of-the-node.md)
 - [One scheduler for writes](one-scheduler-for-writes.md)
+- [One fair queue](one-fair-queue.md)
 - [The second parser of HTTP/2 stays](the-second-parser-stays.md)
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)
 - [Memory that is kept ready](memory-kept-ready.md)
 - [One run queue, and loops that come when they are needed](loops-on-demand.md)
+- [Where a read waits, and why woken loops lose](where-a-read-waits.md)
 - [A pipelined get, from socket to reply](a-pipelined-get.md)
 - [Reads stay at the sequencer](reads-stay-at-the-sequencer.md)
 - [Calls that nothing batches](calls-that-nothing-batches.md)
 - [Apply without allocation](apply-without-allocation.md)
 - [A lone ZooKeeper request](a-lone-zookeeper-request.md)
 - [Guiding the release build by a profile](guided-by-a-profile.md), not yet in use
+- [What bounds a flood of writes](what-bounds-a-flood.md)
+- [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
+- [Large values stay with their keys](large-values-stay-with-their-keys.md)

@@ -102,7 +102,7 @@ pub(super) const KV: Target = Target {
                 is_out_of_space: Box::new(|| false),
                 auth: None,
             };
-            let served = serve_alone(&sim.host(), shard.peers(1), shard.database(1));
+            let served = serve_alone(shard.peers(1).host(), shard.peers(1), shard.database(1));
             let (frontend, _open) = Frontend::open(served, shard.database(1), settings);
             let put =
                 stratum_kv::pb::PutRequest { key: protobuf::NAME.into(), ..Default::default() };

@@ -11,7 +11,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A second process with a node's ID took its own pause for the first one's silence](paused-duplicate-takes-over.md)
 - [The old build could neither join a new node nor start on its config](settings-refused-by-old-build.md)
 - [A move that was stuck for an hour shunned sound spares](stuck-move-shuns-spares.md)
-- [A move made a replica fetch its snapshot twice (open)](move-wastes-a-snapshot.md)
+- [A move made a replica fetch its snapshot twice](move-wastes-a-snapshot.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](upgrade-cannot-be-taken-back.md)
 - [A shard was repaired onto a node that cannot read it](repair-onto-an-old-build.md)
 - [`shard split` failed while the split went on](split-fails-while-it-goes-on.md)

@@ -1,4 +1,6 @@
-# A move made a replica fetch its snapshot twice (open)
+# A move made a replica fetch its snapshot twice
+
+It was [later mended](../../decisions/replica/catching-up-in-rounds.md#how-it-works). What follows was written before that.
 
 ## How it showed
 `stratum-sim upkeep`, on seeds 97000752 and 97001560, of 2,000 new ones. 55 s after the faults had ended, a node that had come back on an empty disk was still waiting for a snapshot.

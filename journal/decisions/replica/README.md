@@ -18,3 +18,4 @@
 - [A checksum that stays with each row](row-checksums.md)
 - [Leases are off by default](leases-off-by-default.md)
 - [One layer for background jobs](background-jobs.md)
+- [Catching up in rounds](catching-up-in-rounds.md)

@@ -35,6 +35,13 @@ leader then rests twice as long as it took to apply. Work that never meets tombs
 Timers have no client in the log, so they cannot take turns by client. Each database now has its own turn in a tick. Within one, a backlog that is 100 ms late is
 also served from its newest end, as in adaptive LIFO. A timer that is due in the very midst of its own database's crowd still waits, which is stated as a limit.
 
+## Figures
+One run each of c5f4e40a, on a busy machine. After 3, 6, 9 and 12 million deletions, a new index had a bystander wait 0.2, 0.3, 0.3 and 0.1 s, where it had been 2 to 3 s. That build's
+store also skips runs of tombstones, so this is not the layer's gain alone. A large etcd deletion among writers reached its watchers in 0.2 s.
+
+The rests have a price: by arithmetic, the end of a huge session takes nearly twice as long. A million ephemeral nodes were still going after 50 s, while a bystander waited 0.2 s at most.
+With rests of 5 ms, and none before a first step, a reader saw two steps go by between its reads. So they are 10 ms at least, as the timers' were.
+
 ## What could not be deleted
 Old entries must replay as they did. So the ranged steps of an index, of a sweep and of a large deletion stay, for formats before the third. In the third they only hand their
 cursor to a job, which is how work that was under way ends. The sweeps of a split and of fencing locks are layers' own entries, and were not moved. Rows still expire

@@ -39,6 +39,7 @@ On 14 cores of a busy machine, with the generator on the same cores:
 | 150,000 of 4 KiB, 150 MB/s; wiped, and its donor killed after 2 s | after | 24.3 s | 100% |
 | a million of 600 B, 120 MB/s, which fills those cores | before | over 40 s | 59% |
 | the same | after | 41.6 s, with two snapshots | 61% |
+| 500,000 of 1 KiB, 150 MB/s, of which 92% was taken while it was down | 9601ac44 | 17.9 s; it then lagged again, and fetched a second | 78% |
 
 In the second, the rounds were 2,491, 909, 338, 162, 103 and 69 MB. In the third, writes' p99 was 0.3 to 1.2 s for the first 11 s. Both had spells as bad with no transfer, so this does not show the cause.
 
@@ -52,7 +53,7 @@ On 32 cores of their own, with two million rows of 600 B, and 250,000 writes a s
 | after | 203,700 | 191,600 (94%) | installed at 32 s, did not gain, and began again |
 | after | 131,600 | 80,100 (61%) | the host withheld 7 to 10 cores; a third run of the old build timed out so |
 
-In two of those a round waited about 3 s for the arriving store's first compaction. It now waits only at 48 unmerged files, and not at 24. That change was not measured.
+In two of those a round waited about 3 s for the arriving store's first compaction. It now waits only at 48 unmerged files, and not at 24. That is in 9601ac44, and its own gain was not measured.
 
 ## Wrong guesses
 - Rounds first went on by time alone. Donors with slow disks then gave 62 transfers for 19 idle replicas. Now none begins with under 100 entries left.

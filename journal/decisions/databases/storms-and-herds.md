@@ -17,9 +17,10 @@ The *bystander* is 20 sessions with 200 calls a second, and its figure is the sl
 | the bystander meanwhile | 375 ms | 93, 214 ms |
 | grants among 500 | 6,607 | 3,779 (6,076 with only the listings shared; the cause was not sought) |
 | 10,000 watchers; grants among them; the bystander | not run | 1.47 s; 763; 322 ms |
-| one change is told to 60,000 | 0.46, 0.52, 0.52 s | 0.28, 0.32, 0.32 s |
+| one change is told to 60,000 | 0.46, 0.52, 0.52 s | 0.27 to 0.44 s, of nine |
 | the bystander meanwhile | 305 to 325 ms | 121 to 214 ms |
-| all 60,000 are back after a restart of all | 4.6 s | 3.6 s, though builds between took 3.9 to 7.1 |
+| all 60,000 are back after a restart of all | 4.6 s | 3.6 s; 6.9 s for 57,000, after other faults |
+| 17,000 die, with a timeout of 10 s; their nodes are gone | 11.6 s | 16.2 s (just after that restart; the cause was not sought) |
 | creates a second with 60,000 writers; the bystander | 31,000; 3.6 s | 39,800; 2.6 s |
 | live sessions of 57,000 that expire when two nodes are killed | not run; 3,018 before that change | 0 |
 
@@ -65,7 +66,7 @@ A client that knows only some of the replicas would be moved for ever. `zookeepe
 ## What lost
 | | |
 | --- | --- |
-| The newest hello always first (5f1ffc64) | 4,500 hellos timed out while 60,000 joined, against 0 to 300 in order of arrival. It is now so only once a client has given up |
+| The newest hello always first (5f1ffc64) | 4,500 hellos timed out while 60,000 joined, against 0 to 1,000 in order of arrival. It is now so only once a client has given up |
 | 128 connections taken in a turn, not 16 (5f1ffc64) | 16,000 to 47,000 timeouts in a restart, against 28 to 24,000: new hellos took the CPU from those under way |
 | Reading all sessions' rows when the port opens (800355bc) | The guess was that cold rows held the storm up. 3.94 s with it, and 3.98 without |
 | 4,096 or 8,192 under way (a4a166e5) | No quicker: 4.0 to 5.7 s |

@@ -8,3 +8,5 @@
 - [A test kit that needs no model](test-kit.md)
 - [Fencing](fencing.md)
 - [A loglet on etcd](etcd-loglet.md)
+- [Named instances](instances.md)
+- [Every node takes ZooKeeper and etcd clients](relays.md)

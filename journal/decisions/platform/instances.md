@@ -39,6 +39,7 @@ The seal believed it, and a server that had not heard of the drop reported lost 
 ## Balancing: a wrong guess
 Named instances were first left to the balancer, since a move now costs only a reconnect. Then one of two Kubernetes suites failed a test on a healthy cluster:
 30 s after an operator's move, a balancing move closed a connection with a transaction in flight. They are now anchored, as the home shard is. The price is that added servers get instances only by `stratum shard move`.
+On 6c36c60d both suites passed all 15 tests side by side, one of them wholly through relays.
 
 ## Measured
 `testing/promises/instances_apart.py` on 20b427b9, with data in memory, on 14 cores of a machine that was busy otherwise. Each instance has five nodes on two cores, and is offered 100,000 sets a second.

@@ -32,3 +32,8 @@ On 20b427b9: ten nodes on ten cores of a busy machine, 500 ZooKeeper sessions, 2
 
 That is 65 µs an operation at the relay, which batches nothing. With 15,000 sessions and 5,000 ops/s, the read p99 was 3.8 ms against 3.4.
 So a relay keeps a client alive, and busy clients should still be given the replicas. If they cannot be, the first or the third option is the next step.
+
+## Under faults
+On 6c36c60d, one run each. With 15,000 sessions through five relays, two replicas were killed, and all sessions were back after 0.7 s. A paused replica held its clients for 3.1 s.
+The peers' own failure detector knows that sooner, and is used only while dialling, since a false alarm would close thousands of connections.
+`failover.json` passed on 50 nodes, of which 45 relayed. Before the first landing, the audit's `backup`, `moves` and `forwarders` held on named instances, with 3.9 million operations.

@@ -12,7 +12,7 @@ use stratum_types::{Incarnation, NodeId};
 
 use crate::leaders::Leadership;
 use crate::link::Link;
-use crate::pings::Pings;
+use crate::pings::{IDLE_TICK, Pings};
 use crate::{Identity, Peers};
 
 /// A way that stays blocked, and is used, times out again well within this.
@@ -105,7 +105,37 @@ impl Peers {
             || self.pace().lock().admit_new_peer()
     }
 
+    /// How many times longer than usual a peer is given to answer just now, because of an overload.
+    /// Whoever acts when a peer is late should wait as many times longer.
+    pub fn slowdown(&self) -> u32 {
+        self.pace().lock().stretch()
+    }
+
+    /// Watches `node` for little longer than this waits, unless it is down. That suits a caller who may
+    /// meet every node of a large cluster in passing.
+    pub async fn until_health(&self, node: NodeId, holds: fn(Health) -> bool) -> Health {
+        let mut changes = self.health_changes();
+        loop {
+            let mut health = self.watch_for(node, Pings::renew_brief_watch).0;
+            if health.is_down() || node == self.me() {
+                health = self.health(node);
+            }
+            if holds(health) {
+                return health;
+            }
+            let _ = self.host().timeout(IDLE_TICK, changes.changed()).await;
+        }
+    }
+
     fn watch(&self, node: NodeId) -> (Health, Option<Incarnation>, bool) {
+        self.watch_for(node, Pings::renew_watch)
+    }
+
+    fn watch_for(
+        &self,
+        node: NodeId,
+        renew: fn(&mut Pings),
+    ) -> (Health, Option<Incarnation>, bool) {
         let link = self.link(node);
         let mut vitals = link.vitals.lock();
         let is_new = !vitals.pings.is_watched();
@@ -113,7 +143,7 @@ impl Peers {
             // What was known may be hours old.
             (vitals.health, vitals.pings) = Default::default();
         }
-        vitals.pings.renew_watch();
+        renew(&mut vitals.pings);
         let known = vitals.known();
         drop(vitals);
         if is_new {
@@ -147,6 +177,7 @@ impl Peers {
     }
 
     pub(crate) fn found_gone(&self, link: &Link) {
+        self.host().mark("net.dial_refused");
         self.update(link, |vitals| vitals.health = Health::Gone);
     }
 

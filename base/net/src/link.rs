@@ -34,7 +34,7 @@ const YOUTH: Duration = Duration::from_millis(1500);
 const YOUTH_DOUBLINGS_MAX: u32 = 2;
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
 /// A dormant link's connection is closed after carrying nothing for once or twice this long.
-const DISUSE: Duration = Duration::from_secs(4);
+const DISUSE: Duration = Duration::from_secs(10);
 /// What one event causes reaches the queue through a chain of up to this many control tasks. A write
 /// lets them run first, so that it carries a whole turn's answers and questions, of every shard.
 const GATHERING_PASSES: usize = 4;

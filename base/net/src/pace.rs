@@ -2,7 +2,8 @@
 //!
 //! When many peers answer late, they are not failing: the machines or the network are overloaded.
 //! Pings and new connections would add to that, and so would the seals and elections that follow
-//! each false alarm. So the ticks grow longer, and the node takes on few new peers.
+//! each false alarm. So the ticks grow longer, and the node takes on few new peers. They also grow
+//! while the node itself waits long for a core, since its peers may share its machine or its load.
 
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ const PEERS_FOR_EACH_SLOW_ONE_MAX: usize = 4;
 /// What "lately" means. It is longer than a quiet peer ever goes without a ping.
 pub(crate) const IDLE_TICKS_SLOW: u32 = STRETCH_MAX + 2;
 const STRETCH_MAX: u32 = 8;
+/// A node whose own ticks all come this late is starved, and stretches them the most. One pause, however
+/// long, stretches nothing.
+const STARVED_DELAY: Duration = Duration::from_millis(80);
 const CALM_SECONDS_TO_HALVE: u32 = 3;
 /// While ticks are stretched, there may be so many at first, and then one a second.
 const NEW_PEERS_AT_ONCE: u32 = 5;
@@ -42,6 +46,7 @@ pub(crate) struct Pace {
     calm_seconds: u32,
     new_peers: u32,
     own_delay_max: Duration,
+    own_delay_mean: Duration,
 }
 
 /// What is remembered of a delay a second later.
@@ -52,7 +57,8 @@ pub(crate) fn faded(delay: Duration) -> Duration {
 impl Pace {
     /// How many times longer than usual a tick is.
     pub fn stretch(&self) -> u32 {
-        1 << self.doublings
+        let own = self.own_delay_mean.div_duration_f32(STARVED_DELAY / STRETCH_MAX).round() as u32;
+        own.max(1 << self.doublings)
     }
 
     pub fn is_stretched(&self) -> bool {
@@ -66,6 +72,7 @@ impl Pace {
 
     pub fn note_own_delay(&mut self, delay: Duration) {
         self.own_delay_max = self.own_delay_max.max(delay.min(OWN_DELAY_MAX));
+        self.own_delay_mean = (self.own_delay_mean * 5 + delay.min(STARVED_DELAY)) / 6;
     }
 
     pub fn admit_new_peer(&mut self) -> bool {

@@ -27,7 +27,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(50);
 /// starved does not blame its peers.
 const TICKS_TO_SILENT: u32 = 10;
 const TICKS_TO_REPEAT: u32 = TICKS_TO_SILENT / 2;
-const IDLE_TICK: Duration = Duration::from_secs(1);
+pub(crate) const IDLE_TICK: Duration = Duration::from_secs(1);
 /// A watch ends this long after the last question, so that former peers do not add up.
 const IDLE_TICKS_WATCHED: u32 = 15;
 /// With this many left, whoever waits for news is woken, and renews the watch by asking again.
@@ -89,13 +89,18 @@ pub(crate) struct Pings {
     idle_ticks_slow: u32,
     /// How many more idle ticks it is watched for, since somebody asked about the node.
     idle_ticks_watched: u32,
+    idle_ticks_briefly_watched: u32,
     /// How many more it is pinged for, after a routine message.
     idle_ticks_routine: u32,
 }
 
 impl Pings {
     pub fn is_watched(&self) -> bool {
-        self.idle_ticks_watched > 0
+        self.idle_ticks_watched > 0 || self.idle_ticks_briefly_watched > 0
+    }
+
+    pub fn renew_brief_watch(&mut self) {
+        self.idle_ticks_briefly_watched = IDLE_TICKS_AFTER_ROUTINE;
     }
 
     pub fn renew_watch(&mut self) {
@@ -325,6 +330,7 @@ impl Peers {
             pings.round_trip_max = crate::pace::faded(pings.round_trip_max);
             pings.idle_ticks_routine = pings.idle_ticks_routine.saturating_sub(1);
             pings.idle_ticks_watched = pings.idle_ticks_watched.saturating_sub(1);
+            pings.idle_ticks_briefly_watched = pings.idle_ticks_briefly_watched.saturating_sub(1);
             is_notice_due |= (1..=IDLE_TICKS_OF_NOTICE).contains(&pings.idle_ticks_watched);
         }
         if is_notice_due {

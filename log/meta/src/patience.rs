@@ -31,7 +31,7 @@ impl Patience {
     }
 
     pub fn stretch(&self, usual: Duration) -> Duration {
-        usual * (1 << self.doublings())
+        usual * self.peers.slowdown().max(1 << self.doublings())
     }
 
     /// Gives `work` up after the stretched limit.

@@ -264,6 +264,49 @@ fn while_many_peers_fall_silent_and_return_few_new_ones_are_taken_on() {
     });
 }
 
+#[test]
+fn a_node_that_is_starved_of_cores_gives_its_peers_longer() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        n1.keep_busy(N2);
+        let changes = n1.peers.health_changes();
+        for round in 0..35 {
+            if round == 15 {
+                sim.machine("n2").pause();
+            }
+            sim.machine("n1").pause();
+            sim.sleep(sim.between(ms(60)..ms(140))).await;
+            sim.machine("n1").resume();
+            sim.sleep(ms(1)).await;
+        }
+        assert!(!changes.has_changed().unwrap());
+        assert!(n1.until(N2, Silent).await < ms(2000));
+    });
+}
+
+#[test]
+fn calls_that_are_answered_take_the_place_of_pings() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let before = sim.marked("net.pinged");
+        for _ in 0..50 {
+            n1.echo(N2).await.unwrap();
+            sim.sleep(ms(200)).await;
+        }
+        let pings = sim.marked("net.pinged") - before;
+        assert!(pings <= 30, "{pings} pings in ten seconds");
+    });
+}
+
+#[test]
+fn a_node_that_stays_gone_is_dialled_ever_more_seldom() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        sim.machine("n2").kill();
+        assert!(sim.host().timeout(ms(60_000), n1.until(N2, Up)).await.is_err());
+        assert!((1..=12).contains(&sim.marked("net.dial_refused")));
+        let _n2 = Node::boot(sim, N2).await;
+        assert!(n1.until(N2, Up).await < ms(8100));
+    });
+}
+
 /// Has n1 watch 39 more nodes. They run for as long as the result is kept.
 async fn watch_many(sim: &Sim, n1: &Node) -> (Vec<NodeId>, Vec<Node>) {
     let (others, mut nodes) = (Vec::from_iter((4..43).map(NodeId)), Vec::new());

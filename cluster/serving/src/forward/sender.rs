@@ -188,23 +188,23 @@ impl<T: Wire> Sender<T> {
         if !self.peers.admit_peer(node) {
             return false;
         }
-        self.until_health(node, |health| health != Health::Unknown).await;
+        self.peers.until_health(node, |health| health != Health::Unknown).await;
         until_room(&self.peers, (node, lane(is_large)), TURN_BYTES_MAX).await;
-        !self.peers.health(node).is_down()
+        !self.peers.health_if_watched(node).is_down()
     }
 
     /// Has a node that owes a reply pinged, ever more seldom, until it is down.
     async fn until_lost(&self, node: NodeId) {
         let mut pause = PROBE_PAUSE_MIN;
-        while self.host.timeout(pause, self.until_health(node, Health::is_down)).await.is_err() {
+        while self
+            .host
+            .timeout(pause, self.peers.until_health(node, Health::is_down))
+            .await
+            .is_err()
+        {
             self.peers.probe(node);
             pause *= 2;
         }
-    }
-
-    async fn until_health(&self, node: NodeId, holds: fn(Health) -> bool) {
-        let mut changes = self.peers.health_changes();
-        while !holds(self.peers.health(node)) && changes.changed().await.is_ok() {}
     }
 
     /// Takes a turn's worth of the jobs that are still wanted, as a batch for each client.

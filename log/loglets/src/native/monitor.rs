@@ -224,7 +224,10 @@ impl Native {
         } else if is_back(me) {
             (me, Duration::ZERO)
         } else {
-            (self.membership.nodes().find(|node| is_back(*node))?, GRACE + turn)
+            (
+                self.membership.nodes().find(|node| is_back(*node))?,
+                GRACE * self.peers().slowdown() + turn,
+            )
         };
         Some(Condition::Impaired { why: format!("{node} is back"), turn })
     }
@@ -239,6 +242,6 @@ impl Native {
         let start = self.copy.id.log.0 as usize % self.membership.servers.len();
         let order = self.membership.nodes().cycle().skip(start).take(self.membership.servers.len());
         let ahead = order.take_while(|node| *node != self.peers().me());
-        TURN * ahead.filter(|node| !self.is_down(*node)).count() as u32
+        TURN * self.peers().slowdown() * ahead.filter(|node| !self.is_down(*node)).count() as u32
     }
 }

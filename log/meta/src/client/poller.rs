@@ -92,7 +92,7 @@ impl Poller {
                 self.relay.pass_on(false);
             }
             if failed_rounds > 0 && !relays.is_empty() {
-                host.sleep(host.jitter(RELAYED_RETRY_PAUSE)).await;
+                host.sleep(host.jitter(RELAYED_RETRY_PAUSE * client.peers.slowdown())).await;
             }
             client.pause(failed_rounds).await;
             failed_rounds += 1;

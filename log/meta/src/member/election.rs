@@ -158,7 +158,11 @@ impl Member {
         let leader = async {
             let probing = self.probe_leader(me.ballot);
             match is_doubted {
-                true => self.host().timeout(SECOND_OPINION_TIME_MAX, probing).await.ok()?,
+                true => self
+                    .host()
+                    .timeout(SECOND_OPINION_TIME_MAX * self.peers().slowdown(), probing)
+                    .await
+                    .ok()?,
                 false => probing.await,
             }
         };

@@ -55,7 +55,8 @@ impl Member {
                 return leader;
             }
             if chosen.is_none() {
-                let pause = self.host().jitter(patience) + STAGGER * self.place_in_line(vote);
+                let pause = self.host().jitter(patience)
+                    + STAGGER * self.place_in_line(vote) * self.peers().slowdown();
                 self.host().sleep(pause).await;
                 self.campaign(None).await;
             }
@@ -110,7 +111,8 @@ impl Member {
             let is_of_this_leader = it.last_applied.is_some_and(|id| id.leader_id >= report.ballot);
             is_fed && it.last_applied >= report.committed && is_of_this_leader
         });
-        let is_current = self.host().timeout(LAG_MAX, levelling).await.is_ok();
+        let is_current =
+            self.host().timeout(LAG_MAX * self.peers().slowdown(), levelling).await.is_ok();
         self.node.stand(Standing::Following { leader, is_current });
         is_current
     }

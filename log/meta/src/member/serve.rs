@@ -16,7 +16,7 @@ impl Member {
     /// `None` tells the client to try elsewhere. The operation may have been carried out.
     pub(super) async fn answer(&self, ask: Ask) -> Option<Answer> {
         let mut changes = self.node.standing.subscribe();
-        let give_up = self.host().now() + LEADER_WAIT_MAX;
+        let give_up = self.host().now() + LEADER_WAIT_MAX * self.peers().slowdown();
         loop {
             let standing = changes.borrow_and_update().clone();
             let answer = match standing {

@@ -152,6 +152,19 @@ fn a_planned_restart_stalls_its_shard_for_under_50_ms() {
     });
 }
 
+#[test]
+fn a_node_learns_within_a_second_that_it_is_cut_off_and_its_peers_think_no_such_thing() {
+    play(async |Scene { sim, system, group, .. }| {
+        sim.isolate(&group[1].to_string());
+        let learns = async |&node: &NodeId| {
+            let replica = system.stage.replica(node, SHARD).expect("every node has one");
+            sim.host().timeout(ms(1000), replica.until_cut_off()).await.is_ok()
+        };
+        let learnt = futures::future::join_all(group.iter().map(learns)).await;
+        assert_eq!(learnt, [false, true, false, false, false]);
+    });
+}
+
 /// As on a crowded machine: every node is held up again and again, and the leader for the longest.
 #[test]
 fn nodes_that_are_all_held_up_now_and_then_keep_their_leaders() {

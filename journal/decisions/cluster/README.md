@@ -4,6 +4,8 @@
 - [A budget for disks](disk-budget.md)
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [What quiet costs, and a saturated machine](what-quiet-costs.md)
+- [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)

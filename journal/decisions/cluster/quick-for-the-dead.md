@@ -1,0 +1,62 @@
+# Quick for the dead, patient with the slow
+
+*2027-01-08.* Code: `base/net/src/{health,pings,leaders,pace}.rs`, `cluster/cluster/src/stalls/handover.rs`, `stratum/src/node/free_memory.rs`.
+Tests: `testing/sim/src/stack/failovers.rs`. The start was 151918b8.
+
+## The problem
+A killed leader stalled its shard for over 200 ms at peak, and a paused or cut-off one for 640 to 770 ms. The ZooKeeper clients of a cut-off node stayed
+there for 3.5 s. The nodes' logs gave these timelines:
+
+| fault | until the others know | survey, seal and swap | what else |
+| --- | --- | --- | --- |
+| kill, a node of 450 MB | 42 ms | 6 ms to the seal | |
+| kill, a node of 1.7 GB | 112 to 197 ms | 6 ms to the seal | |
+| pause or cut | 500 to 590 ms | 5 ms to the seal | up to 50 ms for a turn, since nodes found out at different times |
+
+## A kill: the time was the kernel's
+Linux unmaps a dying process before it closes its sockets. We timed a socket of our own to the victim: it closed 112, 169 and 197 ms after `kill -9`.
+Only 10 to 40% of the leader's memory was in huge pages.
+
+| guess or change | in huge pages, of about 1.5 GB |
+| --- | --- |
+| Wrong guess: huge pages are switched on too late. We grew the node and waited first. | no change |
+| The allocator never purges. | 85%, at the same size |
+| It purges only whole huge pages. (Our first try of this set 2,048 bytes, and showed nothing.) | 60% |
+| **That from 192 MB on, and eager purging ends once the node is large.** | 85%; the socket closed after 60 ms |
+
+The keeper slept for five seconds after it made the allocator eager, and so missed that the node had grown large. A purge that had been scheduled under
+the short delay also still ran afterwards. About 200 MB from the node's first second, and 140 MB of RocksDB's, stay in small pages.
+
+Not built: `MADV_COLLAPSE` needs `unsafe`. A second process that shuts the sockets down would need every client's socket too.
+A node of many gigabytes is found as a paused one is, if that is sooner.
+
+## A pause or a cut: followers compare notes
+| option | for | against |
+| --- | --- | --- |
+| Every peer is silent after 200 ms. | One constant. | Silence also refuses calls, drops connections and deposes the MetaStore's leader. A crowded machine would do all that often. |
+| A fourth state, "late", in the survey's answer. | No new message. | a142a9c6 drops a connection over a field that it does not know. The log and the MetaStore would each need a policy for it. |
+| **A leader is silent once a majority of its group says that a ping is overdue.** | The record keeps its states, so the log, the MetaStore and routing all gain with no change. A cut-off node gets no such reports, and stays patient. | It helps only where most of the group is busy, or is told to look. |
+
+A ping is overdue after 150 ms, or six times the longest recent round trip or lateness of the node's own timer. We did not try 100 ms: the clients leave a
+silent node after 250 ms, so they would not have seen it. In the simulator the stall is 217 to 256 ms, whether or not the node leads the MetaStore.
+
+A cut-off node sends its ZooKeeper clients away, and ends etcd's watches, once most of its log's servers have been silent for 250 ms. Servers that are gone
+do not count, since no other node would be better off. At 150,000 ops/s the namespace was bad for 1 s in place of 3.5.
+**A paused node cannot send anybody away**, so its ZooKeeper clients still wait for their own timeouts.
+
+## A hung disk
+The others go on committing, so the shard stalls only once the leader's write buffers are full. With ext4 frozen at 300,000 ops/s, the longest stalls were
+193 ms, and 29 ms when the node also led the MetaStore (one run each). Both were ended by the old rule of 3 s. For faster writers, a leader now also hands
+over once its replica lags by 100 ms while a write has taken 200. That rule did not fire in those runs. Stepping down still takes 3 s, since it sends every
+session away.
+
+## One policy of handover
+Stopping had its own question, choice of successor and constants. It is now one more cause in `handover.rs`.
+The watchdog, which only reports, and the loglet's monitor, which followers run, are still apart from it.
+
+## Three old bugs that the new timing met
+- **A seed that nobody could replace** (`meta` simulation, seed 56). One attempt at refounding installed its seed on two members, and the other three then
+  resumed without those. Both seeds ended at one index, so the two stopped and reported two histories. No write was lost. Such a member now drops its seed.
+- **Crawling disks sealed each other out.** They hang in turns, so two can be bad for ten seconds on end. A crawling disk no longer counts as able.
+- **A receiver waited a minute for a snapshot** (`wide`, seed 7). We infer that its donor had a hung disk and no log, and so made no timed write. A donor now
+  probes its disk while it lends. That change also moves the seed's timing, so its passing proves little.

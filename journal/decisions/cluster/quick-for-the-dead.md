@@ -56,7 +56,20 @@ The watchdog, which only reports, and the loglet's monitor, which followers run,
 
 ## Three old bugs that the new timing met
 - **A seed that nobody could replace** (`meta` simulation, seed 56). One attempt at refounding installed its seed on two members, and the other three then
-  resumed without those. Both seeds ended at one index, so the two stopped and reported two histories. No write was lost. Such a member now drops its seed.
+  resumed without those. Both seeds ended at one index, so the two stopped and reported two histories. No write was lost. Such a member now [drops its seed](#why-a-seed-may-be-dropped).
 - **Crawling disks sealed each other out.** They hang in turns, so two can be bad for ten seconds on end. A crawling disk no longer counts as able.
 - **A receiver waited a minute for a snapshot** (`wide`, seed 7). We infer that its donor had a hung disk and no log, and so made no timed write. A donor now
   probes its disk while it lends. That change also moves the seed's timing, so its passing proves little.
+
+### Why a seed may be dropped
+This is reasoned, and not modelled. Member M holds only seed S, of ballot B. A leader L of a higher ballot sends a log ID that cannot be in one log with S.
+M empties its log, keeps its vote, and draws a new ID.
+
+1. L's log does not come from S, and L was elected after B was pledged. B's pledges ended the lives of a majority, so L comes from a later seed, T.
+2. T was made from the best log of those who pledged it. Had M pledged while it held S, that log would have ended no earlier than S.
+   So it is either after S, against 1, or from a seed later still, to which the same applies. Some refounding therefore went on without M, and counted it as lost.
+3. Within the promise, that refounding's seed has every committed write, by the rule of refounding. So S has no committed write that L lacks.
+4. M's old ID votes in no membership of L's, and its new one has promised nothing. M is now an empty disk, which it was already counted as.
+
+If more disks were lost than is promised, S may have held the last copy of a write, and no alarm is raised. That was already so when a snapshot replaced a
+bare seed. A member with any entry after its seed still stops, since that seed had a leader.

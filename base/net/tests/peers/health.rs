@@ -300,6 +300,7 @@ fn calls_that_are_answered_take_the_place_of_pings() {
 fn a_node_that_stays_gone_is_dialled_ever_more_seldom() {
     pair_for(0..20, async |sim, n1, _n2| {
         sim.machine("n2").kill();
+        n1.until(N2, Gone).await;
         assert!(sim.host().timeout(ms(60_000), n1.until(N2, Up)).await.is_err());
         assert!((1..=12).contains(&sim.marked("net.dial_refused")));
         let _n2 = Node::boot(sim, N2).await;

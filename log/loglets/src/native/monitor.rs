@@ -13,8 +13,11 @@ use crate::wording::list;
 
 /// Between one node's turn and the next: longer than a failover usually takes.
 const TURN: Duration = Duration::from_millis(50);
-/// How long whoever should act first is given: the node that sealed, or the one that returned.
+/// How long the node that began a seal is given to finish it.
 const GRACE: Duration = Duration::from_millis(200);
+/// How long a node that has returned is given to start, and to open a segment that takes it back.
+/// Nothing waits for that, and when a zone returns, all other nodes would call the MetaStore at once.
+const RETURN_GRACE: Duration = Duration::from_secs(3);
 /// How often a node that has doubts asks the others again.
 const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
 /// A server that returns calls on the other servers, and on nobody else. Any other node has to find
@@ -226,7 +229,7 @@ impl Native {
         } else {
             (
                 self.membership.nodes().find(|node| is_back(*node))?,
-                GRACE * self.peers().slowdown() + turn,
+                RETURN_GRACE * self.peers().slowdown() + turn,
             )
         };
         Some(Condition::Impaired { why: format!("{node} is back"), turn })

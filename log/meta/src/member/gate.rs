@@ -5,7 +5,6 @@ use openraft::Snapshot;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendError, VoteRequest, VoteResponse};
 use parking_lot::Mutex;
-use stratum_types::NodeId;
 use tokio::sync::watch;
 
 use super::Member;
@@ -18,7 +17,7 @@ pub struct Gate {
     pub voting: tokio::sync::Mutex<()>,
     snapshot: Mutex<Arriving>,
     /// A leader whose log lacks what this member has applied.
-    contradicted_by: watch::Sender<Option<NodeId>>,
+    contradicted_by: watch::Sender<Option<Ballot>>,
 }
 
 #[derive(Default)]
@@ -29,8 +28,8 @@ struct Arriving {
 }
 
 impl Gate {
-    pub fn is_contradicted(&self) -> bool {
-        self.contradicted_by.borrow().is_some()
+    pub fn contradicted_by(&self) -> Option<Ballot> {
+        *self.contradicted_by.borrow()
     }
 
     /// Says why this member must stop, if ever it meets a leader of another history.
@@ -41,7 +40,7 @@ impl Gate {
             "following {}, which lacks changes that this member has applied: disks have gone back \
              further than is tolerated, so the MetaStore has two histories; first empty the data \
              folders of the nodes whose history is to be given up",
-            leader.expect("the sender is here")
+            leader.expect("the sender is here").node_id.node
         )
     }
 }
@@ -79,9 +78,9 @@ impl Member {
         let is_deposed = Some(leader) < self.storage.read(|it| it.ballot());
         if is_contradicted && !is_deposed {
             self.host().mark("meta.other_history");
-            self.gate.contradicted_by.send_replace(Some(leader.node_id.node));
+            self.gate.contradicted_by.send_replace(Some(leader));
         }
-        (!self.gate.is_contradicted()).then_some(())
+        self.gate.contradicted_by().is_none().then_some(())
     }
 
     pub(super) async fn append(

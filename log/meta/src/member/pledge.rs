@@ -22,8 +22,8 @@ pub enum Edit {
     /// Empties the member, for a leader of this history.
     SetAside(History),
     /// Empties a member whose seed is from an attempt that failed, once the store has resumed without
-    /// it. Raft takes a seed for committed, so no leader could replace it.
-    DropSeed,
+    /// it and has a leader of this ballot. Raft takes a seed for committed, so no leader could replace it.
+    DropSeed(Ballot),
 }
 
 impl Edit {
@@ -32,7 +32,10 @@ impl Edit {
             Edit::Pledge(ballot, _) => Some(*ballot) > contents.ballot(),
             Edit::Install(it, ..) => it.pledged.holds_in(contents) && it.history.includes(adopted),
             Edit::SetAside(history) => history == adopted && *history != contents.history,
-            Edit::DropSeed => contents.has_unproven_seed(),
+            Edit::DropSeed(leader) => {
+                contents.holds_only_a_seed()
+                    && Some(*leader) > contents.end().map(|it| it.leader_id)
+            }
         }
     }
 
@@ -49,7 +52,7 @@ impl Edit {
                 (contents.me, contents.history) = (install.id, install.history.clone());
             }
             Edit::SetAside(history) => contents.set_aside(history.clone(), random),
-            Edit::DropSeed => {
+            Edit::DropSeed(_) => {
                 let vote = contents.vote;
                 contents.set_aside(contents.history.clone(), random);
                 contents.vote = vote;
@@ -72,7 +75,7 @@ impl Edit {
                 tracing::warn!("MetaStore: this member gave up its log, to join history {history}");
                 "meta.log_set_aside"
             }
-            Edit::DropSeed => "meta.seed_dropped",
+            Edit::DropSeed(_) => "meta.seed_dropped",
         }
     }
 }

@@ -295,8 +295,7 @@ impl MemberSlot {
             let edit = tokio::select! {
                 biased;
                 why = member.run() => {
-                    let is_outrun = |edit: &Edit| member.gate.is_contradicted() && is_allowed(edit);
-                    Some(Edit::DropSeed).filter(is_outrun).ok_or(why)?
+                    member.gate.contradicted_by().map(Edit::DropSeed).filter(is_allowed).ok_or(why)?
                 }
                 edit = next_edit => edit,
             };

@@ -104,8 +104,8 @@ impl Contents {
         seed.zip(self.end()).is_some_and(|(seed, end)| end.index == seed.index)
     }
 
-    /// Whether the log begins with a refounding's seed, and no entry after it is known to be committed.
-    pub fn has_unproven_seed(&self) -> bool {
+    /// Whether the log is a refounding's seed, with no leader's entry after it.
+    pub fn holds_only_a_seed(&self) -> bool {
         let Some(SnapshotMeta { last_log_id: Some(end), last_membership: members }) =
             self.snapshot.as_ref().map(|it| &it.meta)
         else {
@@ -114,7 +114,7 @@ impl Contents {
         // A seed's ballot is no member's.
         let is_seed =
             *members.log_id() == Some(*end) && members.get_node(&end.leader_id.node_id).is_none();
-        is_seed && self.committed() == Some(*end)
+        is_seed && self.end() == Some(*end)
     }
 
     /// Takes a new ID. The log and the vote stay: dropping either could lose a write.

@@ -197,13 +197,14 @@ impl Peers {
             self.announce_health_change();
         }
         if after.0.is_down() && !before.0.is_down() && !self.pace().lock().is_stretched() {
-            self.look_again_at_the_lost();
+            self.look_again_at_the_lost(link.node);
         }
     }
 
     /// Losses are about to be added up, and a quiet link may not have noticed a return.
-    fn look_again_at_the_lost(&self) {
-        let is_lost = |link: &&Arc<Link>| self.health_if_watched(link.node).is_down();
+    fn look_again_at_the_lost(&self, latest: NodeId) {
+        let is_lost =
+            |link: &&Arc<Link>| link.node != latest && self.health_if_watched(link.node).is_down();
         for link in self.active_links().iter().filter(is_lost) {
             self.note_use(link);
             link.ping();

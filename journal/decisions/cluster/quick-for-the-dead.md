@@ -50,16 +50,35 @@ The others go on committing, so the shard stalls only once the leader's write bu
 over once its replica lags by 100 ms while a write has taken 200. That rule did not fire in those runs. Stepping down still takes 3 s, since it sends every
 session away.
 
+## Runs
+The longest stall of reads or writes, in ms. Five nodes and the load had 14 cores of a busy machine. Each figure is one run. **None is from an idle machine:**
+our one try there failed, since it had no `nft` for the cut.
+
+| | no fault | seal | pause | cut | kill |
+| --- | --- | --- | --- | --- | --- |
+| 151918b8; 150,000 ops/s, 50,000 rows | | 9 | 768 | 690 | 100 |
+| the first changes; the same | | | 284 | 277 | 67 |
+| 067eae88; 250,000 ops/s, and the node leads the MetaStore too | | | 270 | 275 | 66 |
+| 151918b8; `kestrel.json` at 360,000 | 41, 98 | 162 | 715 | 623 | 208 |
+| 067eae88; the same | 39 to 191 | 325, 43, 33 | 283, 281, 280 | 287, 306, 310 | 170, 158, 158 |
+
+In the last two rows the machine's load was over 100, and it stalled with no fault. **So 100 ms for a kill at peak, and 50 for a seal, are not shown.**
+
+A follower, at 300,000 ops/s (09700164, one run): the rate held throughout. The tables' p99 for reads and writes was 6 and 11 ms with no fault, and the same while it
+was dead or returning. It was 16 and 21 ms while it was paused, and 98 and 117 ms in the 3 s after it woke. We have not found why.
+
 ## One policy of handover
 Stopping had its own question, choice of successor and constants. It is now one more cause in `handover.rs`.
 The watchdog, which only reports, and the loglet's monitor, which followers run, are still apart from it.
 
-## Three old bugs that the new timing met
+## Four old bugs that the new timing met
 - **A seed that nobody could replace** (`meta` simulation, seed 56). One attempt at refounding installed its seed on two members, and the other three then
   resumed without those. Both seeds ended at one index, so the two stopped and reported two histories. No write was lost. Such a member now [drops its seed](#why-a-seed-may-be-dropped).
 - **Crawling disks sealed each other out.** They hang in turns, so two can be bad for ten seconds on end. A crawling disk no longer counts as able.
 - **A receiver waited a minute for a snapshot** (`wide`, seed 7). We infer that its donor had a hung disk and no log, and so made no timed write. A donor now
   probes its disk while it lends. That change also moves the seed's timing, so its passing proves little.
+- **`resume` reported a wait for an instance that was never opened** (`instances`, seed 29). Status leaves such a shard out, so the run wiped all of its nodes.
+  `resume` now leaves it out too.
 
 ### Why a seed may be dropped
 This is reasoned, and not modelled. Member M holds only seed S, of ballot B. A leader L of a higher ballot sends a log ID that cannot be in one log with S.

@@ -32,3 +32,16 @@ woke the loop twice or more, as tokio's wheel moves a timer down its levels. The
 
 So a node's patience now also grows with the lateness of its own timers, up to eight times, and the MetaStore's limits and the turns to seal follow it.
 The target of a forwarded call is watched for 3 s.
+
+The zone's return was worse than its loss: 200 ms after a node came back, every other server of its shards asked the MetaStore for a segment with it.
+They now leave that to the node itself for 3 s.
+
+One run each, with other changes of the day in the later builds. A second run of the first build, under a profiler, collapsed for 24 s.
+
+| build | worst p99 of a second after the loss | longest stall, which came at the return | the MetaStore's leader at the return |
+| --- | --- | --- | --- |
+| with the changes for quiet only | 3.9 s | 11.2 s | lost for 8 s |
+| and patience, and brief watches (09700164) | 0.5 s | 9.9 s | lost twice |
+| and 3 s for the node that returns (067eae88) | 0.7 s | 3.3 s, and no call failed | kept |
+
+**The return still misses the goal of 2 s.** Not built: asking the MetaStore through the relays, which would spare its leader hundreds of handshakes.

@@ -250,11 +250,12 @@ impl Storage {
         self.shared.state.lock().first_missing(loglet, range)
     }
 
-    /// Whether a record is missing from a copy that was freed when its log moved away.
+    /// Whether a record was dropped on purpose: trimmed, or freed when its log moved away.
     pub fn has_freed(&self, loglet: LogletId, offset: Offset) -> bool {
         let forgotten_before = self.shared.state.lock().loglet_states.forgotten_before(loglet);
-        forgotten_before != Default::default()
-            && self.first_missing(loglet, offset..offset + 1).is_some()
+        let is_forgotten = forgotten_before != Default::default()
+            && self.first_missing(loglet, offset..offset + 1).is_some();
+        is_forgotten || offset < self.summary(loglet).trimmed
     }
 
     /// Counts the times since `open` that records failed their checksum and became missing.

@@ -77,7 +77,28 @@ That fits loops on demand too, where joining sooner made things worse, though we
 
 Only a cap helped. With two loops at most, many clients at 90,000 had 0.4 to 0.8 waiting and not 6.5. The median was 2.7 to 3.6 ms on 8.4 to 9.4 cores, but the p99 was 19 to 27.
 
+## The same turns, on loops that nap (e6ef06e2)
+Turns are 0.8 ms, and apply is on the loop. No busy loop is woken: they look at the peers' sockets every 0.15 ms, and there is one for each 0.65 cores of their CPU time.
+It ran three times on the idle machine with all of Kestrel's rows, in turn with a build of the same hour that had today's loops without the alarm. The two were not of
+exactly one commit. Each cell is the median and range of all phases.
+
+| load | loops | cores | reads' p50, ms | p99 |
+| --- | --- | --- | --- | --- |
+| Kestrel, 500,000 | today's | 8.5 (8.1 to 11.2) | 2.7 | 4.9 (4.2 to 34) |
+| | these | 8.7 (8.1 to 9.4) | 2.9 | 5.0 (4.5 to 6.7) |
+| Kestrel, 650,000 | today's | 10.1 (9.5 to 11.8) | 2.9 | 5.3 (4.5 to 7.9) |
+| | these | 10.9 (10.7 to 11.4) | 3.2 | 6.1 (5.1 to 6.8) |
+| many clients, 60,000 | today's | 7.4 (6.9 to 7.7) | 2.1 | 6.7 (5.6 to 6.9) |
+| | these | 7.6 (6.9 to 7.7) | 2.2 | 6.0 (5.2 to 7.1) |
+| many clients, 90,000 | today's | 9.7 (9.2 to 9.9) | 2.3 | 11.3 (9.6 to 17.8) |
+| | these | 9.5 (9.3 to 9.5) | 2.4 | 7.9 (6.7 to 8.0) |
+
+Waiting fell to 0.2 to 0.7, and the extra latency went with it, which supports the cause above. **But so did the saving of CPU**, and we did not keep it.
+That saving probably came from the packing itself: few cores, with warm caches. Counting loops by their CPU time may be worth trying alone, for many clients' tail.
+Giving each sleeping thread a core of its own (cd890dcf) had only runs that the host spoiled.
+
 ## Wrong guesses
+- That the fifth of the CPU could be had without the 2 ms.
 - That ten quiet cores of a busy machine stand for an idle one. The kernel places threads differently on the two.
 - That a node should add loops far more slowly while they get under three quarters of a core each (6cadf59a). While the host withheld CPU, many clients' median was 11 to 17 ms with that rule, and 4 to 12 with a mild one.
 - That loops may stay for as long as they are busy by the wall clock (cd890dcf). While the host withheld CPU, 20 to 40 threads waited.

@@ -7,6 +7,7 @@
 - [Sessions](sessions.md)
 - [Replicated time](replicated-time.md)
 - [Liveness](liveness.md)
+- [One clock for expiry](one-clock-for-expiry.md)
 - [Checksums](checksums.md)
 - [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)
 - [Isolating apply, and skipping an entry](isolating-apply.md)
@@ -18,3 +19,4 @@
 - [A checksum that stays with each row](row-checksums.md)
 - [Leases are off by default](leases-off-by-default.md)
 - [One layer for background jobs](background-jobs.md)
+- [Catching up in rounds](catching-up-in-rounds.md)

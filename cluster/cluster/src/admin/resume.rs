@@ -100,6 +100,10 @@ impl Node {
         let due: BTreeMap<_, _>;
         (due, resumed.waiting) =
             waits.into_iter().partition(|(_, it)| it.can_resume && it.silent.is_subset(without));
+        // An instance that is not open has nothing to keep, and nobody waits for it.
+        for (shard, ..) in self.map().instances().filter(|(.., stage)| !stage.is_open()) {
+            resumed.waiting.remove(&shard);
+        }
         let seals = due.into_keys().map(async |shard| {
             let change = Change::resuming(without.clone(), "an operator resumed it");
             let sealed = self.reconfigure(shard, change).await;

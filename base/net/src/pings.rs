@@ -294,6 +294,7 @@ impl Peers {
                 let lateness = |link: Arc<Link>| link.vitals.lock().take_lateness();
                 let peers = Vec::from_iter(self.active_links().into_iter().filter_map(lateness));
                 self.pace().lock().adjust(&peers);
+                self.have_callees_pinged();
             }
             let stretch = self.pace().lock().stretch();
             let pings_idle = is_idle_tick && idle_ticks.is_multiple_of(stretch);
@@ -321,9 +322,15 @@ impl Peers {
         }
     }
 
+    /// Only a pong shows that a reply was lost, so a callee's own pings will not do.
+    fn have_callees_pinged(&self) {
+        for link in self.calls().callees().into_iter().map(|node| self.link(node)) {
+            self.note_routine_use(&link);
+            link.vitals.lock().pings.heard_at = None;
+        }
+    }
+
     fn age_watches(&self) {
-        // Only pings show that a reply was lost, or that the callee is.
-        self.calls().callees().into_iter().for_each(|node| self.note_routine_use(&self.link(node)));
         let mut is_notice_due = false;
         for link in self.active_links() {
             let pings = &mut link.vitals.lock().pings;

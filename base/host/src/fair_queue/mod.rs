@@ -7,6 +7,7 @@
 //! A burst, or what a stall leaves behind, is served however long that takes. A queue that stays
 //! long is [overloaded](overload), and refuses newcomers of the flows that hold more than their share.
 
+mod lateness;
 mod overload;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use stratum_types::ClientId;
 
+use self::lateness::Lateness;
 use self::overload::Detector;
 use crate::{Instant, Timing};
 
@@ -65,6 +67,7 @@ pub struct FairQueue<T> {
     cost: usize,
     spared: Spared,
     detector: Detector,
+    lateness: Lateness,
 }
 
 struct Item<T> {
@@ -82,9 +85,19 @@ struct FlowState {
 
 impl<T> FairQueue<T> {
     pub fn new(spared: Spared) -> Self {
-        let (items, flows, flows_of_kind, virtual_now, arrivals, cost, detector) =
+        let (items, flows, flows_of_kind, virtual_now, arrivals, cost, detector, lateness) =
             Default::default();
-        Self { items, flows, flows_of_kind, virtual_now, arrivals, cost, spared, detector }
+        Self {
+            items,
+            flows,
+            flows_of_kind,
+            virtual_now,
+            arrivals,
+            cost,
+            spared,
+            detector,
+            lateness,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -179,9 +192,13 @@ impl<T> FairQueue<T> {
     }
 
     /// Takes the next work, to refuse it, if it is left from before a great overload was found. To serve
-    /// all of that would keep newer work out for seconds.
+    /// all of that would keep newer work out for seconds. Call it before each [`pop`](Self::pop), since
+    /// it also finds the overloads that [only waits show](lateness).
     pub fn pop_stale(&mut self, now: Instant) -> Option<T> {
-        self.detector.overload_at(now)?;
+        let (_, next) = self.items.first_key_value()?;
+        if !self.lateness.stands(next.arrived, now) {
+            self.detector.overload_at(now)?;
+        }
         self.pop_older_than(Timing::STALE, now)
     }
 

@@ -116,3 +116,30 @@ fn a_full_queue_spares_a_light_client_however_many_wait_and_serves_it_soon() {
     assert_eq!(queue.withdraw(|_| true).len(), 100_002);
     assert!(queue.cost == 0 && queue.flows.is_empty() && queue.flows_of_kind.is_empty());
 }
+
+/// How many go stale and are refused in 10 s, if one is served each millisecond.
+fn refused_as_stale(arrive: impl Fn(u64) -> usize) -> usize {
+    let (mut queue, mut refused) = (FairQueue::new(Spared::ALL), 0);
+    for millis in 0..10_000 {
+        let now = at(millis);
+        for flow in of_one(arrive(millis)) {
+            queue.push(Offer { flow, cost: 1, arrived: now }, ());
+        }
+        refused += std::iter::from_fn(|| queue.pop_stale(now)).count();
+        queue.pop(now);
+    }
+    refused
+}
+
+#[test]
+fn a_long_queue_that_is_refilled_in_clumps_is_shed_unless_it_drains() {
+    let refused_with_clumps_of = |clump| {
+        refused_as_stale(|millis| match millis {
+            0 => 3000,
+            _ if millis.is_multiple_of(100) => clump,
+            _ => 0,
+        })
+    };
+    assert!(refused_with_clumps_of(100) > 2000);
+    assert_eq!([0, 50].map(refused_with_clumps_of), [0, 0]);
+}

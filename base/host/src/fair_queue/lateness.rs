@@ -17,8 +17,8 @@ pub(super) struct Lateness {
 
 /// Stale arrivals that came to the head of the queue in a row.
 struct Streak {
-    first_arrived: Instant,
-    first_wait: Duration,
+    /// When the first arrived, and how long it waited.
+    first: Option<(Instant, Duration)>,
     last_arrived: Instant,
     arrivals: u32,
 }
@@ -26,29 +26,31 @@ struct Streak {
 impl Lateness {
     /// Takes note of when the head of the queue arrived, and says whether the queue stands.
     pub fn stands(&mut self, arrived: Instant, now: Instant) -> bool {
-        let wait = now - arrived;
-        if wait <= Timing::STALE {
+        if now - arrived <= Timing::STALE {
             self.streak = None;
             return false;
         }
-        let stands = now < self.stands_until || self.completes_streak(arrived, wait);
+        let stands = now < self.stands_until || self.completes_streak(arrived, now);
         if stands {
             self.stands_until = now + Timing::CALM;
         }
         stands
     }
 
-    fn completes_streak(&mut self, arrived: Instant, wait: Duration) -> bool {
-        let new =
-            Streak { first_arrived: arrived, first_wait: wait, last_arrived: arrived, arrivals: 1 };
+    /// An arrival's wait is that of the last of its work, so it is known when the next one is at the head.
+    fn completes_streak(&mut self, arrived: Instant, now: Instant) -> bool {
+        let new = Streak { first: None, last_arrived: arrived, arrivals: 1 };
         let streak = self.streak.get_or_insert(new);
-        if arrived > streak.last_arrived {
-            (streak.last_arrived, streak.arrivals) = (arrived, streak.arrivals + 1);
+        if arrived <= streak.last_arrived {
+            return false;
         }
-        let is_long = |it: &mut Streak| {
-            it.arrivals >= STALE_ARRIVALS_MIN
-                && it.last_arrived - it.first_arrived >= Timing::BURST_MAX
-        };
-        self.streak.take_if(is_long).is_some_and(|it| wait >= it.first_wait)
+        let wait = now - streak.last_arrived;
+        let (first_arrived, first_wait) = *streak.first.get_or_insert((streak.last_arrived, wait));
+        (streak.last_arrived, streak.arrivals) = (arrived, streak.arrivals + 1);
+        if streak.arrivals < STALE_ARRIVALS_MIN || arrived - first_arrived < Timing::BURST_MAX {
+            return false;
+        }
+        self.streak = None;
+        wait >= first_wait
     }
 }

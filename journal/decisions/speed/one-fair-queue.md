@@ -85,10 +85,28 @@ So did `moving-hot-set` (5 and 13 after), and `bursts-after-silence` (28 and 52 
 `deploy` misses, and was not mended. On the shared cores its reads' worst p99 was 54 and 252 ms before, and 171, 187 and 268 after.
 Its profile is flat, and it takes 8 cores. `other-mixes` with phases of 6 s still overloaded ten shared cores, with waits of over a second, while the referee ran up to a second late on its four.
 
+## A surge of large reads was no longer shed
+`overload_is_shed_and_costs_no_session_no_failover_and_no_answer` failed once, with timeouts and no refusal. Its surge of gets of 30 KB was then run by hand, on shared cores.
+These are the surges in which anything was shed:
+
+| | 151918b8 | 6c36c60d |
+| --- | --- | --- |
+| two cores | 5 of 5, and no call failed | 0 of 5, and 5,000 to 56,000 calls failed in each |
+| six cores | | 2 of 5 |
+| at a load average of 200 | 4 of 4 | 0 of 4 |
+| a client with a tenth of a core, as in that failure | 0 of 4 | 0 of 4 |
+
+So starvation explains that one failure, but there was a regression too. By reading, a client at its limit of calls in flight refills the queue in clumps,
+and any period without a clump begins the count of four anew. `a_long_queue_that_is_refilled_in_clumps_is_shed_unless_it_drains` shows that.
+
+A stream's queues now also have the earlier rule, at 250 ms: eight stale arrivals in a row, whose wait is not shrinking, are an overload.
+The first try, 0a14a7df, took a burst's wait from when it went stale, and so shed a queue that was draining. Two detectors remain where one should do.
+
 ## Not solved
 - **Other kinds are served in a flood that fills the cores, but not within twice their limits.** Each of a call's two or three steps waits for a turn of every busy connection.
 - **One client's ZooKeeper sessions and its streams take turns by connection**, so 500 busy sessions starve three streams. A share of the loops for each port should mend that. It was not tried.
 - **Nothing paces writes by the followers.** In the flood of puts, ZooKeeper reads had a p99 of 1.4 s, and of 3 s where the followers had half the leader's cores. Their lag is the likely cause.
 - **A flood of large rows** was not traced. By reading, once its client's budget is full, a large message waits for room, on a timer, and holds up its stream where it should be refused.
+  With three nodes on one core, `large_rows_outlast_flood` failed 3 times of 3 at both 151918b8 and 6c36c60d. On six cores it failed 0 and 1 times of 4.
 - The run queue still has a probe of its own, since its tasks are in no `FairQueue`.
 - The clients are unchanged. Those in Rust and Go let 1,024 calls back off at once, and Python's has one call for each thread.

@@ -125,7 +125,15 @@ impl Contents {
         // No ID may be given out twice, and no right that was taken away may come back.
         let newest = self.epochs.last().map_or(map, Epoch::last_map);
         let grants = self.newest_map_loss.is_none().then(|| newest.grants.clone());
-        let (last_dataset_id, grants) = (newest.last_dataset_id, grants.unwrap_or_default());
+        let (last_dataset_id, mut grants) = (newest.last_dataset_id, grants.unwrap_or_default());
+        // A grant on an instance must not pass to an earlier or a later one of that name.
+        let is_same_instance = |name: &str| {
+            let [restored, granted] = [map, newest].map(|it| it.instance(name).map(|it| it.0));
+            restored.is_some() && restored == granted
+        };
+        for held in grants.values_mut() {
+            held.retain(|it| it.on.split_once('/').is_none_or(|(_, name)| is_same_instance(name)));
+        }
         let users = match self.newest_map_loss {
             None => newest.users.clone(),
             Some(_) => newest.users.as_ref().map(|_| Users::unknown()),

@@ -35,6 +35,7 @@ fn every_stored_type_reads_what_it_once_wrote() {
         declare_stored::<TokenFloor>();
         declare_stored::<Vec<Bytes>>();
         declare_stored::<Vec<(Bytes, Bytes)>>();
+        declare_stored::<Vec<(Bytes, Option<Bytes>)>>();
         declare_stored::<(Offset, Vec<Record>)>();
     });
 }

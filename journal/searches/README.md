@@ -21,3 +21,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [A review of pipelined ZooKeeper sessions](pipelined-sessions.md)
 - [A review of the loop, thrifty rounds and the read round](the-loop-and-the-read-round.md)
 - [A review of the table of rows, and of paged lists](the-table-of-rows.md)
+- [Thirty rows that a scene of `recover` missed](thirty-missing-rows.md)

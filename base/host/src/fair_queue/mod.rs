@@ -59,7 +59,7 @@ pub struct FairQueue<T> {
     items: BTreeMap<Place, Item<T>>,
     /// These two have only those that wait.
     flows: BTreeMap<Flow, FlowState>,
-    flows_of_kind: BTreeMap<u32, usize>,
+    kinds: BTreeMap<u32, KindState>,
     virtual_now: u128,
     arrivals: u64,
     cost: usize,
@@ -80,11 +80,16 @@ struct FlowState {
     served_by: u128,
 }
 
+#[derive(Clone, Copy, Default)]
+struct KindState {
+    cost: usize,
+    flows: usize,
+}
+
 impl<T> FairQueue<T> {
     pub fn new(spared: Spared) -> Self {
-        let (items, flows, flows_of_kind, virtual_now, arrivals, cost, detector) =
-            Default::default();
-        Self { items, flows, flows_of_kind, virtual_now, arrivals, cost, spared, detector }
+        let (items, flows, kinds, virtual_now, arrivals, cost, detector) = Default::default();
+        Self { items, flows, kinds, virtual_now, arrivals, cost, spared, detector }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -101,7 +106,7 @@ impl<T> FairQueue<T> {
     }
 
     /// Whether work that can be refused may be [pushed](Self::push). If the owner finds that the queue
-    /// `is_full`, only flows that hold well under their share may add to it.
+    /// `is_full`, only light flows, and kinds that hold well under their share, may add to it.
     pub fn admits(&mut self, Offer { flow, cost, arrived }: Offer, is_full: bool) -> bool {
         let overload = self
             .detector
@@ -110,12 +115,14 @@ impl<T> FairQueue<T> {
         if overload.is_none() && !is_full {
             return true;
         }
-        let kinds = self.flows_of_kind.len().max(1);
-        let flows = self.flows_of_kind.get(&flow.kind).copied().unwrap_or(0);
+        let kinds = self.kinds.len().max(1);
+        let KindState { cost: kind_cost, flows } =
+            self.kinds.get(&flow.kind).copied().unwrap_or_default();
         let held = self.flows.get(&flow).map_or(0, |it| it.cost);
         let is_heavy = |kind_max: usize| held >= self.spared.flow_cost.max(kind_max / flows.max(1));
         let cost_ahead = self.cost.min((held + cost).saturating_mul(flows * kinds));
-        let is_refused = (is_full && is_heavy(self.cost / (2 * kinds)))
+        let has_no_room = held >= self.spared.flow_cost && kind_cost >= self.cost / (2 * kinds);
+        let is_refused = (is_full && has_no_room)
             || overload.is_some_and(|it| {
                 is_heavy(it.cost_max) || cost_ahead > it.cost_served_in(Timing::QUEUE_WAIT_MAX)
             });
@@ -136,13 +143,14 @@ impl<T> FairQueue<T> {
 
     fn insert(&mut self, Offer { flow, cost, arrived }: Offer, is_first: bool, work: T) {
         assert!(cost > 0, "a flow is forgotten once it has no cost");
-        let flows = self.flows_of_kind.entry(flow.kind).or_default();
+        let kind = self.kinds.entry(flow.kind).or_default();
         let state = self.flows.entry(flow).or_default();
-        *flows += usize::from(state.cost == 0);
+        kind.flows += usize::from(state.cost == 0);
+        kind.cost += cost;
         state.cost += cost;
         let mut served_by = 0;
         if !is_first {
-            served_by = state.served_by.max(self.virtual_now) + cost as u128 * *flows as u128;
+            served_by = state.served_by.max(self.virtual_now) + cost as u128 * kind.flows as u128;
             state.served_by = served_by;
         }
         self.arrivals += 1;
@@ -202,17 +210,18 @@ impl<T> FairQueue<T> {
 
     fn forget(&mut self, flow: Flow, cost: usize) {
         self.cost -= cost;
-        let (Entry::Occupied(mut state), Entry::Occupied(mut flows)) =
-            (self.flows.entry(flow), self.flows_of_kind.entry(flow.kind))
+        let (Entry::Occupied(mut state), Entry::Occupied(mut kind)) =
+            (self.flows.entry(flow), self.kinds.entry(flow.kind))
         else {
             unreachable!("{flow:?} waits")
         };
         state.get_mut().cost -= cost;
+        kind.get_mut().cost -= cost;
         if state.get().cost == 0 {
             state.remove();
-            *flows.get_mut() -= 1;
-            if *flows.get() == 0 {
-                flows.remove();
+            kind.get_mut().flows -= 1;
+            if kind.get().flows == 0 {
+                kind.remove();
             }
         }
     }

@@ -114,5 +114,5 @@ fn a_full_queue_spares_a_light_client_however_many_wait_and_serves_it_soon() {
     assert_eq!(place_of(1001), Some(0));
     assert!(place_of(1000) <= Some(1002));
     assert_eq!(queue.withdraw(|_| true).len(), 100_002);
-    assert!(queue.cost == 0 && queue.flows.is_empty() && queue.flows_of_kind.is_empty());
+    assert!(queue.cost == 0 && queue.flows.is_empty() && queue.kinds.is_empty());
 }

@@ -100,6 +100,7 @@ So starvation explains that one failure, but there was a regression too. By read
 and any period without a clump begins the count of four anew. `a_long_queue_that_is_refilled_in_clumps_is_shed_unless_it_drains` shows that.
 
 A stream's queues now also have the earlier rule, at 250 ms: eight stale arrivals in a row, whose wait is not shrinking, are an overload.
+All of nine surges were then shed, on two cores and on six, and no call failed. On two cores the reads' p99 is 6 to 10 s, against 4 to 7 s at 151918b8, which was a more optimised build.
 The first try, 0a14a7df, took a burst's wait from when it went stale, and so shed a queue that was draining. Two detectors remain where one should do.
 
 ## Not solved

@@ -35,6 +35,7 @@ are counted apart, so that they never wait for it.
 My first version let bystanders make way for halves that could not move yet. In a simulated recovery one shard moved three times in three seconds, onto just
 the five disks that the test then lost. Nodes are now not judged until the halves have been measured. That did not end the test's failure, whose cause
 was older: `recover` waited for records from a server that had freed them after a move which no map knew of. It now asks the server whether that is so.
+That mended a case and not the kind: with other timing the same scene failed on a server that had *trimmed* them. The question now covers any record that was dropped on purpose.
 
 With 650 MB and 20,000 operations a second, 15 of 50 nodes had work after a minute, with no stall over 36 ms. The first split's sweep and
 compaction alone took 24 s, and ten shards need four splits in a row. With 130 MB and 40,000 a second, all 50 had one replica each after 38 s,

@@ -1,6 +1,6 @@
 # Guiding the release build by a profile
 
-*2027-01-08.* **Not yet in use.** 0e239fbb has the training script, the wrapper and a profile of 676 KB. No program has been built with that profile, or timed.
+*2027-01-08.* **Not yet in use.** 0e239fbb has the training script, the wrapper and a profile of 676 KB.
 An earlier experiment gained 13%.
 
 ## The options
@@ -16,3 +16,14 @@ The profile is merged sparsely, so that code which never ran is not taken for co
 ## What went wrong
 - A trial of four builds at once, two with fat LTO and one unit of code generation, had not ended after 22 minutes on 32 cores, and gave no figure.
 - The counting build is slow. At 120,000 of `kestrel.json` on a busy machine it collapsed, so its profile was of overload. At 60,000 it keeps up. Training takes about 2 minutes after the build.
+
+## A first timing, which shows nothing
+151918b8 builds with that wrapper and profile in 4 minutes, with no warning. The profile is of slightly older code. Each ran `kestrel.json` in turn, with 300,000 rows, at 400,000 for 8 s.
+
+| run | plain: cores; CPU-seconds that the host withheld | guided |
+| --- | --- | --- |
+| 1 | 8.01; 0.1 | 7.47; 0.1 |
+| 2 | 7.14; 0.1 | 9.93; 108 |
+| 3 | 9.15; 140 | 8.62; 143 |
+
+Every answer was right. The one clean guided run lies between the two clean plain ones. Train on an idle machine, and time that very code, before deciding.

@@ -29,3 +29,7 @@ The two seeds were the tests at first. Each change of timing took them elsewhere
 (An operator's move off the donor does not show it, since that waits for every node that it names.)
 Each is expected to fail, since the copy starts over. A third test makes no move, and passes.
 The random simulation was not changed: its waits excuse no copy in vain, so about one seed of `upkeep` in a thousand still meets this.
+
+## Half mended
+*2027-01-08.* A donor that is moved away now stays for its receivers, and that test passes. A receiver stays for 10 s, in case the shard comes back.
+Its test passed too, and failed again at 91d6ee70, where the copy starts over about 10 s after the move. We infer that the wait ran out. It is listed as open again.

@@ -1,5 +1,7 @@
 //! A few seeds of each simulation. The `stratum-sim` program runs many more.
 
+use std::ops::Range;
+
 use stratum_host::sim::Sim;
 use stratum_sim::runner::{self, Report, Simulation};
 
@@ -11,13 +13,16 @@ const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing paus
 const REPLAYED_SEEDS: u64 = 8;
 
 fn run(simulation: Simulation, seeds: u64) -> Report {
+    // A run has one of four endings, and `seeds` were chosen for three. Each keeps its share.
+    run_range(simulation, 0..(4 * seeds).div_ceil(3))
+}
+
+fn run_range(simulation: Simulation, seeds: Range<u64>) -> Report {
     let simulation = |sim: &Sim| match sim.seed() < REPLAYED_SEEDS {
         true => runner::replay(simulation, sim),
         false => simulation(sim),
     };
-    // A run has one of four endings, and `seeds` were chosen for three. Each keeps its share.
-    let seeds = (4 * seeds).div_ceil(3);
-    let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
+    let report = runner::run(simulation, seeds, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     assert!(report.leaks.is_empty(), "these seeds leaked: {:?}", report.leaks);
     report
@@ -47,7 +52,15 @@ fn the_log_keeps_its_promises() {
 
 #[test]
 fn a_recovery_loses_only_what_no_running_disk_has() {
-    let report = run(stratum_sim::stack::simulate_disasters, 24);
+    let simulation = stratum_sim::stack::simulate_disasters;
+    let mut report = run(simulation, 24);
+    // Which seeds reach the rare paths changes with timing. So more are run, and must pass, until some have.
+    let rare = ["recover.child_replaced", "recover.superseded"];
+    for first in (32..160).step_by(8) {
+        if !rare.iter().all(|path| report.marks.contains_key(path)) {
+            report.marks.extend(run_range(simulation, first..first + 8).marks);
+        }
+    }
     assert_reached(&report, "disaster", "writes_lost");
     assert_reached(&report, "recover", "child_replaced superseded");
     assert_reached(&report, "stack", "trimmed_entries_played");

@@ -1266,7 +1266,10 @@ pub fn recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of(
 ) -> Result<(), String> {
     Scene::play(sim, 15, async |scene| {
         let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
-        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        // A move pins a shard, so balancing puts no majority on the disks that will be lost.
+        for &shard in stage.shards.iter() {
+            node.move_shard(shard, SECOND_FIVE.into()).await.expect("all is well");
+        }
         let changing = async |node: &Node| {
             node.move_shard(SHARD, THIRD_FIVE.into()).await?;
             node.split_shard(SHARD).await?;

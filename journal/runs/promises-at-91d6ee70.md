@@ -18,4 +18,7 @@ So did 31 of the audit's 35 scenarios, and four of five on named instances.
 Passed: `failover-5`, `flushes`, `elections`, the rolling upgrade, the audit's `backup` and `everything`, `mayhem`'s first scenario, and `power` as above.
 `mayhem-bulk` broke no promise, but got through two of its three crowds.
 
+One of the code's authors then ran more, at a load of about 70 or less. All 35 of the audit's scenarios broke no promise; a time limit cut the run short in `restarts-wait`, which was then run alone.
+`forwarders`, `moves` and `cuts` passed on instances, and so did `skips` and `frozen-no-lease`. Those passes do not explain the failures above.
+
 `unsynced`, `calendars` and both parts of `divergence` ran on neither build.

@@ -1,6 +1,7 @@
 # A review of instances, jobs, queues and placement
 
 *2027-01-08.* A model that wrote none of it read the changes from 151918b8 to about f89359d9. Every run below was on 6c36c60d, once, on 32 cores at a load of over 200.
+The scenes of grants and of child shards were then repeated on 91d6ee70, and passed.
 
 This reader was also to run the recorded checks of the promises, and ran none. Its script met a stop file from an earlier run and ended in silence,
 which it noticed 27 minutes later. Another took those runs over. Look for a run's first output before turning away.
@@ -14,7 +15,7 @@ A restore takes the newest grants, and a grant names an instance only by its nam
   though a restored instance is to have no grants.
 
 One rule excludes both: a grant on an instance comes back only if the moment's map and the newest have that name on the same shard.
-[`restored_instance_rights.py`](../../testing/promises/restored_instance_rights.py) checks it, and fails at 6c36c60d.
+[`restored_instance_rights.py`](../../testing/promises/restored_instance_rights.py) checks it, and fails at 6c36c60d. d0f9a5cf mends it.
 
 ## Tried, and held
 
@@ -34,13 +35,13 @@ One rule excludes both: a grant on an instance comes back only if the moment's m
 | A job's step acts on keys that changed | It gets each row anew in apply. A row that came later was indexed by its own write, and an etcd key is tested again for being hidden. |
 | A grant on one instance reaches another | The permit qualifies the database's name. A tunnel needs the peers' handshake. |
 
-Not read: failure detection and handover, the expiry clock, the standby alarm, the donor's side of a transfer, and the making of an instance.
+Not read: failure detection and handover, the expiry leader, the standby alarm, and the donor's side of a transfer.
 
 ## What the new documents promise
 
 - [Instances](../../docs/instances.md) share no data, sessions, revisions or rights. An unknown one is refused. A taken port stops nothing else, and balancing moves none.
 - A relay keeps the client's identity, rights and budgets, no move closes a port, and a silent replica is left within three seconds.
-- A backup has every instance. One that is restored alone leaps and has no grants (broken, above). A drop removes grants, store and log, also on a node that returns.
+- A backup has every instance. One that is restored alone leaps and has no grants (see above). A drop removes grants, store and log, also on a node that returns.
 - [Placement](../../docs/operations.md): added nodes get work, a lopsided shard must grow by half to split again, a pinned one keeps its lead and is not split for idle nodes,
   new tables go to the lightest shards, leads move once a second at most, and a repair waits only for repairs. None of these was tested here.
 

@@ -11,3 +11,7 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The main figure at 7116dfb4](main-figure-at-7116dfb4.md), in turn with a142a9c6
 - [The main figure at 91d6ee70](main-figure-at-91d6ee70.md)
 - [The promises at 6c36c60d and 91d6ee70](promises-at-91d6ee70.md)
+- [Kestrel's whole load on 400 servers](four-hundred-servers.md)
+- [Other traffic](other-traffic.md): each workload at half of peak
+- [The promises at 6a96e7f4, c344557a and e26df656](promises-at-e26df656.md)
+- [The main figure at c344557a](main-figure-at-c344557a.md), in turn with a142a9c6 and e05a1f4

@@ -184,11 +184,25 @@ impl AdminClient {
         }
     }
 
+    /// Only a first port serves the console. The others hang up, but so does a node that dies just
+    /// then, so this goes by two addresses that can be reached.
+    pub fn has_first_ports(&self) -> bool {
+        let ask = |address: &String| match self.probe(address) {
+            Ok(response) => Some(response.status().is_success()),
+            Err(ureq::Error::Timeout(_)) => None,
+            Err(error) => may_have_arrived(&error).then_some(false),
+        };
+        self.addresses.iter().filter_map(ask).take(2).any(|is_first| is_first)
+    }
+
     /// A paused node's kernel still accepts connections. A change has no time limit, so it must not go there.
     fn is_frozen(&self, address: &str) -> bool {
+        matches!(self.probe(address), Err(ureq::Error::Timeout(_)))
+    }
+
+    fn probe(&self, address: &str) -> Result<Response<Body>, ureq::Error> {
         let probe = self.agent.head(format!("{}://{address}/", self.scheme));
-        let answer = probe.config().timeout_global(Some(GET_WAIT)).build().call();
-        matches!(answer, Err(ureq::Error::Timeout(_)))
+        probe.config().timeout_global(Some(GET_WAIT)).build().call()
     }
 }
 
@@ -256,6 +270,13 @@ mod tests {
         let (tell, told) = std::sync::mpsc::channel();
         std::thread::spawn(move || tell.send(admin.post_once::<u8>("/", &serde_json::json!({}))));
         assert_eq!(told.recv_timeout(10 * GET_WAIT).expect("it hangs").unwrap(), 7);
+    }
+
+    #[test]
+    fn first_ports_are_known_though_one_node_is_down_and_another_dies() {
+        let are_first = |nodes| AdminClient::new(nodes, &Dialer::default()).has_first_ports();
+        assert!(are_first(vec![DOWN.into(), node(""), node(DONE)]));
+        assert!(!are_first(vec![DOWN.into(), node(""), node("")]));
     }
 
     #[test]

@@ -9,6 +9,9 @@ use stratum_client::{Client, Settings};
 use stratum_tls::{Dialer, Files};
 use stratum_types::{NodeId, Principal};
 
+use crate::admin_client::AdminClient;
+use crate::node::config::Port;
+
 /// Where `make up` puts it, and so where commands look unless they are told otherwise.
 pub const DEFAULT_PATH: &str = ".stratum/cluster.json";
 
@@ -55,7 +58,7 @@ impl ClusterFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read(path).with_context(|| {
             format!(
-                "cannot read {}; run `make up` first, or name a node with --node",
+                "cannot read {}; run `stratum up` or `make up` first, or name a node with --node",
                 path.display()
             )
         })?;
@@ -82,7 +85,7 @@ pub struct Target {
     /// The cluster.json that `stratum up` wrote
     #[arg(long, env = "STRATUM_CLUSTER", default_value = DEFAULT_PATH, global = true)]
     pub cluster: PathBuf,
-    /// A node's address for this command, as host:port, in place of --cluster; may be repeated
+    /// Any node's first port, as host:port, in place of --cluster; may be repeated
     #[arg(long = "node", value_name = "ADDRESS", value_delimiter = ',', global = true)]
     pub nodes: Vec<String>,
     #[command(flatten)]
@@ -128,8 +131,28 @@ impl Target {
 
     /// A client of the table store.
     pub fn client(&self, settings: Settings) -> anyhow::Result<Client> {
-        let nodes = self.addresses(|node| Some(node.table))?;
+        let nodes = self.frontends(Port::Table, |node| Some(node.table))?;
         Ok(Client::with_dialer(nodes, settings, self.dialer()?)?)
+    }
+
+    /// Where to reach a database, whether `--node` has the nodes' first ports or the database's own.
+    pub fn frontends(
+        &self,
+        port: Port,
+        frontend: fn(NodeEntry) -> Option<String>,
+    ) -> anyhow::Result<Vec<String>> {
+        if self.nodes.is_empty() || !AdminClient::of(self)?.has_first_ports() {
+            return self.addresses(frontend);
+        }
+        // The host stays as it was given, since a node's own may not be reachable from here.
+        let beside = |first: &str| {
+            let (host, first_port) = first.rsplit_once(':')?;
+            Some(format!("{host}:{}", first_port.parse::<u16>().ok()?.checked_add(port as u16)?))
+        };
+        self.nodes
+            .iter()
+            .map(|it| beside(it).with_context(|| format!("{it:?} is not host:port")))
+            .collect()
     }
 
     /// The addresses given, or else the one that `frontend` picks of each node in the cluster file.

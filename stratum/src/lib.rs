@@ -21,6 +21,9 @@ use clap::{CommandFactory, Parser};
 
 pub use self::node::Extension;
 
+/// Of the release.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+
 /// The whole program: reads the command line, and does what it says.
 pub fn main(extension: impl Extension) -> ExitCode {
     Command::parse().run(extension).unwrap_or_else(|error| {
@@ -35,7 +38,7 @@ pub fn main(extension: impl Extension) -> ExitCode {
 enum Command {
     /// Start a cluster on this machine, and keep it until interrupted
     Up(commands::up::Args),
-    /// Run one node; or join, drain or list nodes
+    /// Run one node; or join, drain, remove or list nodes
     Node(commands::node::Args),
     /// Found a cluster on nodes that you have started yourself
     Init(commands::init::Args),
@@ -45,6 +48,10 @@ enum Command {
     Access(commands::access::Args),
     /// Say what is wrong with the cluster, and what to do about it
     Status(commands::status::Args),
+    /// Show the busiest keys, tables and clients
+    Top(commands::top::Args),
+    /// Limit the calls or the space of a client, a table or an instance
+    Quota(commands::quota::Args),
     /// Create a table, and put, get, scan or delete its rows
     Table(commands::table::Args),
     /// Make, list, restore or drop further namespaces and key-value stores
@@ -76,7 +83,7 @@ enum Command {
 impl Command {
     fn run(self, extension: impl Extension) -> anyhow::Result<ExitCode> {
         if let Self::Up(_) | Self::Restore(_) = self {
-            node::check_stack(&extension)?;
+            node::check_program(&extension)?;
         }
         match self {
             Self::Up(args) => args.run()?,
@@ -85,7 +92,9 @@ impl Command {
             Self::Certs(args) => args.run()?,
             Self::Access(args) => args.run()?,
             Self::Status(args) => return args.run(),
-            Self::Table(args) => args.run()?,
+            Self::Table(args) => args.run(&extension)?,
+            Self::Top(args) => args.run()?,
+            Self::Quota(args) => args.run()?,
             Self::Instance(args) => args.run()?,
             Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,
@@ -95,7 +104,7 @@ impl Command {
             Self::Recover(args) => args.run()?,
             Self::Backup(args) => args.run()?,
             Self::Restore(args) => args.run()?,
-            Self::Import(args) => args.run()?,
+            Self::Import(args) => args.run(&extension)?,
             Self::Ns(args) => return args.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

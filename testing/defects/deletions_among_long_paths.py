@@ -3,7 +3,7 @@
 Then one multi deletes 25,000 of the short ones.
 
 Their rows are read ahead in order, but each seek still passes long keys of the index, which no meter counts. A bystander must not wait for
-over 2 s. The node has little memory, to keep this small. With CONTROL=1 the paths differ early.
+over 2 s. The node has two cores and little memory, to keep this small. With CONTROL=1 the paths differ early.
 """
 import os
 import time
@@ -28,6 +28,7 @@ def delete():
     return "answered" if cluster.zookeeper().multi_succeeds(DELETE, deletions) else "refused"
 
 
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
 cluster = Cluster(nodes=1, tune={"store_memory_mib": 64})
 session, short = cluster.zookeeper(), ["/" + os.urandom(6).hex() for _ in range(2 * DELETED)]
 make(short, 1000)

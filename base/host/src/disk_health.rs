@@ -6,11 +6,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 
-use crate::{Disk, Host, Instant};
+use crate::{Disk, File, Host, Instant};
 
 /// A small write that has taken this long is taken to hang.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
@@ -24,6 +25,8 @@ const CRAWL_MEMORY_MAX: Duration = Duration::from_secs(30);
 /// With `HUNG_AFTER` and a ping, this is how long a bad disk may go unknown to its peers.
 const IDLE_PROBE_PERIOD: Duration = Duration::from_secs(1);
 const IDLE_PROBE_PATH: &str = "idle-probe";
+/// A new file costs the disk four times the writes, but only that shows a full one.
+const IDLE_PROBES_PER_FILE: u32 = 10;
 
 const PROBE_PATH: &str = "probe";
 const PROBE_BYTES: usize = 2 << 20;
@@ -127,7 +130,7 @@ impl Host {
     /// Any number of these cost as much as one.
     pub async fn probe_disk_while_idle(&self) -> Infallible {
         let _alone = self.disk_health.idle_probing.lock().await;
-        let writes = &self.disk_health.writes;
+        let (writes, mut file, mut probes) = (&self.disk_health.writes, None, 0);
         loop {
             let due = writes.borrow().last_began + IDLE_PROBE_PERIOD / 2;
             if self.now() < due && !writes.borrow().has_probe_failed {
@@ -136,12 +139,23 @@ impl Host {
             }
             self.while_disk_hangs().await;
             let (disk, writes) = (self.disk(), writes.clone());
+            probes = (probes + 1) % IDLE_PROBES_PER_FILE;
+            let kept: Option<Arc<dyn File>> = file.filter(|_| probes > 0);
             let probing = self.unblock_timed(move || {
-                let has_failed = probe(&*disk, IDLE_PROBE_PATH, 1).is_err();
-                writes.send_modify(|writes| writes.has_probe_failed = has_failed);
+                let file = match kept {
+                    Some(file) => fill(&*file, 1).map(|()| file),
+                    None => probe(&*disk, IDLE_PROBE_PATH, 1),
+                };
+                writes.send_modify(|writes| writes.has_probe_failed = file.is_err());
+                file.ok()
             });
-            tokio::join!(biased; probing, self.tick(IDLE_PROBE_PERIOD));
+            (file, ()) = tokio::join!(biased; probing, self.tick(IDLE_PROBE_PERIOD));
         }
+    }
+
+    /// Waits until a [timed write](Self::unblock_timed) begins or ends.
+    pub async fn until_disk_is_used(&self) {
+        let _ = self.disk_health.writes.subscribe().changed().await;
     }
 
     pub async fn until_disk_hangs(&self) {
@@ -214,9 +228,13 @@ impl DiskRetry {
 }
 
 /// The file has no name while it holds anything, so a crash gives its room back.
-fn probe(disk: &dyn Disk, path: &str, bytes: usize) -> io::Result<()> {
+fn probe(disk: &dyn Disk, path: &str, bytes: usize) -> io::Result<Arc<dyn File>> {
     let file = disk.create(Path::new(path))?;
     disk.remove(Path::new(path))?;
+    fill(&*file, bytes).map(|()| file)
+}
+
+fn fill(file: &dyn File, bytes: usize) -> io::Result<()> {
     file.write_at(0, &vec![0; bytes])?;
     file.sync()
 }

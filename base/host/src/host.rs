@@ -38,6 +38,8 @@ pub trait Machine: Send + Sync + 'static {
         Duration::ZERO
     }
     fn note_busy(&self) {}
+    /// See [`Host::hurry`].
+    fn hurry(&self) {}
     /// See [`Host::work_for`]. Says whether the running task must yield, to take its new place.
     fn assign_task(&self, _: Owner) -> bool {
         false
@@ -228,6 +230,11 @@ impl Host {
         if requests >= BUSY_THRESHOLD {
             self.machine.note_busy();
         }
+    }
+
+    /// Has the machine keep messages waiting for less long, for a few milliseconds. That costs CPU.
+    pub fn hurry(&self) {
+        self.machine.hurry();
     }
 
     /// Says that a rare path ran, so that a simulation can insist that it did.

@@ -28,6 +28,7 @@ pub mod real;
 mod rounds;
 pub mod sim;
 mod task;
+mod task_group;
 mod time;
 mod timeout;
 mod timing;

@@ -13,6 +13,10 @@ const BUSY_GAP_MAX: Duration = Duration::from_millis(2);
 const STEP: Duration = Duration::from_micros(250);
 /// It is stretched no further than to gather this many. Reads wait while a batch is applied.
 const WORTHY_REQUESTS: u32 = 128;
+/// A read that waits behind a request outweighs so many requests.
+const BLOCKED_READ_WEIGHT: usize = 2;
+/// So much of that weight is remembered, and half as much ends the gaps.
+const BLOCKED_READS_MAX: usize = 64;
 
 /// Spaces a loop's rounds apart, but only while there are several senders to gather from. A lone
 /// sender, who waits for each answer, is never delayed.
@@ -28,6 +32,8 @@ pub struct Pace {
     last_requests: usize,
     stretch: Duration,
     has_overlapped: bool,
+    /// By how much they have lately outweighed the requests.
+    blocked_reads: usize,
 }
 
 impl Pace {
@@ -36,6 +42,9 @@ impl Pace {
     /// When the next round may begin, unless it may now. `overlaps` says that an earlier one is
     /// still under way. Ask as soon as a request waits.
     pub fn wait_until(&mut self, now: Instant, overlaps: bool) -> Option<Instant> {
+        if self.is_hurried() {
+            return None;
+        }
         self.has_overlapped |= overlaps;
         let gap = match (overlaps, self.last_requests) {
             (false, ..2) => Duration::ZERO,
@@ -45,6 +54,16 @@ impl Pace {
         Some(self.last_began + gap.max(self.stretch)).filter(|&due| now < due)
     }
 
+    /// Whether blocked reads outweigh the requests. There is then no gap.
+    pub fn is_hurried(&self) -> bool {
+        self.blocked_reads > BLOCKED_READS_MAX / 2
+    }
+
+    /// A read is held up by a request of these rounds.
+    pub fn note_blocked_read(&mut self) {
+        self.blocked_reads = BLOCKED_READS_MAX.min(self.blocked_reads + BLOCKED_READ_WEIGHT);
+    }
+
     pub fn begin_round(&mut self, now: Instant, requests: usize) {
         let stretch = match std::mem::take(&mut self.has_overlapped) && self.may_stretch {
             true => self.stretch + 2 * STEP,
@@ -52,6 +71,7 @@ impl Pace {
         };
         let spacing = (now - self.last_began).div_f64(requests.max(1) as f64);
         self.stretch = stretch.min(spacing * WORTHY_REQUESTS).min(Self::STRETCH_MAX);
+        self.blocked_reads = self.blocked_reads.saturating_sub(requests);
         (self.last_began, self.last_requests) = (now, requests);
     }
 }

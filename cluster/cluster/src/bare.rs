@@ -27,12 +27,18 @@ impl Node {
     pub async fn find_bare_log(&self, name: &str) -> Result<LogId, AdminError> {
         check_name(name)?;
         let purpose = Purpose::Bare(name.into());
-        if self.find_shard(&purpose).is_none() || self.check_seeds(&self.map()).is_err() {
+        let is_open = |log| self.map().shards.get(&log).is_some_and(|it| it.stage.is_open());
+        if !self.find_shard(&purpose).is_some_and(is_open) || self.check_seeds(&self.map()).is_err()
+        {
             self.refresh_own_map().await?;
         }
-        self.find_shard(&purpose).ok_or_else(|| {
-            AdminError::NotFound(format!("there is no log {name:?}; check the name, or create it"))
-        })
+        match self.find_shard(&purpose) {
+            Some(log) if is_open(log) => Ok(log),
+            Some(_) => Err(unavailable(format!("the log {name:?} is being restored"))),
+            None => Err(AdminError::NotFound(format!(
+                "there is no log {name:?}; check the name, or create it"
+            ))),
+        }
     }
 
     /// The nodes that keep a shard's log open, each with the address of one of its frontends. The

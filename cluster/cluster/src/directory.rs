@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use stratum_host::Host;
 use stratum_log::MetaError;
-use stratum_serving::{Directory, Hosts, Served};
+use stratum_serving::{Directory, Hosts, Meters, Served};
 use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
@@ -20,17 +20,22 @@ const SHARDS_PER_NODE_MAX: usize = 16;
 
 #[async_trait]
 impl<D: Database> Directory<D> for Node {
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+    async fn create_with(
+        &self,
+        name: &str,
+        shards: u32,
+        notes: Notes,
+    ) -> Result<Option<DatasetId>, Failure> {
         Directory::<D>::refresh(self).await?;
         if Directory::<D>::find(self, name).is_some() {
-            return Ok(false);
+            return Ok(None);
         }
         if self.map().datasets.values().map(BTreeMap::len).sum::<usize>() >= DATASETS_MAX {
             let why = format!("a cluster may have {DATASETS_MAX} tables; drop some, or share one");
             return Err(FailureKind::Invalid.because(why));
         }
         let shards = self.shards_for_dataset(shards)?;
-        let created = self.create_dataset(D::NAME, name, shards).await;
+        let created = self.create_dataset(D::NAME, name, shards, notes).await;
         created.map_err(|why| FailureKind::OutcomeUnknown.because(format!("{why}; try again")))
     }
 
@@ -99,6 +104,10 @@ impl<D: Database> Directory<D> for Node {
 
     fn common_format(&self) -> Format {
         self.map().common_format()
+    }
+
+    fn meters(&self) -> Meters {
+        self.usage().meters.clone()
     }
 
     fn last_recovery(&self) -> u64 {

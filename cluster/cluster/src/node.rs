@@ -1,7 +1,7 @@
 //! Starting a node, and what it is made of.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ use crate::instances::Ports;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 use crate::stalls::Stalls;
+use crate::usage::Usage;
 use crate::{ControllerSettings, FrontendHealth, Stores};
 
 pub struct Settings {
@@ -56,6 +57,8 @@ pub struct Node(Arc<Inner>);
 
 struct Inner {
     settings: Settings,
+    /// The controller's settings and the leaders' zone. They begin as those of `settings`.
+    control: Mutex<(ControllerSettings, Option<String>)>,
     peers: Peers,
     storage: Storage,
     disk_budget: DiskBudget,
@@ -63,6 +66,7 @@ struct Inner {
     stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
+    usage: Usage,
     frontend_health: Mutex<FrontendHealth>,
     ports: Ports,
     loglets: Arc<Loglets>,
@@ -77,6 +81,8 @@ struct Inner {
     /// Of the map that this process saved last. It is locked for as long as a save takes.
     saved_gist: Arc<tokio::sync::Mutex<Gist>>,
     hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
+    /// The shards whose replicas run, be they hidden. It also tells of each store that is opened.
+    started: watch::Sender<BTreeSet<LogId>>,
     /// What the map is to say of this node: its settings' record, and the frontends served since.
     own_record: watch::Sender<NodeRecord>,
     /// Each database's [`Served`](stratum_serving::Served), by its name.
@@ -112,6 +118,7 @@ impl Node {
         let seeds = settings.seeds.keys().copied().collect();
         let meta = stratum_meta::Settings { seeds, ..settings.meta.clone() };
         let loglets = Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone());
+        let saved_map = crate::map::load_saved_map(&peers).await;
         let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
             unread: [RECORDS, CHAINS, GRANTS].map(|prefix| meta.watch_prefix(prefix)),
@@ -119,6 +126,7 @@ impl Node {
             costly_pace: CostlyPace::default(),
             own_record: watch::Sender::new(settings.record.clone()),
             served: Mutex::default(),
+            control: Mutex::new((settings.controller, settings.leader_zone.clone())),
             loglets,
             meta,
             settings,
@@ -126,6 +134,7 @@ impl Node {
             departure: watch::Sender::new(false),
             refusal: watch::Sender::default(),
             gate: Gate::default(),
+            usage: Usage::default(),
             frontend_health: Mutex::default(),
             ports: Ports::default(),
             storage,
@@ -134,8 +143,9 @@ impl Node {
             map_changes: watch::Sender::new(()),
             saved_gist: Arc::default(),
             hosted: watch::Sender::default(),
+            started: watch::Sender::default(),
         }));
-        node.load_saved_map().await;
+        node.remember_saved_map(saved_map);
         // Made here, since the task may be stopped before it has ever run.
         let stop_serving = StopServing(node.clone());
         Ok((node.clone(), host.spawn(node.run(stop_serving))))
@@ -150,6 +160,7 @@ impl Node {
             self.stamp_folder(),
             self.register(),
             self.measure_loads(),
+            self.track_usage(),
             self.disk_budget().run(self.peers()),
             self.share_logical_time(),
             self.host_shards(),
@@ -193,7 +204,9 @@ impl Node {
             }
         }
         self.host().advance_logical_time(map.logical_time);
-        self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
+        if map.cluster.is_some() {
+            self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
+        }
         drop(map);
         self.0.map_changes.send_replace(());
     }
@@ -220,6 +233,10 @@ impl Node {
         self.0.frontend_health.lock()
     }
 
+    pub(crate) fn usage(&self) -> &Usage {
+        &self.0.usage
+    }
+
     pub(crate) fn ports(&self) -> &Ports {
         &self.0.ports
     }
@@ -230,6 +247,23 @@ impl Node {
 
     pub(crate) fn settings(&self) -> &Settings {
         &self.0.settings
+    }
+
+    /// They hold from the controller's next round on, whenever this node is the controller.
+    pub fn set_controller_settings(
+        &self,
+        settings: ControllerSettings,
+        leader_zone: Option<String>,
+    ) {
+        *self.0.control.lock() = (settings, leader_zone);
+    }
+
+    pub(crate) fn controller_settings(&self) -> ControllerSettings {
+        self.0.control.lock().0
+    }
+
+    pub(crate) fn leader_zone(&self) -> Option<String> {
+        self.0.control.lock().1.clone()
     }
 
     pub(crate) fn own_record(&self) -> &watch::Sender<NodeRecord> {
@@ -287,6 +321,10 @@ impl Node {
 
     pub(crate) fn hosted(&self) -> &watch::Sender<BTreeMap<LogId, Hosted>> {
         &self.0.hosted
+    }
+
+    pub(crate) fn started(&self) -> &watch::Sender<BTreeSet<LogId>> {
+        &self.0.started
     }
 }
 

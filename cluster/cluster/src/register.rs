@@ -34,34 +34,43 @@ impl Node {
     async fn has_admitted(&self, node: NodeId) -> bool {
         let _ =
             self.host().timeout(FIRST_MAP_WAIT, self.until_map(|it| !it.nodes.is_empty())).await;
-        self.map().nodes.contains_key(&node)
+        self.map().has_joined(node)
     }
 
     /// A node that has once registered is never refused, so a newcomer cannot oust it.
     pub(crate) async fn register(&self) {
         let mut changes = self.own_record().subscribe();
         let joining = async {
-            self.write_own_record().await;
+            self.write_own_record().await?;
             self.until_map(|map| self.check_seeds(map).is_ok()).await;
+            Ok(())
         };
         let refusal = tokio::select! {
             biased;
-            () = joining => None,
+            joined = joining => joined.err(),
             why = self.peers().until_refused_as_duplicate() => Some(why),
             why = self.until_refused_as_stranger() => Some(why),
         };
         if refusal.is_some() {
             return drop(self.refusal().send_replace(refusal));
         }
-        while changes.changed().await.is_ok() {
-            self.write_own_record().await;
+        loop {
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                // It was taken for stopped, and was only paused or cut off.
+                () = self.until_map(|map| map.removed_nodes.contains(&self.id())) => {}
+            }
+            if let Err(why) = self.write_own_record().await {
+                tracing::warn!("{why}");
+            }
         }
     }
 
     /// No shard is opened, and nobody is told what is on a map, unless that has most of the seeds
     /// that the config says the cluster was founded on.
     pub(crate) fn check_seeds(&self, map: &Map) -> Result<(), String> {
-        let unknown = Vec::from_iter(self.first_seeds().filter(|it| !map.nodes.contains_key(it)));
+        let unknown = Vec::from_iter(self.first_seeds().filter(|&it| !map.has_joined(it)));
         if unknown.len() * 2 < self.first_seeds().count().max(1) {
             return Ok(());
         }
@@ -100,17 +109,30 @@ impl Node {
             if refusals.len() * 2 > self.first_seeds().count() {
                 return format!("most seeds turn this node away: {}", refusals.remove(0));
             }
-            // Asking has them dialled.
-            self.first_seeds().for_each(|seed| _ = self.peers().health(seed));
+            let has_doubt = !self.map().nodes.is_empty() && self.own_map().is_none();
+            if has_doubt || !self.meta().is_behind_relay() {
+                // Asking has them dialled.
+                self.first_seeds().for_each(|seed| _ = self.peers().health(seed));
+            }
         }
     }
 
-    async fn write_own_record(&self) {
+    /// Fails if the ID is that of a node with another name and another address.
+    async fn write_own_record(&self) -> Result<(), String> {
         self.until_map(|map| map.cluster.is_some()).await;
         let own = &self.own_record().borrow().clone();
         loop {
             let known = self.map().nodes.get(&self.id()).cloned();
             let elsewhere = known.as_ref().filter(|it| it.peer_address != own.peer_address);
+            if let Some(other) = elsewhere.filter(|it| it.name() != own.name()) {
+                let id = self.id().to_string();
+                return Err(format!(
+                    "the ID {id} belongs to {} at {}; give this node a name with another number, \
+                     or remove that one",
+                    other.name().unwrap_or(&id),
+                    other.peer_address
+                ));
+            }
             let has_duplicate = match elsewhere {
                 Some(other) => self.peers().has_duplicate_at(&other.peer_address).await,
                 None => false,
@@ -122,7 +144,7 @@ impl Node {
                 && self.update(Key::Node(self.id()), correct).await.is_ok()
                 && self.map().nodes.get(&self.id()) == Some(own)
             {
-                return;
+                return Ok(());
             }
             self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
         }

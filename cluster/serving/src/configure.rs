@@ -72,7 +72,7 @@ impl<D: Configurable> Served<D> {
         name: &str,
         if_id: Option<DatasetId>,
     ) -> Result<bool, Failure> {
-        let found = self.find_latest(name).await?.map(|dataset| dataset.id);
+        let found = self.latest_record(name).await?.map(|dataset| dataset.id);
         let Some(id) = found.filter(|&id| if_id.is_none_or(|meant| meant == id)) else {
             return Ok(false);
         };
@@ -87,7 +87,7 @@ impl<D: Configurable> Served<D> {
     }
 
     /// It fails as `NoSuchDataset` if the dataset with this ID is dropped first, or meanwhile.
-    async fn change<T>(
+    pub(crate) async fn change<T>(
         &self,
         name: &str,
         id: DatasetId,
@@ -99,7 +99,7 @@ impl<D: Configurable> Served<D> {
         let mut has_swapped = false;
         let changing = async {
             loop {
-                let dataset = self.find_latest(name).await?.filter(|dataset| dataset.id == id);
+                let dataset = self.latest_record(name).await?.filter(|dataset| dataset.id == id);
                 let dataset = dataset.ok_or_else(|| no_such_dataset::<D>(name))?;
                 let mut new = dataset.notes.configuration.clone();
                 if new.is_dropped {
@@ -140,7 +140,7 @@ impl<D: Configurable> Served<D> {
     }
 
     /// Steps 2 and 3. If a newer change has been noted meanwhile, it stays unsettled.
-    async fn settle(
+    pub(crate) async fn settle(
         &self,
         name: &str,
         dataset: &Dataset,

@@ -7,7 +7,9 @@
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Database, DatasetId, DatasetWide, Failure, Format, Handle, Priority};
+use stratum_stack::{
+    Attachment, Attachments, Database, DatasetId, DatasetWide, Failure, Format, Handle, Priority,
+};
 use stratum_types::wire;
 
 use crate::Served;
@@ -56,11 +58,27 @@ impl<D: Database> Served<D> {
         for key in self.undelivered(write) {
             let (id, attachment, _) = key.clone();
             let delivery = Delivery { attachment, priority: D::priority_of(&write.command) };
-            let delivering =
-                async { self.fan_out(&*self.find_by_id(id).await?, &delivery, |()| Ok(())).await };
-            self.shared.delivered.0.get_or_insert_async(&key, delivering).await?;
+            self.shared
+                .delivered
+                .0
+                .get_or_insert_async(&key, self.send_round(id, delivery))
+                .await?;
         }
         Ok(())
+    }
+
+    /// Has every shard of a dataset apply a [dataset-wide](Attachment::IS_DATASET_WIDE) attachment that
+    /// goes with no command.
+    pub async fn deliver(&self, id: DatasetId, attachment: impl Attachment) -> Result<(), Failure> {
+        for attachment in Attachments::default().with(attachment).dataset_wide() {
+            let delivery = Delivery { attachment: attachment.clone(), priority: Priority::Data };
+            self.send_round(id, delivery).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_round(&self, id: DatasetId, delivery: Delivery) -> Result<(), Failure> {
+        self.fan_out(&*self.find_by_id(id).await?, &delivery, |()| Ok(())).await
     }
 
     /// Whether the write must wait for [`deliver_dataset_wide`](Self::deliver_dataset_wide).

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Notes};
 
 use crate::Served;
+use crate::closed::refuse_closed;
 
 /// New shards may have to be started for a dataset.
 const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -29,6 +30,19 @@ impl<D: Database> Served<D> {
     /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
     /// zero. Returns false, and changes nothing, if there already is one of this name.
     pub async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+        let is_created = self.create_with(name, shards, Notes::default()).await?.is_some();
+        if !is_created {
+            refuse_closed::<D>(name, self.shared.directory.find(name))?;
+        }
+        Ok(is_created)
+    }
+
+    pub(crate) async fn create_with(
+        &self,
+        name: &str,
+        shards: u32,
+        notes: Notes,
+    ) -> Result<Option<DatasetId>, Failure> {
         if !D::IS_SHARDED {
             let why =
                 format!("{:?} is not sharded, so it has no datasets; set IS_SHARDED", D::NAME);
@@ -41,7 +55,7 @@ impl<D: Database> Served<D> {
         }
         let patient = self.within(CREATE_WAIT_MAX);
         let _turn = patient.take_turn(&self.shared.costly_calls.changes_to_map).await?;
-        let creating = self.shared.directory.create(name, shards);
+        let creating = self.shared.directory.create_with(name, shards, notes);
         let late = |_| FailureKind::OutcomeUnknown.because("it is not confirmed yet; ask again");
         self.host().timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?
     }
@@ -57,8 +71,13 @@ impl<D: Database> Served<D> {
 
     /// Like [`find`](Self::find), but what it finds is also no older than this call.
     pub async fn find_latest(&self, name: &str) -> Result<Option<Arc<Dataset>>, Failure> {
+        refuse_closed::<D>(name, self.latest_record(name).await?)
+    }
+
+    /// Like [`find_latest`](Self::find_latest), and it finds a closed one too.
+    pub async fn latest_record(&self, name: &str) -> Result<Option<Arc<Dataset>>, Failure> {
         self.refresh().await?;
-        Ok(self.known(name))
+        Ok(self.shared.directory.find(name))
     }
 
     /// Makes a call on the dataset with this name. If that turns out to have been dropped, another

@@ -6,12 +6,24 @@ use async_trait::async_trait;
 use stratum_stack::{Database, Dataset, DatasetId, Failure, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
+use crate::Meters;
+
 /// Says where a database's datasets (tables, say) are, as one node sees it.
 #[async_trait]
 pub trait Directory<D: Database>: Send + Sync {
     /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
-    /// zero. Returns false, and changes nothing, if there already is one of this name.
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure>;
+    /// zero. Returns `None`, and changes nothing, if there already is one of this name.
+    async fn create_with(
+        &self,
+        name: &str,
+        shards: u32,
+        notes: Notes,
+    ) -> Result<Option<DatasetId>, Failure>;
+
+    /// The same with the default notes. Says whether it made one.
+    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+        Ok(self.create_with(name, shards, Notes::default()).await?.is_some())
+    }
 
     /// Cheap, and possibly out of date.
     fn find(&self, name: &str) -> Option<Arc<Dataset>>;
@@ -53,6 +65,11 @@ pub trait Directory<D: Database>: Send + Sync {
     /// The newest format that every node's build has, as far as this node has heard.
     fn common_format(&self) -> Format {
         Format::NEWEST
+    }
+
+    /// Where the node counts its clients' calls.
+    fn meters(&self) -> Meters {
+        Meters::default()
     }
 
     /// A number that changes with each recovery, in which shards may lose what they had applied.

@@ -48,18 +48,18 @@ async fn keep_refreshing<D: Database>(
 
 impl<D: Database> Served<D> {
     /// The dataset with this name. `None` is a read like any other: there was none at some moment
-    /// of the call. One that is found may have been dropped since, and its shards then say so.
+    /// of the call. One that is found may have been dropped since, and its shards then say so. It
+    /// fails for one that is [closed](Self::create_closed).
     pub async fn find(&self, name: &str) -> Result<Option<Arc<Dataset>>, Failure> {
         if let Some(dataset) = self.known(name) {
             return Ok(Some(dataset));
         }
-        self.refresh().await?;
-        Ok(self.known(name))
+        self.find_latest(name).await
     }
 
     /// Like [`find`](Self::find), if that takes no waiting. `None` proves nothing.
     pub fn known(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.shared.directory.find(name)
+        self.shared.directory.find(name).filter(|dataset| !dataset.is_closed())
     }
 
     /// Like [`find`](Self::find), for the dataset of a place. It fails if that has been dropped.
@@ -87,12 +87,17 @@ impl<D: Database> Served<D> {
     pub(crate) fn known_by_id(&self, id: DatasetId) -> Option<Arc<Dataset>> {
         let names = &self.shared.lookup.names;
         if let Some(name) = names.read().get(&id) {
-            return self.known(name).filter(|dataset| dataset.id == id);
+            return self.shared.directory.find(name).filter(|dataset| dataset.id == id);
         }
         let all = self.shared.directory.list();
         let found = all.iter().find(|(_, dataset)| dataset.id == id)?.1.clone();
         *names.write() = all.into_iter().map(|(name, dataset)| (dataset.id, name)).collect();
         Some(found)
+    }
+
+    pub(crate) fn name_of(&self, id: DatasetId) -> Option<String> {
+        let name = || self.shared.lookup.names.read().get(&id).cloned();
+        name().or_else(|| self.known_by_id(id).and_then(|_| name()))
     }
 
     /// What names no place is for the instance's shard.

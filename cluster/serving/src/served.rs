@@ -15,9 +15,10 @@ use crate::admission::CostlyCalls;
 use crate::counters::Counters;
 use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
-use crate::forward::Channels;
+use crate::forward::{Channels, Outages};
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
+use crate::metering::{Labels, Meter};
 use crate::propose::Write;
 use crate::run_queue::RunQueue;
 use crate::warming::Warming;
@@ -38,6 +39,7 @@ pub struct Served<D: Database> {
     pub(crate) patience: Duration,
     /// For the calls that name no place, if that is not the home shard.
     pub(crate) instance_shard: Option<LogId>,
+    pub(crate) labels: Labels,
 }
 
 /// What all of a node's calls to one database share.
@@ -49,19 +51,22 @@ pub(crate) struct Shared<D: Database> {
     pub budget: Budget,
     pub lookup: Lookup,
     pub channels: Channels,
+    pub outages: Outages,
     pub delivered: Delivered,
     pub warming: Warming,
     pub doorbells: Doorbells<D>,
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
+    pub meter: Meter,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), account: self.account.clone(), ..*self }
+        let (shared, labels) = (self.shared.clone(), self.labels.clone());
+        Self { shared, account: self.account.clone(), labels, ..*self }
     }
 }
 
@@ -77,12 +82,14 @@ impl<D: Database> Served<D> {
         let shared = Arc::new(Shared {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
+            outages: Outages::default(),
             delivered: Delivered::default(),
             warming: Warming::default(),
             doorbells: Doorbells::default(),
             run_queue: RunQueue::default(),
             costly_calls: CostlyCalls::default(),
             counters: Counters::new(&host, D::NAME),
+            meter: directory.meters().of(D::NAME, &host),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
@@ -90,7 +97,14 @@ impl<D: Database> Served<D> {
             budget,
         });
         let (account, client) = (Account::UNLIMITED, ClientId::default());
-        let served = Self { shared, account, client, patience: PATIENCE, instance_shard: None };
+        let served = Self {
+            shared,
+            account,
+            client,
+            patience: PATIENCE,
+            instance_shard: None,
+            labels: Labels::default(),
+        };
         served.accept::<Write<D>>();
         served.accept::<OnSlice<Delivery>>();
         served
@@ -100,7 +114,7 @@ impl<D: Database> Served<D> {
     /// Calls that name no client count as one client's, and have no limit on their memory.
     pub fn by(&self, account: &Account) -> Self {
         let (shared, client) = (self.shared.clone(), account.client());
-        Self { shared, account: account.clone(), client, ..*self }
+        Self { shared, account: account.clone(), client, labels: self.labels.clone(), ..*self }
     }
 
     /// The same, with calls that give up after `patience`, in place of [`PATIENCE`].

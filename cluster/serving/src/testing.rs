@@ -39,7 +39,7 @@ fn no_map<T>() -> Result<T, Failure> {
 
 #[async_trait]
 impl<D: Database> Directory<D> for HomeOnly<D> {
-    async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
+    async fn create_with(&self, _: &str, _: u32, _: Notes) -> Result<Option<DatasetId>, Failure> {
         no_map()
     }
 

@@ -38,6 +38,11 @@ pub trait Importable: Database + Clone + Default {
     /// Says why the database could not hold this record, in words that follow its name.
     fn check(record: &Self::Record) -> Result<(), &'static str>;
 
+    /// The same for a record that is in no backup, so that limits hold which earlier releases lacked.
+    fn check_new(record: &Self::Record) -> Result<(), &'static str> {
+        Self::check(record)
+    }
+
     /// The highest zxid or revision in a record.
     fn token_of(record: &Self::Record) -> u64;
 
@@ -50,6 +55,10 @@ pub trait Importable: Database + Clone + Default {
         state: &impl Read,
         from: &[u8],
     ) -> impl Iterator<Item = Result<(Bytes, Self::Record), Fault>>;
+
+    /// For a record that [`staged`](Self::staged) found in a database that serves: whether it was deleted, or
+    /// its owner has ended, and only the cleaning up is left.
+    fn is_leftover(state: &impl Read, record: &Self::Record) -> Result<bool, Fault>;
 }
 
 /// One of a database's commands under way.
@@ -70,8 +79,9 @@ pub trait Rows {
 
     fn unstage(&mut self, record: RecordOf<Self>) -> Result<(), Fault>;
 
-    /// Every later zxid or revision must be above `token`, and above the database's own so far.
-    fn go_on_after(&mut self, token: u64);
+    /// Every later zxid or revision must be above `token`, and above the database's own so far. So many
+    /// `records` were staged.
+    fn go_on_after(&mut self, token: u64, records: u64);
 }
 
 pub type RecordOf<R> = <<R as Rows>::Database as Importable>::Record;

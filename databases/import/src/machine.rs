@@ -36,6 +36,8 @@ pub enum Step<Record> {
     Publish {
         source: Summary,
         last_token: u64,
+        /// A token floor that the cluster has recorded, or zero. Any recovery leaps past it.
+        floor: u64,
     },
     Discard(Summary),
     /// From a timer: goes on opening or discarding, so neither needs the importer.
@@ -99,10 +101,10 @@ pub fn apply<R: Rows>(rows: &mut R, step: Step<RecordOf<R>>) -> Result<(), Fault
         {
             import.stage(records)?;
         }
-        Step::Publish { source, last_token }
+        Step::Publish { source, last_token, floor }
             if staging == Some(source) && source.records == import.progress.staged =>
         {
-            return import.publish(last_token);
+            return import.publish(last_token, floor);
         }
         Step::Discard(source) if staging == Some(source) => {
             import.enter(Some(Phase::Discarding))?;
@@ -170,10 +172,10 @@ impl<R: Rows> Import<'_, R> {
         Ok(())
     }
 
-    fn publish(mut self, last_token: u64) -> Result<(), Fault> {
+    fn publish(mut self, last_token: u64, floor: u64) -> Result<(), Fault> {
         let token = last_token.max(self.progress.highest_token);
         // A recovery makes tokens leap to the time in microseconds, which must be a leap ahead.
-        if token > self.rows.txn().now().0.saturating_mul(1000) {
+        if token > self.rows.txn().now().0.saturating_mul(1000).max(floor) {
             self.progress.problem = Some(format!(
                 "the source has counted to {token}, which is past the time in microseconds, so \
                  tokens could repeat after a recovery"
@@ -181,7 +183,7 @@ impl<R: Rows> Import<'_, R> {
             self.save();
             return Ok(());
         }
-        self.rows.go_on_after(token);
+        self.rows.go_on_after(token, self.progress.staged);
         self.enter(Some(Phase::Opening))?;
         self.go_on()
     }

@@ -27,6 +27,7 @@ pub enum Refusal {
     Denied,
     TooManyLeases,
     Importing,
+    LongKey,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -58,6 +59,7 @@ impl From<Refusal> for Status {
             }
             DeletionUnderWay => (ResourceExhausted, "too many requests"),
             Importing => (Unavailable, "an import is under way"),
+            LongKey => (InvalidArgument, "key is too long; it may have 4 KiB"),
             Denied => (PermissionDenied, "permission denied"),
             TooManyLeases => (
                 ResourceExhausted,

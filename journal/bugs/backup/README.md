@@ -26,3 +26,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A restore that was given again revived a revoked right](restore-revives-a-right.md)
 - [A snapshot never ended if S3 throttled now and then](throttled-snapshot-never-ended.md)
 - [A lost child made a restore without `--at` fail](lost-child-hid-the-latest-moment.md)
+- [A second import lost its values](second-import-lost-its-values.md)

@@ -18,4 +18,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [One request to a new database stopped every replica that lacked it](new-database-stopped-old-replicas.md)
 - [Only a name's first address was tried](only-first-address-was-tried.md)
 - [A command hung on a paused node](command-hung-on-a-paused-node.md)
-- [A store was left behind after a move](store-left-after-a-late-move.md), open
+- [A store was left behind after a move](store-left-after-a-late-move.md)

@@ -33,3 +33,8 @@ The random simulation was not changed: its waits excuse no copy in vain, so abou
 ## Half mended
 *2027-01-08.* A donor that is moved away now stays for its receivers, and that test passes. A receiver stays for 10 s, in case the shard comes back.
 Its test passed too, and failed again at 91d6ee70, where the copy starts over about 10 s after the move. We infer that the wait ran out. It is listed as open again.
+
+## Mended
+That inference was wrong. The copy had ended, after 9 s, and was installed. But the log had been trimmed past it while the replica was away, when its pin did not count.
+It fetched no later round, since under 100 entries were left to play, and then could not play them. Rounds now go on until the log reaches back to them (80701346).
+The test is as it was, without its expectation of failure. A replica that stays away for over 10 s still gives its copy up.

@@ -77,6 +77,8 @@ A multi that names so many real nodes, and then fails, still has three rows read
 Another reviewer read that mend, and found no fault: it only narrows what is read ahead.
 
 ## What is left
+[A limit on keys](../../decisions/databases/a-limit-on-keys.md) came later.
+
 `many_txns_among_long_keys` is expected to fail: its bystander waited 2.5 s. A seek among such keys costs three to seven times what it did on e51ed8b, and each small command seeks by itself.
 One Txn took 3.2 s in the larger store. With about eight times as many such keys as it took before, the lists will again outgrow the cache, and then many small Txns will halt the shard for as long as they did. That was not run.
 Some rows of a multi are still not read ahead, and that was not run: moved nodes with names or rows of over a kilobyte or so, those of a parent with a long ACL,

@@ -60,3 +60,8 @@ A node now stays busy until the last of its long entries is stored, and a rest c
 `the_rest_after_a_long_entry_counts_the_time_to_store_it_and_begins_then` failed before. Writes that cannot be sent in time are also [refused unsent](../../decisions/speed/one-fair-queue.md).
 In one run each, on eight busy cores, the bystander waited 1.8 s before and 1.7 s after, a node took 2.5 and 1.3 GB, and 49 and 4 of the flood's writes ended in doubt.
 So the wait is no shorter, and the issue stays open.
+
+## On quiet cores
+At 5b36ce4e the bystander waited 0.4 to 0.7 s in three runs, on four to seven cores that ran nothing else. That is about one such write's time.
+73e0fd42 therefore called it a limit. That was taken back: no change had mended it, and it was not run again on starved cores.
+A limit of 0.3 s, to make the script fail on any machine, was tried and dropped, since its control waited 0.2 s.

@@ -6,12 +6,16 @@
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [What quiet costs, and a saturated machine](what-quiet-costs.md)
+- [The wake-ups of a thousand nodes](wake-ups-of-a-thousand-nodes.md)
+- [Outages of a large cluster](outages-of-a-large-cluster.md)
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
+- [Failures at peak](failures-at-peak.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)
 - [Tokens leap to a floor that follows the clock](token-floors.md)
 - [Restoring tables from their shards](restoring-tables-from-their-shards.md)
+- [Restoring one table, one instance, and bare logs](restoring-one-part.md)
 - [When an import may resume](resuming-an-import.md)
 - [Serving, by evidence of progress](serving-by-evidence.md)
 - [Stopping politely, and formats that can change](stopping-politely.md)
@@ -25,3 +29,6 @@
 - [Importing CSV and plain JSON lines](importing-csv.md)
 - [Histories that diverge are refused, not ranked](histories-that-diverge.md)
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
+- [Packages, names, probes and removing nodes](deploying.md)
+- [Finding hot keys from a sample](finding-hot-keys.md)
+- [Quotas at the frontends, shared once a second](quotas.md)

@@ -53,3 +53,20 @@ Neither threshold was measured.
 Both halves compacted in mid-sweep, set off by their own deletions. Each then had a private copy of nearly everything, while the shared files were still there.
 A store of up to 8 GiB now lets 18 files gather during a sweep, where it let 6. For 720 MB under 5,000 operations a second, the peak fell from 3.04 times
 to 2.08, and the shard no longer ran out of room. Letting the halves take turns would not help: the second still copies while the first has its copy.
+
+## Growing in a minute
+At a3b352b3, 650 MB under 20,000 operations a second reached 10 of 50 nodes in a minute. Each level of splits waits for a sweep and a compaction. One run each:
+
+| change | nodes with work | reads' p99 over the run |
+| --- | --- | --- |
+| none, on 14 shared cores | 10 | 12.5 ms |
+| A sweep rests by the time that its step took to apply, and not to commit (53b550d3). The parent's took 3 s, and the child's 6. | 10 | 11.7 ms |
+| The compaction runs at 100 MB/s, as a snapshot does, and not at 40 (9c37e626). The 12 GB that all nodes shared ran out. | 45 | 181 ms |
+| A split for idle nodes waits until no shard on its nodes is sweeping (ed436a29). The room lasted. | 40 | 175 ms |
+| The same on an idle machine of 32 cores (27e9f207) | 50 after 57 s, one shard each | 36 ms |
+
+We expected the sweep to be the whole cause, and alone it gained nothing. The tail is the price of thirty nodes that sweep, compact and copy at once on one machine.
+What the faster compaction costs a node with a disk of its own was not measured.
+
+**The disk of a split is not yet down to twice.** The same 720 MB peaked at 2.50 times at a3b352b3, and at 2.49 with these changes, for a second or two.
+That is one half's size too much. We infer that one half's compaction takes two passes, while the other still holds the shared files.

@@ -6,7 +6,7 @@ Each guess needed witnesses, and each search found another way to mislead those.
 Three known issues were left, with five tests. That design is whole at a142a9c6, in `cluster/cluster/src/admin/`.
 
 ## The design
-Headers now say where each segment begins, so nothing is guessed. [The architecture](../../../docs/architecture.md#going-on-without-lost-disks) has the steps. These choices were not obvious:
+Headers now say where each segment begins, so nothing is guessed. [The architecture](../../../docs/restarts.md#going-on-without-lost-disks) has the steps. These choices were not obvious:
 
 | question | chosen | the other way, and why not |
 | --- | --- | --- |

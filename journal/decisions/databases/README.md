@@ -15,5 +15,6 @@
 - [Moving in from etcd and ZooKeeper](imports.md)
 - [Parked reads](parked-reads.md)
 - [Paged lists in the key-value store](paged-lists.md)
+- [A limit on keys](a-limit-on-keys.md)
 - [A Go client, and one suite of faults for every client](go-client.md)
 - [Storms and herds in the namespace](storms-and-herds.md)

@@ -21,7 +21,7 @@ Every one of those losses needed a node that answered to an ID whose promises it
 | **A new ID, keeping log and vote, and refound with everybody** | Chosen. |
 
 ## The rule
-[The architecture](../../../docs/architecture.md#the-metastore) has the steps. Each of these smaller changes also loses a write in the model, or makes a seed that lacks one:
+[The architecture](../../../docs/restarts.md#the-metastore) has the steps. Each of these smaller changes also loses a write in the model, or makes a seed that lacks one:
 a new life that drops its vote; a pledge that keeps its ID, or ignores ballots; no confirmation; refounding on an earlier roster; a seed without the old half of a joint membership.
 
 Unaided, the members that are known to be lost must be none, or fewer than a minority can be. That leaves room for a disk that is old unnoticed.

@@ -63,3 +63,17 @@ In two of those a round waited about 3 s for the arriving store's first compacti
 - A new store has a cold cache and a compaction to finish, which is probably why it does not close the last second on a saturated shard. `catch_up_at_saturation` was not run.
 - If the donor dies before the checkpoint is whole, that starts over, since no two stores have the same files.
 - A replica that is slow for good fetches a snapshot for a fifth of the time, and each has every replica read its store.
+
+## Small rows on an idle machine
+f2cf786a on 32 cores, with data in memory, 150 MB/s offered, and a follower down for 20 s. One run each, watched for 36 s.
+
+| rows | healthy after | taken meanwhile | |
+| --- | --- | --- | --- |
+| a million of 1 KiB | **not in 36 s** | 100% | It left its rounds at 15 s, since files came at under twice the log's rate. It did not gain by playing, and began again. |
+| a million of 800 B | 27 s | 100% | |
+| two million of 600 B | **not in 36 s** | 99% | Its rounds were down to a second each at 33 s. |
+
+So rounds now go on while files come faster than the log grows, as they did already for a replica that had been outrun. That change was not timed.
+A round of the last run took about 1.1 s, and 2.3 ms for each MB. The pace's floor accounts for 1.7 of those, so checking files on several threads would gain little, and was not built.
+
+`catch_up_at_saturation` asks for 100 s, and passes in CI. It stays an open issue, since it was not run on a busy machine, and two of these runs missed.

@@ -26,12 +26,15 @@
 - [A budget of rounds for the whole node](rounds-of-the-node.md)
 - [One scheduler for writes](one-scheduler-for-writes.md)
 - [One fair queue](one-fair-queue.md)
+- [Floods stay where they start](floods-stay-where-they-start.md)
 - [The second parser of HTTP/2 stays](the-second-parser-stays.md)
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)
 - [Memory that is kept ready](memory-kept-ready.md)
 - [One run queue, and loops that come when they are needed](loops-on-demand.md)
 - [Where a read waits, and why woken loops lose](where-a-read-waits.md)
+- [Counting loops by their CPU time](loops-by-cpu-time.md)
+- [Rounds of writes, where nothing is batched](writes-that-reads-wait-for.md)
 - [A pipelined get, from socket to reply](a-pipelined-get.md)
 - [Reads stay at the sequencer](reads-stay-at-the-sequencer.md)
 - [Calls that nothing batches](calls-that-nothing-batches.md)
@@ -41,3 +44,4 @@
 - [What bounds a flood of writes](what-bounds-a-flood.md)
 - [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)
+- [Traffic beyond the cache](beyond-the-cache.md)

@@ -1,6 +1,6 @@
 # Guiding the release build by a profile
 
-*2027-01-08.* **Not yet in use.** 0e239fbb has the training script, the wrapper and a profile of 676 KB.
+*2027-01-08.* **Not in use, since no gain was shown.** 0e239fbb has the training script, the wrapper and a profile of 676 KB.
 An earlier experiment gained 13%.
 
 ## The options
@@ -27,3 +27,16 @@ The profile is merged sparsely, so that code which never ran is not taken for co
 | 3 | 9.15; 140 | 8.62; 143 |
 
 Every answer was right. The one clean guided run lies between the two clean plain ones. Train on an idle machine, and time that very code, before deciding.
+
+## With a fresh profile
+2d9aae76 has a profile of a3b352b3 itself. Only our own crates were counted, with the generic code that they instantiate, and the machine grew busy during the training.
+The builds ran `kestrel.json` in turn, with 200,000 rows, at 300,000 for 6 s, on ten quiet cores of a busy machine.
+
+| build | server cores, in six runs | median |
+| --- | --- | --- |
+| plain | 4.37, 5.17, 5.12, 4.92, 4.90, 5.13 | 5.02 |
+| guided | 5.26, 5.27, 4.93, 5.17, 5.13, 4.86 | 5.15 |
+
+On an idle machine at 550,000 the host spoiled all six runs, by withholding 8 to 294 CPU-seconds. The two least spoiled favour the profile: 9.5 and 9.9 cores against
+13.9 and 11.7. But the plain build has done that rate on 9.3. So a gain under a tenth is not ruled out, and the earlier 13% was not seen. That is too little for a binary file
+in the repository that goes stale in silence. Our guess is that the redesigned path spends its time in the kernel and on cache misses, which no profile mends.

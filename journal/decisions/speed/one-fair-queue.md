@@ -104,6 +104,8 @@ All of nine surges were then shed, on two cores and on six, and no call failed. 
 The first try, 0a14a7df, took a burst's wait from when it went stale, and so shed a queue that was draining. Two detectors remain where one should do.
 
 ## Not solved
+[A later entry](floods-stay-where-they-start.md) takes these up.
+
 - **Other kinds are served in a flood that fills the cores, but not within twice their limits.** Each of a call's two or three steps waits for a turn of every busy connection.
 - **One client's ZooKeeper sessions and its streams take turns by connection**, so 500 busy sessions starve three streams. A share of the loops for each port should mend that. It was not tried.
 - **Nothing paces writes by the followers.** In the flood of puts, ZooKeeper reads had a p99 of 1.4 s, and of 3 s where the followers had half the leader's cores. Their lag is the likely cause.

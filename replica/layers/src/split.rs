@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
@@ -26,8 +27,9 @@ const FORK: &[u8] = b"fork";
 const SWEEP: &[u8] = b"sweep";
 
 const NOWHERE: u64 = u64::MAX;
-/// A sweep rests this many times as long as its last step took, so it gives way on a busy shard.
-const SWEEP_REST: u32 = 3;
+/// A sweep takes one part in so many of the player's time at most. On a busy shard it takes less,
+/// since each step waits for the last.
+const SWEEP_SHARE: u32 = 4;
 const LEADER_CHECK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,14 +71,23 @@ pub struct Split {
     /// That position again, for the player to check without a lock.
     held_at: AtomicU64,
     is_sweeping: watch::Sender<bool>,
+    /// To apply, on this node.
+    last_step_took: Mutex<Duration>,
     /// The child shard that the store had not released when it was loaded.
     unreleased: watch::Sender<Option<LogId>>,
 }
 
 impl Split {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, is_sweeping, unreleased) = Default::default();
-        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, unreleased }
+        let (due, is_sweeping, last_step_took, unreleased) = Default::default();
+        Self {
+            context,
+            due,
+            held_at: AtomicU64::new(NOWHERE),
+            is_sweeping,
+            last_step_took,
+            unreleased,
+        }
     }
 
     /// It happens once, however often it is asked for. Every replica must have one of the child
@@ -212,7 +223,10 @@ impl Split {
         // The entry is small and its work is not, so many in one apply batch would hold up the
         // shard.
         txn.end_batch();
-        match entry.sweep(txn, from)? {
+        let began = self.context.host().now();
+        let next = entry.sweep(txn, from)?;
+        *self.last_step_took.lock() = self.context.host().now() - began;
+        match next {
             Some(next) => txn.put_value(SWEEP, &next),
             None => {
                 txn.delete(SWEEP);
@@ -231,8 +245,9 @@ impl Split {
             let began = host.now();
             self.postpone_compaction();
             let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
-            let rest = (SWEEP_REST * (host.now() - began)).min(LEADER_CHECK);
-            host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;
+            let took = *self.last_step_took.lock();
+            let gap = (SWEEP_SHARE * took).min(took + LEADER_CHECK);
+            host.sleep_until(if has_swept { began + gap } else { host.now() + LEADER_CHECK }).await;
         }
     }
 }

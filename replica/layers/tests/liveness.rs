@@ -685,3 +685,17 @@ fn a_client_that_pings_outlives_any_run_of_stalls() {
         assert_eq!(expiries(&shard, 1), 0);
     });
 }
+
+#[test]
+fn every_renewal_of_a_long_report_counts() {
+    with_client(async |sim, shard| {
+        let ids = 1000..1400;
+        join_all(ids.clone().map(|id| send(&shard, 2, Start { id, timeout: TIMEOUT }))).await;
+        for _ in 0..8 {
+            ids.clone().for_each(|id| frontend(&shard, 3).keep_alive::<Bells>(id));
+            sim.sleep(SECOND).await;
+        }
+        assert_eq!(expiries(&shard, 3), 1);
+        assert_eq!(ids.flat_map(|id| rings(&shard, 3, id)).count(), 0);
+    });
+}

@@ -246,6 +246,20 @@ fn a_running_clock_decides_between_two_wall_clocks_that_disagree() {
     });
 }
 
+#[test]
+#[should_panic(expected = "ms early")] // known issue
+fn a_stamp_is_not_ahead_of_wall_clocks_that_the_steady_clocks_outrun() {
+    with_replicas(3, async |sim, shard| {
+        for _ in 0..7 {
+            sim.sleep(SECOND).await;
+            (1..=3).for_each(|node| shard.machine(node).step_wall_clock(-10));
+        }
+        let stamp = send(&shard, 1, Cancel(0)).await;
+        let ahead = stamp.0.saturating_sub(sim.host().wall_time().0 - 70);
+        assert!(ahead <= 25, "rows would expire {ahead} ms early");
+    });
+}
+
 /// A known issue. They cannot tell whose wall clock is right, and the slow one would expire new rows.
 #[test]
 #[should_panic(expected = "wall clocks disagree")] // known issue

@@ -192,7 +192,7 @@ impl Trim {
         let (mut claimants, mut samples) = (BTreeMap::<_, Claimant>::new(), VecDeque::new());
         let (mut looked, mut was_down) = (host.now(), false);
         loop {
-            host.sleep(self.settings.flush_every / 4).await;
+            host.tick(self.settings.flush_every / 4).await;
             self.take_sample(&mut samples);
             // Nobody can catch up on a log that is down, or ship it. And it takes no more room.
             let (now, is_down) = (host.now(), log.check().is_err());

@@ -10,7 +10,7 @@ use stratum_types::wire::{self, Wire};
 
 use crate::{
     Applied, Database, DatasetId, Entry, Failure, FailureKind, Fault, Handle, Layer, LayerTxn,
-    Proposal, Read, Tag, View,
+    Proposal, Read, Tag, Txn, View,
 };
 
 /// A sharded database whose datasets have settings, or can be dropped.
@@ -43,6 +43,9 @@ pub struct Configuration {
     pub revision: u64,
     /// The database's [`Configurable::Settings`], encoded.
     pub settings: Vec<u8>,
+    /// It is still being filled, and no client may use it. Once open, it is never closed again.
+    #[serde(default)]
+    pub is_closed: bool,
 }
 
 impl Configuration {
@@ -106,6 +109,14 @@ impl View {
     /// The newest that this shard has had for a dataset.
     pub fn configuration(&self, dataset: DatasetId) -> Result<Configuration, Fault> {
         Configurations::of(&self.clone().of(const { Tag::of(Configurations::NAME) }), dataset)
+    }
+}
+
+impl Txn {
+    /// As [`View::configuration`].
+    pub fn configuration(&mut self, dataset: DatasetId) -> Result<Configuration, Fault> {
+        let owner = const { Tag::of(Configurations::NAME) };
+        self.as_owner(owner, |txn| Configurations::of(txn, dataset))
     }
 }
 

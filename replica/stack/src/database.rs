@@ -86,6 +86,18 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
+    /// What all keys of a dataset begin with, and no others. Without it, the dataset's size is not
+    /// known, and it can have no quota of space.
+    fn prefix_of(_dataset: DatasetId) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// What counts against a quota of space, if a database that is not sharded keeps track of that.
+    /// Otherwise its rows are read and added up.
+    fn bytes_held(_view: &View) -> Result<Option<u64>, Fault> {
+        Ok(None)
+    }
+
     /// For a key that can be watched: how long its changes are kept, and so how long a watcher may
     /// be away. The stack then copies each write of it to a [`ChangeLog`](crate::ChangeLog), as a
     /// part of the command's work. Give all such keys of a dataset the same time.

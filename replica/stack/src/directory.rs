@@ -78,6 +78,11 @@ impl Dataset {
         self.notes.configuration.settings::<D>()
     }
 
+    /// See [`Configuration::is_closed`].
+    pub fn is_closed(&self) -> bool {
+        self.notes.configuration.is_closed
+    }
+
     pub fn shard_of(&self, hash: u64) -> LogId {
         self.range_of(hash).shard
     }

@@ -105,6 +105,12 @@ impl<D: Database> Handle<D> {
         self.replica.shared().counts.reads.fetch_add(reads as u64, Relaxed);
     }
 
+    /// Says that a read must wait for an earlier write's answer. While many do, commands are sent
+    /// sooner, in smaller batches.
+    pub fn note_blocked_read(&self) {
+        self.replica.shared().inbox.note_blocked_read();
+    }
+
     pub fn feed(&self) -> Feed<D::Event> {
         self.feeds.open()
     }

@@ -58,8 +58,8 @@ pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
 pub use replica::{
-    Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState, SnapshotCause,
-    Status, StoredState, StuckEntry, Sweep,
+    ByteCount, Condition, CostlyPace, Encoded, Format, Load, Offline, Rebuild, Replica,
+    ReplicaState, SnapshotCause, Status, StoredState, StuckEntry, Sweep,
 };
 pub use review::Effect;
 pub use roles::Roles;

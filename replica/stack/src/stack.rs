@@ -12,7 +12,7 @@ use crate::replica::{AsService, Formats, Levels, Machine, Served, Shared, Switch
 use crate::rules::{self, Declared, Kind};
 use crate::testing::Observer;
 use crate::{
-    Context, CostlyPace, Database, DiskQuota, Format, Layer, Log, Replica, Rule, Service,
+    Context, CostlyPace, Database, DiskQuota, Format, Layer, Log, Offline, Replica, Rule, Service,
     WrongStack,
 };
 
@@ -124,12 +124,21 @@ impl Stack {
     /// Loads the store and plays on from where it left off, for as long as the task is kept.
     ///
     /// It panics if the stack fails its [check](Self::check), which a node makes before it joins.
-    pub fn start(mut self) -> (Replica, Task) {
+    pub fn start(self) -> (Replica, Task) {
+        self.assemble().start()
+    }
+
+    /// In place of [`start`](Self::start), for a stack over [`Parts::offline`].
+    pub fn offline(self) -> Offline {
+        Offline(self.assemble())
+    }
+
+    fn assemble(mut self) -> Replica {
         self.check().unwrap_or_else(|wrong| panic!("{wrong}"));
         let shared = self.shared.expect("an outline cannot start");
         self.members.sort_by_key(|(declared, _)| declared.kind);
         let made = self.members.into_iter().filter_map(|(it, machine)| Some((it, machine?)));
-        Replica::start(shared, Levels::new(made))
+        Replica::new(shared, Levels::new(made))
     }
 
     fn layer_at<L: Layer>(mut self, index: usize, make: impl FnOnce(Context<L>) -> L) -> Self {

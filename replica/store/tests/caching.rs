@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use stratum_host::Host;
 use stratum_host::sim::Sim;
 use stratum_store::{
@@ -119,5 +120,20 @@ fn the_index_has_room_for_the_keys_of_far_more_rows_than_the_cache_holds() {
         let now = store.snapshot();
         assert!((0..500).filter(|&partition| now.is_cold(&key(partition, 0))).count() > 200);
         assert!(!(0..500).any(|partition| now.is_cold(&key(partition, 15))));
+    });
+}
+
+#[test]
+fn large_rows_give_way_to_small_ones_that_are_read_as_often() {
+    with_pool(async |host, pool| {
+        let below = cold_store(&host, "a");
+        write(&below, 0..1500, Some(&[1; 500]));
+        write(&below, 1500..1600, Some(&[2; 10_000]));
+        let store = Buffered::sharing(host, below, &pool);
+        let (now, mut random) = (store.snapshot(), StdRng::seed_from_u64(0));
+        let keys = (0..50_000).map(|_| random.random_range(0..1600_u32).to_be_bytes());
+        let missed = keys.filter(|key| now.is_cold(key) && now.get(key).is_ok()).count();
+        // The cache has room for three fifths of all bytes.
+        assert!(missed < 14_000, "{missed}");
     });
 }

@@ -82,8 +82,14 @@ impl Args {
             }
             Command::List { json: false } => list(&admin)?.iter().for_each(print),
             Command::Restore { name: saved_name, moment, to, port: Port { port }, tokens } => {
+                ensure!(
+                    saved_name != Instance::DEFAULT,
+                    "a default instance may share its shard, so it is restored into an empty \
+                     instance, by `stratum import backup`"
+                );
                 let source = moment.place.destination()?;
-                let time = moment.verify_in(&moment.place.read()?.of_instance(&saved_name)?)?;
+                let time =
+                    moment.verify_in(&moment.place.read()?.of_instance(None, &saved_name)?)?;
                 let (name, floor) = (to.unwrap_or(saved_name.clone()), tokens.floor);
                 let restoration =
                     InstanceRestoration { source, time, saved_name, name, port, floor };

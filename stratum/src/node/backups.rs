@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::Deserialize;
 use stratum_cluster::Node;
-use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration, Restored};
+use stratum_cluster::backup::{BackupStatus, Backups, Leap, Plan, Restoration, Restored};
 use stratum_stack::WallTime;
 
+use super::bulk::decoded;
 use super::http::{Reply, reply};
 
 pub(super) fn of(node: &Node) -> Backups {
@@ -22,6 +24,7 @@ pub(super) fn routes(node: &Node) -> Router<Node> {
         .route("/v1/backup/stop", post(stop))
         .route("/v1/backup/status", post(status))
         .route("/v1/restore", post(restore))
+        .route("/v1/restore/leap", post(leap))
         .with_state(of(node))
 }
 
@@ -50,4 +53,8 @@ async fn restore(
     Json(restoration): Json<Restoration>,
 ) -> Reply<Restored> {
     reply(backups.restore(restoration).await)
+}
+
+async fn leap(State(backups): State<Backups>, body: Bytes) -> Reply<Leap> {
+    reply(backups.leap(decoded(&body)?).await)
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::net::IpAddr;
+use std::num::NonZeroU16;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +17,8 @@ use stratum_access::{CONNECTIONS_BYTES, MemoryLimits, ONE_CLIENT_CONNECTIONS};
 use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
+
+use super::name::{NodeName, deserialize_id, deserialize_seeds};
 
 /// How many ports, from its first, a node may use.
 pub const PORTS_PER_NODE: u16 = 10;
@@ -40,7 +43,11 @@ pub struct Config {
     /// The same on every node, and kept from clients. It signs their sessions, and a node with
     /// another is turned away.
     pub secret: Secret,
+    #[serde(deserialize_with = "deserialize_id")]
     pub node: NodeId,
+    /// What the file has for `node`, if that is not just the ID.
+    #[serde(skip)]
+    pub name: Option<String>,
     pub data: PathBuf,
     /// The name or address by which peers and clients reach this node.
     pub host: String,
@@ -48,6 +55,8 @@ pub struct Config {
     pub bind: Option<IpAddr>,
     /// The first of the node's ports.
     pub port: u16,
+    /// Where anyone may ask for `/healthz`, without TLS.
+    pub health_port: Option<NonZeroU16>,
     /// What the node fails together with. No zone, and then no rack, is given a majority of a log
     /// where that can be avoided.
     #[serde(default, skip_serializing_if = "String::is_empty")]
@@ -58,8 +67,9 @@ pub struct Config {
     /// outlast `data`. The default is this file's path, with `.members` added.
     pub members_file: Option<PathBuf>,
     /// The peer addresses of a few nodes. The cluster is founded on the first five.
+    #[serde(deserialize_with = "deserialize_seeds")]
     pub seeds: BTreeMap<NodeId, String>,
-    /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.
+    /// With this, every other port speaks TLS and asks for a certificate. The files may be replaced live.
     pub tls: Option<Files>,
     #[serde(default)]
     pub tuning: Tuning,
@@ -340,7 +350,13 @@ impl Config {
 
     /// The parser's own error would quote the line, which may be the secret's.
     fn parse(text: &str) -> anyhow::Result<Self> {
-        toml::from_str(text).map_err(|error| {
+        #[derive(Deserialize)]
+        struct Named {
+            node: NodeName,
+        }
+        let with_name =
+            |config| Ok(Self { name: toml::from_str::<Named>(text)?.node.name(), ..config });
+        toml::from_str(text).and_then(with_name).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
             anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
         })
@@ -351,7 +367,14 @@ impl Config {
         let mut options = File::options();
         let opened = options.write(true).create(true).truncate(true).mode(0o600).open(path);
         let mut file = opened.with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(file.write_all(toml::to_string(self)?.as_bytes())?)
+        let [by_id, by_name] =
+            [self.node.to_string(), self.node_name()].map(|it| format!("\nnode = {it:?}\n"));
+        Ok(file.write_all(toml::to_string(self)?.replacen(&by_id, &by_name, 1).as_bytes())?)
+    }
+
+    /// Its name, or else its ID.
+    pub fn node_name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.node.to_string())
     }
 
     pub(crate) fn check_port(&self) -> anyhow::Result<()> {
@@ -378,7 +401,16 @@ impl Config {
     }
 
     pub fn listen_address(&self, port: Port) -> String {
-        join(&self.bind.map_or(self.host.clone(), |ip| ip.to_string()), self.port + port as u16)
+        self.bound(self.port + port as u16)
+    }
+
+    /// Where it listens for probes without TLS, if it does.
+    pub fn health_address(&self) -> Option<String> {
+        self.health_port.map(|port| self.bound(port.get()))
+    }
+
+    fn bound(&self, port: u16) -> String {
+        join(&self.bind.map_or(self.host.clone(), |ip| ip.to_string()), port)
     }
 
     /// The address that this node's connections come from, if it has one of its own.

@@ -7,13 +7,14 @@
 //!
 //! The allocator gives pages back on whichever thread frees one, and that and the faults stop a loop
 //! for milliseconds. So a large node keeps its free memory for minutes, and has a [`Reserve`], for as
-//! long as all that fits in what its stores may take.
+//! long as all that fits in what it is expected to take.
 
 use std::ffi::c_long;
 use std::time::Duration;
 
 use stratum_access::Budget;
 use stratum_host::{Host, Instant};
+use stratum_store::BufferPool;
 
 use super::huge_pages::{self, private_bytes};
 use super::reserve::Reserve;
@@ -32,6 +33,8 @@ const WHOLE_PAGES_BYTES: usize = 192 << 20;
 const HUGE_PAGE_KIB: c_long = 2048;
 /// A node is large from this size on.
 const LARGE_BYTES: usize = 512 << 20;
+/// A busy node with full caches needs about this much besides them.
+const BESIDE_STORES_BYTES: usize = 768 << 20;
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
 const LARGE_LOOK_PAUSE: Duration = Duration::from_millis(200);
 const LARGE_PURGE_PAUSE: Duration = Duration::from_secs(900);
@@ -41,7 +44,7 @@ const LARGE_DELAY_MS: c_long = 3_600_000;
 struct Keeper {
     needed: Needed,
     usual_delay: c_long,
-    store_bytes: usize,
+    expected_bytes: usize,
     /// Only while the node is large. It has the time of the next purge.
     large: Option<(Reserve, Instant)>,
     eager_until: Option<Instant>,
@@ -53,15 +56,19 @@ struct Needed {
     bytes: usize,
 }
 
-pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize) {
+pub(super) async fn keep_purging(host: Host, budget: Budget, rows: BufferPool, store_bytes: usize) {
     let usual_delay = allocator::mi_option_get(allocator::PURGE_DELAY);
     let (needed, large, eager_until) = Default::default();
-    let mut keeper = Keeper { needed, usual_delay, store_bytes, large, eager_until };
+    let mut keeper =
+        Keeper { needed, usual_delay, expected_bytes: store_bytes, large, eager_until };
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
         let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
         let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
+        keeper.expected_bytes = expected_bytes(store_bytes, rows.bytes());
         huge_pages::take_up_if_grown(bytes);
+        let least_kib = if bytes >= WHOLE_PAGES_BYTES { HUGE_PAGE_KIB } else { 0 };
+        allocator::mi_option_set(allocator::MINIMAL_PURGE_SIZE, least_kib);
         if keeper.eager_until.take_if(|until| *until <= host.now()).is_some() {
             keeper.set_delay();
         }
@@ -88,15 +95,26 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize)
     }
 }
 
+/// It is more than the stores' memory only once rows fill most of that, and never where that is little.
+fn expected_bytes(store_bytes: usize, row_bytes: usize) -> usize {
+    let beside = BESIDE_STORES_BYTES.min(store_bytes.saturating_sub(LARGE_BYTES));
+    store_bytes.saturating_add(if row_bytes > store_bytes / 4 * 3 { beside } else { 0 })
+}
+
 fn purge() {
     allocator::mi_collect(true);
+}
+
+/// For a command, which should stay small, and has no clients whom page faults would delay.
+pub(crate) fn purge_eagerly() {
+    allocator::mi_option_set(allocator::PURGE_DELAY, EAGER_DELAY_MS);
 }
 
 impl Keeper {
     /// It may grow by a quarter beyond where it may begin, so that one purge does not bring it back.
     fn is_large(&self, bytes: usize) -> bool {
-        let margin = if self.large.is_some() { self.store_bytes / 4 } else { 0 };
-        (LARGE_BYTES..self.store_bytes.saturating_add(margin)).contains(&bytes)
+        let margin = if self.large.is_some() { self.expected_bytes / 4 } else { 0 };
+        (LARGE_BYTES..self.expected_bytes.saturating_add(margin)).contains(&bytes)
     }
 
     fn set_delay(&self) {
@@ -115,8 +133,6 @@ impl Keeper {
     }
 
     fn follow_size(&mut self, bytes: usize, now: Instant) {
-        let least_kib = if bytes >= WHOLE_PAGES_BYTES { HUGE_PAGE_KIB } else { 0 };
-        allocator::mi_option_set(allocator::MINIMAL_PURGE_SIZE, least_kib);
         if let Some((reserve, due)) = &mut self.large
             && *due <= now
         {
@@ -192,6 +208,13 @@ mod tests {
             needed.enforce(16 << 20, || Some(size.get()), || size.set(used_mib << 20)) >> 20
         });
         assert_eq!(freed_mib, [0, 0, 0, 50, 1, 0, 60]);
+    }
+
+    #[test]
+    fn only_a_large_node_with_full_caches_is_expected_to_outgrow_its_stores() {
+        assert_eq!(expected_bytes(2048 << 20, 1800 << 20), 2816 << 20);
+        assert_eq!(expected_bytes(2048 << 20, 1000 << 20), 2048 << 20);
+        assert_eq!(expected_bytes(512 << 20, 500 << 20), 512 << 20);
     }
 
     /// No other option has this default, so a release that numbers them anew fails here.

@@ -1,23 +1,20 @@
-//! `/v1/import/{database}`, which `stratum import` calls. A request's body is in the wire encoding,
-//! since it is mostly users' bytes. `?instance=NAME` aims it at a named instance.
+//! `/v1/import/{database}`, which `stratum import` calls. `?instance=NAME` aims it at a named instance.
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Query};
+use axum::http::Uri;
 use axum::http::request::Parts;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Router};
 use serde::Deserialize;
+use stratum_access::Permit;
 use stratum_cluster::{AdminError, Node};
-use stratum_import::{Importable, Importer, Page, Status};
+use stratum_import::{Importable, Importer, Page, Status, Step};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
-use stratum_stack::{Failure, FailureKind};
-use stratum_types::wire;
 
+use super::bulk::{BODY_BYTES_MAX, decoded, reply};
 use super::http::{Refusal, Reply};
-
-/// Less than an entry of the log may have.
-const BODY_BYTES_MAX: usize = 6 << 20;
 
 pub(super) fn routes(node: &Node) -> Router<Node> {
     routes_of::<Namespace>(node).merge(routes_of::<Kv>(node))
@@ -67,22 +64,22 @@ async fn status<D: Importable>(Aimed(importer): Aimed<D>) -> Reply<Status> {
     reply(importer.status().await)
 }
 
-async fn step<D: Importable>(Aimed(importer): Aimed<D>, body: Bytes) -> Reply<Status> {
-    let step = wire::decode_message(&body).map_err(|_| {
-        Refusal(AdminError::Invalid("that is no step of an import; use this node's build".into()))
-    })?;
-    reply(importer.take(step).await)
+async fn step<D: Importable>(
+    Aimed(importer): Aimed<D>,
+    Extension(permit): Extension<Permit>,
+    uri: Uri,
+    body: Bytes,
+) -> Reply<Status> {
+    let step = decoded(&body)?;
+    let verb = match step {
+        Step::Begin(_) => "begin",
+        Step::Publish { .. } => "publish",
+        Step::Discard(_) => "discard",
+        Step::Stage { .. } | Step::Continue => return reply(importer.take(step).await),
+    };
+    reply(permit.audited(format!("{uri} {verb}"), importer.take(step)).await)
 }
 
 async fn read_back<D: Importable>(Aimed(importer): Aimed<D>, from: Bytes) -> Reply<Page> {
     reply(importer.read_back(from).await)
-}
-
-fn reply<T>(result: Result<T, Failure>) -> Reply<T> {
-    result.map(Json).map_err(|Failure { kind, message }| match kind {
-        FailureKind::Invalid | FailureKind::OverBudget | FailureKind::DiskFull => {
-            Refusal(AdminError::Invalid(message))
-        }
-        _ => Refusal(AdminError::Unavailable(message)),
-    })
 }

@@ -1,13 +1,15 @@
 //! `stratum node`: one server.
 
+mod audit;
 mod backups;
 mod bare_logs;
+mod bulk;
 pub mod config;
 mod console;
 mod etcd_frontend;
 mod extension;
 pub mod findings;
-mod free_memory;
+pub(crate) mod free_memory;
 mod frontends;
 pub mod grants;
 pub mod http;
@@ -19,12 +21,20 @@ pub mod instances;
 mod log_writer;
 pub mod members;
 mod members_file;
+pub mod name;
 mod needs;
 pub mod network;
+mod overflow_checks;
 mod privacy;
+mod probe;
+mod process_metrics;
+pub mod quotas;
+mod reload;
 mod reserve;
+mod restored_tables;
 mod shared_pages;
 mod stores;
+pub mod top;
 mod tree;
 mod zookeeper_frontend;
 
@@ -34,14 +44,15 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stratum_access::{Budget, ConnectionMemory};
+use stratum_access::{AUDIT, Budget, ConnectionMemory};
 pub use stratum_cluster::Node;
 use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
-use stratum_stack::{Parts, Stack, WrongStack};
-use tokio::signal::unix::{SignalKind, signal};
+use stratum_stack::{Parts, Stack};
+use stratum_store::BufferPool;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use self::config::{Config, LogFormat, Port};
@@ -65,7 +76,7 @@ impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
-        check_stack(&extension)?;
+        check_program(&extension)?;
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
         let runtime = real::event_loop()?;
@@ -92,7 +103,8 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
     let log = LogWriter::start(std::io::stderr())?;
     let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
-        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
+        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into())
+        .add_directive(format!("{AUDIT}=info").parse().expect("it is a target and a level"));
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
@@ -136,6 +148,8 @@ async fn serve(
     insecure: bool,
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<()> {
+    // First, so that a SIGHUP does not kill a node that is slow to start.
+    let reloads = (signal(SignalKind::hangup())?, config_path.to_owned());
     let credentials = network::credentials(&config, insecure).await?;
     let tcp = Tcp { source: config.source() };
     let network = network::with_passwords(
@@ -153,8 +167,19 @@ async fn serve(
     let _reloading = credentials
         .map(|it| network::keep_current(&host, it, &config.data, tls_failure))
         .transpose()?;
-    let settings = settings(&host, &config, config_path, extension.clone())?;
-    host.run(run_node([host.clone(), http], config, settings, tls_failures, extension)).await
+    let stores = RocksStores::new(&host, &config)?;
+    let rows = stores.buffers.clone();
+    let settings = settings(stores, &config, config_path, extension.clone())?;
+    host.run(run_node(
+        [host.clone(), http],
+        config,
+        settings,
+        rows,
+        tls_failures,
+        reloads,
+        extension,
+    ))
+    .await
 }
 
 /// A control task.
@@ -162,10 +187,14 @@ async fn run_node(
     [host, http]: [Host; 2],
     config: Config,
     settings: Settings,
+    rows: BufferPool,
     mut tls_failures: tokio::sync::watch::Receiver<Option<String>>,
+    (hangups, config_path): (Signal, PathBuf),
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<()> {
     let (node, _running) = Node::start(host.clone(), settings).await?;
+    let _reloading =
+        host.spawn(reload::on_hangups(hangups, node.clone(), config.clone(), config_path));
     let reporter = node.clone();
     let _reporting = host.spawn(async move {
         while tls_failures.changed().await.is_ok() {
@@ -176,7 +205,9 @@ async fn run_node(
     let connections_bytes = config.tuning.connections_memory_mib.saturating_mul(1 << 20);
     node.gate().set_connection_memory(ConnectionMemory::new(connections_bytes));
     let (budget, store_bytes) = (node.gate().budget(), config.tuning.store_memory_mib << 20);
-    let _purging = host.spawn(free_memory::keep_purging(host.clone(), budget, store_bytes));
+    let _purging = host.spawn(free_memory::keep_purging(host.clone(), budget, rows, store_bytes));
+    let _auditing = host.spawn(audit::keep_summing_up_denials(node.clone()));
+    let _growing = host.spawn(huge_pages::take_up_as_writes_come(host.clone()));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
     frontends::start_serving(&node);
@@ -200,10 +231,19 @@ async fn serve_operators(
 ) -> anyhow::Result<()> {
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
-    tracing::info!("{} has started; its console is at {http}/", config.node);
+    tracing::info!(
+        version = crate::VERSION,
+        "{} has started; its console is at {http}/",
+        config.node
+    );
+    let probes = probe::serve(&host, node.clone(), &config);
     let paths = http::routes(node, &config, &host).merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
-    match serve_http(host, operators, paths).await {}
+    tokio::select! {
+        biased;
+        never = serve_http(host.clone(), operators, paths) => match never {},
+        failed = probes => failed,
+    }
 }
 
 async fn serve_clients(
@@ -220,7 +260,7 @@ async fn serve_clients(
 }
 
 fn settings(
-    host: &Host,
+    stores: RocksStores,
     config: &Config,
     config_path: &Path,
     extension: Arc<impl Extension>,
@@ -243,20 +283,25 @@ fn settings(
         },
         controller: config.tuning.controller(),
         leader_zone: config.tuning.leader_zone.clone(),
-        stores: Arc::new(RocksStores::new(host, config)?),
+        stores: Arc::new(stores),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
         stack: Arc::new(move |parts| stack(Some(parts), layers, &*extension)),
     })
 }
 
-fn stack(parts: Option<Parts>, settings: LayerSettings, extension: &impl Extension) -> Stack {
+pub(crate) fn stack(
+    parts: Option<Parts>,
+    settings: LayerSettings,
+    extension: &impl Extension,
+) -> Stack {
     frontends::databases(extension.stack(standard_layers(parts, settings)))
 }
 
 /// It needs no shard, so a wrong program stops before it has touched a file or met a peer.
-pub(crate) fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
-    stack(None, LayerSettings::default(), extension).check()
+pub(crate) fn check_program(extension: &impl Extension) -> anyhow::Result<()> {
+    overflow_checks::require()?;
+    Ok(stack(None, LayerSettings::default(), extension).check()?)
 }
 
 /// Fails as starting the node would, for want of a certificate or of its address.
@@ -277,6 +322,7 @@ pub(crate) fn record(config: &Config) -> NodeRecord {
         location: Location { zone: config.zone.clone(), rack: config.rack.clone() },
     }
     .of_this_build()
+    .with_labels(config.name.as_deref(), crate::VERSION)
 }
 
 /// SIGTERM has the node hand over first. SIGINT, or a second signal, stops it at once.

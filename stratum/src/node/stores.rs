@@ -20,7 +20,7 @@ pub(super) struct RocksStores {
     host: Host,
     folder: PathBuf,
     engine: RocksEngine,
-    buffers: BufferPool,
+    pub buffers: BufferPool,
     /// Shared by those who open a store, and taken by one who takes a store away.
     removal: RwLock<()>,
 }
@@ -35,7 +35,7 @@ impl RocksStores {
                 fs::remove_dir_all(path)?;
             }
         }
-        let engine = RocksEngine::new(memory / 4);
+        let engine = RocksEngine::new(memory / 4).giving_way_on(host.clone());
         let buffers = BufferPool::borrowing(memory / 8, memory / 2, engine.spare_bytes());
         let (host, removal) = (host.clone(), RwLock::new(()));
         Ok(Self { host, folder, engine, buffers, removal })

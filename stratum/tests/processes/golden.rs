@@ -113,6 +113,19 @@ fn every_golden_folder_and_backup_is_read() {
     }
 }
 
+#[test]
+fn each_part_of_every_golden_backup_is_restored_into_a_running_cluster() {
+    for archive in archives("read-") {
+        let (old, cluster) = (unpack(&archive), start(1, &[]));
+        let place = old.folder().join("backup");
+        for command in ["table restore hosts", "import backup kv", "import backup namespace"] {
+            run(&cluster, &format!("{command} {}", place.display()));
+        }
+        run(&cluster, "access grant billing read table hosts");
+        check_holds(&cluster, &ROUNDS[..2]);
+    }
+}
+
 /// In the first archive leases are on everywhere. In the second they are off only on s1.
 #[test]
 fn leases_go_off_once_after_an_upgrade_or_a_restore() {

@@ -61,12 +61,12 @@ fn await_trim(cluster: &ScratchCluster) {
 
 /// A server keeps trimmed entries for up to two seconds. If it is killed sooner, it plays them at its
 /// next start.
-fn await_durable_trim(cluster: &ScratchCluster) {
+pub fn await_durable_trim(cluster: &ScratchCluster) {
     await_trim(cluster);
     std::thread::sleep(std::time::Duration::from_secs(4));
 }
 
-fn await_down(cluster: &ScratchCluster, asker: NodeId, awaited: &str) {
+pub fn await_down(cluster: &ScratchCluster, asker: NodeId, awaited: &str) {
     eventually(|| {
         let status: Status = cluster.admin_at(asker).get("/v1/status")?;
         let down = status.shards.first().and_then(|shard| shard.status.down.as_ref());
@@ -99,7 +99,7 @@ fn restart(cluster: &mut ScratchCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| cluster.restart(node).unwrap());
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
 }
 

@@ -13,6 +13,7 @@ macro_rules! stories {
 }
 
 stories!(
+    a_bare_log_is_restored_with_all_that_was_acknowledged,
     a_backup_goes_on_after_two_recoveries_that_miss_each_other,
     a_lost_split_refuses_its_own_moments_and_no_later_one,
     no_moment_is_promised_between_a_lost_split_and_the_next_copy_of_the_map,

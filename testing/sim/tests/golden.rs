@@ -28,6 +28,9 @@ fn every_stored_type_reads_what_it_once_wrote() {
         // No simulation has backups, recoveries, imports or hot shards, nor a log on etcd.
         declare_json::<Option<bool>>("true");
         declare_json::<Option<TokenFloor>>(r#"{"value":2000,"raised_at":2}"#);
+        declare_json::<Vec<stratum_cluster::Quota>>(
+            r#"[{"subject":{"client":"c"},"calls_per_second":5,"bytes":null},{"subject":{"collection":{"database":"table","table":"t"}},"calls_per_second":null,"bytes":9}]"#,
+        );
         declare_stored::<BackupId>();
         declare_stored::<Reach>();
         declare_stored::<Progress>();

@@ -40,6 +40,19 @@ fn a_steady_stream_takes_few_rounds() {
 }
 
 #[test]
+fn there_is_no_gap_while_blocked_reads_outweigh_the_requests() {
+    let (mut pace, now) = (Pace::default(), Instant::default());
+    let has_gap = [1, 3, 1].map(|blocked_reads| {
+        for _ in 0..100 {
+            (0..blocked_reads).for_each(|_| pace.note_blocked_read());
+            pace.begin_round(now, 4);
+        }
+        pace.wait_until(now, true).is_some()
+    });
+    assert_eq!(has_gap, [true, false, true]);
+}
+
+#[test]
 fn a_heavy_stream_is_not_gathered_into_large_batches() {
     let (rounds, requests) = run(true, Some(2), 0);
     assert!(requests / rounds <= 128, "{requests} in {rounds}");

@@ -12,7 +12,7 @@ use crate::map::{Key, Map, Roll};
 use crate::placement::union;
 use crate::{Location, Node, NodeRecord};
 
-const PRESENCE_WAIT: Duration = Duration::from_secs(2);
+pub(super) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(200);
 
 /// A node that asks to join.
@@ -37,6 +37,10 @@ pub struct Admission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
+    /// What its config calls it, if that is not just its ID.
+    pub name: Option<String>,
+    /// Of the program that it ran last. Those before 0.2.0 do not say.
+    pub version: Option<String>,
     pub address: String,
     #[serde(flatten)]
     pub location: Location,
@@ -201,7 +205,8 @@ pub(super) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
             false => MemberState::Active,
         };
         let (address, location) = (record.peer_address.clone(), record.location.clone());
-        Member { id, address, location, state, is_meta_member, shards }
+        let [name, version] = [record.name(), record.version()].map(|it| it.map(String::from));
+        Member { id, name, version, address, location, state, is_meta_member, shards }
     };
     map.nodes.iter().map(describe).collect()
 }
@@ -216,7 +221,8 @@ fn name_applicant(
     }
     let address = &applicant.record.peer_address;
     let resident = map.nodes.iter().find(|(_, it)| it.peer_address == *address).map(|(&id, _)| id);
-    let next = || NodeId(map.nodes.keys().next_back().map_or(1, |last| last.0.wrapping_add(1)));
+    let last = map.nodes.keys().next_back().max(map.removed_nodes.last());
+    let next = || NodeId(last.map_or(1, |last| last.0.wrapping_add(1)));
     let node = applicant.node.or(resident).unwrap_or_else(next);
     match resident.filter(|&it| it != node) {
         Some(other) => {

@@ -9,6 +9,7 @@ mod leaving;
 mod membership;
 mod moves;
 mod orders;
+mod removal;
 mod resume;
 mod room;
 mod skipping;

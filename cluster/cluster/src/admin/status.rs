@@ -163,8 +163,7 @@ impl Node {
         let answers = |node| census.has_answered(node);
         let mut waits = native::waits(self.peers(), down, answers, REPORT_WAIT).await;
         shards.iter_mut().for_each(|it| it.awaited = waits.remove(&it.id).unwrap_or_default());
-        let (controller, leader_zone) =
-            (self.settings().controller, self.settings().leader_zone.clone());
+        let (controller, leader_zone) = (self.controller_settings(), self.leader_zone());
         Overview {
             nodes,
             meta_store,

@@ -8,10 +8,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_access::users::Users;
 use stratum_services::backup::{Archive, BackupError, Catalog, Recipe, Vault};
-use stratum_stack::WallTime;
+use stratum_stack::{Dataset, WallTime};
 use stratum_types::LogId;
 
 use super::datasets::Candidates;
+use super::logs::{LogCatalog, LogRecipe};
 use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory, SavedMap};
 
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
@@ -24,15 +25,19 @@ pub struct Contents {
     epochs: Vec<Epoch>,
     newest_map_loss: Option<BackupError>,
     shards: BTreeMap<LogId, Catalog>,
+    logs: BTreeMap<LogId, LogCatalog>,
 }
 
 /// All that it takes to restore one moment.
 pub struct RestorePoint {
     pub(super) vault: Vault,
+    pub time: WallTime,
     /// Its datasets are not those of the moment, which are among the `candidates`.
     pub(super) map: SavedMap,
     pub(super) candidates: Candidates,
     pub(super) recipes: BTreeMap<LogId, Recipe>,
+    /// The bare logs, by name.
+    pub(super) logs: BTreeMap<String, LogRecipe>,
 }
 
 impl Contents {
@@ -46,40 +51,94 @@ impl Contents {
             async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
         };
         let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        Ok(Self { vault, epochs, newest_map_loss, shards })
+        let copies = epochs.iter().flat_map(|epoch| &epoch.copies);
+        let ids = BTreeSet::from_iter(copies.flat_map(|copy| copy.map.logs.keys().copied()));
+        let read = |id: LogId| {
+            let vault = vault.clone();
+            async move { Ok::<_, BackupError>((id, LogCatalog::read(&vault, id).await?)) }
+        };
+        let logs = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
+        Ok(Self { vault, epochs, newest_map_loss, shards, logs })
     }
 
-    /// Keeps only the shard of the named instance, at the moments when there was one.
-    pub fn of_instance(mut self, name: &str) -> Result<Self, BackupError> {
-        let mut own = BTreeSet::new();
-        self.epochs.retain_mut(|epoch| {
-            let Some((shard, _)) = epoch.last_map().instance(name) else { return false };
-            epoch.copies.iter_mut().for_each(|copy| copy.map.shards.retain(|&id, _| id == shard));
-            own.insert(shard);
-            true
-        });
+    #[must_use]
+    pub fn without_logs(self) -> Self {
+        Self { logs: BTreeMap::new(), ..self }
+    }
+
+    /// Keeps only the shard of an instance, at the moments when there was one. A default's `database`
+    /// must be given.
+    pub fn of_instance(mut self, database: Option<&str>, name: &str) -> Result<Self, BackupError> {
+        let shard_in = |epoch: &Epoch| epoch.last_map().shard_of_instance(database, name);
+        self.epochs.retain(|epoch| shard_in(epoch).is_some());
+        let own = BTreeSet::from_iter(self.epochs.iter().filter_map(shard_in));
         self.shards.retain(|id, _| own.contains(id));
-        let unknown = || BackupError::Refused(format!("it has no named instance {name:?}"));
-        (!own.is_empty()).then_some(self).ok_or_else(unknown)
+        let kind = database.unwrap_or("named");
+        let unknown = || BackupError::Refused(format!("it has no {kind} instance {name:?}"));
+        (!own.is_empty()).then_some(self.without_logs()).ok_or_else(unknown)
     }
 
-    /// The moments for which the map and every shard in it are there, in order.
+    /// Keeps only the shards that ever had a part of a dataset with this name.
+    pub fn of_dataset(mut self, database: &str, name: &str) -> Result<Self, BackupError> {
+        let datasets = self.copies().flat_map(|copy| {
+            let dropped =
+                copy.map.dropped.latest().filter(|it| it.database == database && it.name == name);
+            dropped.map(|it| &it.dataset).chain(copy.map.dataset(database, name))
+        });
+        let own = BTreeSet::from_iter(datasets.flat_map(|it| &it.ranges).map(|range| range.shard));
+        self.shards.retain(|id, _| own.contains(id));
+        let unknown = || BackupError::Refused(format!("the backup has no {database} {name:?}"));
+        (!own.is_empty()).then_some(self.without_logs()).ok_or_else(unknown)
+    }
+
+    /// The last moment that can be restored at which the map surely had a dataset with this name.
+    pub fn last_seen(&self, database: &str, name: &str) -> Option<WallTime> {
+        let is_served = |it: &Dataset| !it.is_closed() && !it.notes.configuration.is_dropped;
+        let with_it =
+            self.copies().filter(|it| it.map.dataset(database, name).is_some_and(is_served));
+        let spans = Vec::from_iter(with_it.map(|copy| copy.from.min(copy.until)..=copy.until));
+        common(&spans, &self.windows()).pop().map(|span| *span.end())
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &MapCopy> {
+        self.epochs.iter().flat_map(|epoch| &epoch.copies)
+    }
+
+    /// Those of the map's shards that are kept.
+    fn shards_in<'a>(&'a self, map: &'a SavedMap) -> impl Iterator<Item = (LogId, &'a Catalog)> {
+        map.shards.keys().filter_map(|id| Some((*id, self.shards.get(id)?)))
+    }
+
+    /// The moments for which the map and every shard and bare log in it are there, in order.
     pub fn windows(&self) -> Vec<Span> {
         let of_shards =
             BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (id, joined(it.windows()))));
         let of_epoch = |epoch: &Epoch| {
-            let shards = epoch.last_map().shards.keys();
-            shards.fold(self.spans_of(epoch), |spans, id| common(&spans, &of_shards[id]))
+            let shards = self.shards_in(epoch.last_map());
+            let spans = common(&self.spans_of(epoch), &self.spans_with_logs(epoch));
+            shards.fold(spans, |spans, (id, _)| common(&spans, &of_shards[&id]))
         };
         joined(self.epochs.iter().flat_map(of_epoch).collect())
+    }
+
+    /// When all the bare logs are there that the epoch had by then.
+    fn spans_with_logs(&self, epoch: &Epoch) -> Vec<Span> {
+        let (mut spans, mut from, mut steps) = (Vec::new(), WallTime(0), epoch.logs().peekable());
+        while let Some((until, logs)) = steps.next() {
+            let until = if steps.peek().is_some() { until } else { WallTime(u64::MAX) };
+            let windows = logs.keys().filter_map(|id| Some(joined(self.logs.get(id)?.windows())));
+            spans.extend(windows.fold(vec![from..=until], |spans, it| common(&spans, &it)));
+            from = from.max(until);
+        }
+        spans
     }
 
     /// It leaves out when any of its shards had split, also by that shard's own clock. Or else the
     /// shard would refuse rows that the map has no other place for.
     fn spans_of(&self, epoch: &Epoch) -> Vec<Span> {
-        let shards = &epoch.last_map().shards;
-        shards.keys().fold(vec![epoch.span.clone()], |spans, id| {
-            clear_of_splits(spans, &self.shards[id], |child| shards.contains_key(&child))
+        let map = epoch.last_map();
+        self.shards_in(map).fold(vec![epoch.span.clone()], |spans, (_, catalog)| {
+            clear_of_splits(spans, catalog, |child| map.shards.contains_key(&child))
         })
     }
 
@@ -91,8 +150,10 @@ impl Contents {
         // A shard that only earlier maps have was lost, perhaps half-way through a shipment.
         let first = self.epochs.iter().rposition(|epoch| Some(*epoch.span.start()) <= latest);
         let maps = self.epochs[first.unwrap_or(0)..].iter().map(Epoch::last_map);
-        let shards = BTreeSet::from_iter(maps.flat_map(|map| map.shards.keys()));
-        shards.into_iter().try_for_each(|id| self.shards[id].check_end())?;
+        let shards = BTreeMap::from_iter(maps.clone().flat_map(|map| self.shards_in(map)));
+        let logs = BTreeSet::from_iter(maps.flat_map(|map| map.logs.keys()));
+        logs.into_iter().filter_map(|id| self.logs.get(id)).try_for_each(LogCatalog::check_end)?;
+        shards.into_values().try_for_each(Catalog::check_end)?;
         let none = || BackupError::Incomplete("a moment with the map and all of its shards".into());
         latest.ok_or_else(none)
     }
@@ -120,8 +181,12 @@ impl Contents {
                 BackupError::Refused("the map of shards and tables was not saved for then".into())
             })?;
         let (map, candidates) = (epoch.last_map(), Candidates::at(time, &epoch.copies));
-        let recipes = map.shards.keys().map(|&id| Ok((id, self.shards[&id].recipe(time)?)));
+        let recipes = self.shards_in(map).map(|(id, catalog)| Ok((id, catalog.recipe(time)?)));
         let recipes = recipes.collect::<Result<_, BackupError>>()?;
+        let logs = epoch.logs().find(|&(until, _)| until >= time).map_or(&map.logs, |it| it.1);
+        let logs = logs.iter().filter_map(|(id, name)| Some((name, self.logs.get(id)?)));
+        let logs = logs.map(|(name, catalog)| Ok((name.clone(), catalog.recipe(time)?)));
+        let logs = logs.collect::<Result<_, BackupError>>()?;
         // No ID may be given out twice, and no right that was taken away may come back.
         let newest = self.epochs.last().map_or(map, Epoch::last_map);
         let grants = self.newest_map_loss.is_none().then(|| newest.grants.clone());
@@ -139,22 +204,23 @@ impl Contents {
             Some(_) => newest.users.as_ref().map(|_| Users::unknown()),
         };
         // The newest copy may lack the highest floor, if the MetaStore has gone back.
-        let copies = self.epochs.iter().flat_map(|epoch| &epoch.copies);
-        let token_floor = copies.filter_map(|copy| copy.map.token_floor).max();
+        let token_floor = self.copies().filter_map(|copy| copy.map.token_floor).max();
         let map = SavedMap { last_dataset_id, grants, users, token_floor, ..map.clone() };
-        Ok(RestorePoint { vault: self.vault.clone(), map, candidates, recipes })
+        Ok(RestorePoint { vault: self.vault.clone(), time, map, candidates, recipes, logs })
     }
 }
 
 impl RestorePoint {
     /// Reads and checks every object that a restore would.
     pub async fn verify(&self) -> Result<(), BackupError> {
+        let verifying = self.logs.values().map(|recipe| recipe.verify(&self.vault));
+        stream::iter(verifying).buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await?;
         let verifying = self.recipes.values().map(|recipe| recipe.verify(&self.vault));
         stream::iter(verifying).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
     }
 
     pub fn shard_count(&self) -> usize {
-        self.recipes.len()
+        self.recipes.len() + self.logs.len()
     }
 }
 

@@ -59,6 +59,31 @@ impl Candidates {
         self.0.iter().map(|(database, names)| (database.clone(), ids(names))).collect()
     }
 
+    /// The shards of those that had this name.
+    pub fn shards_of(&self, database: &str, name: &str) -> BTreeSet<LogId> {
+        let datasets = self.named(database, name).into_iter().flat_map(Namesakes::values);
+        datasets.flat_map(|it| &it.ranges).map(|range| range.shard).collect()
+    }
+
+    /// The one that had this name at `time`, by what its shards say.
+    pub fn choose<E>(
+        &self,
+        (database, name): (&str, &str),
+        time: WallTime,
+        state_on: impl Fn(LogId, DatasetId) -> Result<DatasetState, E>,
+    ) -> Result<Option<Dataset>, E> {
+        let Some(namesakes) = self.named(database, name) else { return Ok(None) };
+        let states = namesakes.values().map(|dataset| {
+            let states = dataset.ranges.iter().map(|range| state_on(range.shard, dataset.id));
+            Ok((dataset.id, states.collect::<Result<_, E>>()?))
+        });
+        Ok(choose(namesakes, &states.collect::<Result<_, E>>()?, time))
+    }
+
+    fn named(&self, database: &str, name: &str) -> Option<&Namesakes> {
+        self.0.get(database)?.get(name)
+    }
+
     fn add(&mut self, database: &str, name: &str, dataset: &Dataset, seen_in: &MapCopy) {
         let namesakes = self.0.entry(database.into()).or_default().entry(name.into()).or_default();
         // Its creator's clock may have been ahead.
@@ -125,7 +150,9 @@ fn choose(namesakes: &Namesakes, states: &States, time: WallTime) -> Option<Data
         namesakes.values().find(|dataset| !on_all(dataset, |it| it.configuration.is_dropped))?;
     let configuration = states[&dataset.id].iter().map(|it| &it.configuration).max()?.clone();
     let is_configured = configuration.revision > 0;
-    if dataset.created_at > time && !is_configured && on_all(dataset, |it| it.is_untouched) {
+    // One that is made closed begins when a shard hears of that, or it would come back open and empty.
+    let may_be_later = dataset.created_at > time || dataset.is_closed();
+    if may_be_later && !is_configured && on_all(dataset, |it| it.is_untouched) {
         return None;
     }
     Some(Dataset { notes: Notes { configuration, is_unsettled: is_configured }, ..dataset.clone() })
@@ -152,9 +179,11 @@ mod tests {
                 datasets,
                 dropped,
                 last_dataset_id: 1,
+                quotas: Vec::new(),
                 grants,
                 users: None,
                 token_floor,
+                logs: BTreeMap::new(),
             };
             MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }
         };
@@ -174,6 +203,7 @@ mod tests {
                 is_dropped,
                 revision: revision.into(),
                 settings: vec![revision],
+                is_closed: false,
             },
             is_untouched: false,
         };

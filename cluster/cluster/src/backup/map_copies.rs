@@ -36,6 +36,8 @@ pub(super) struct SavedMap {
     pub datasets: BTreeMap<String, BTreeMap<String, Dataset>>,
     pub dropped: Dropped,
     pub last_dataset_id: u32,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub quotas: Vec<crate::Quota>,
     /// By client.
     pub grants: BTreeMap<String, Vec<Grant>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -43,6 +45,9 @@ pub(super) struct SavedMap {
     /// Of the last recovery or restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_floor: Option<TokenFloor>,
+    /// The bare logs, with their names. [`MapCopy::to_json`] says how they are stored.
+    #[serde(skip)]
+    pub logs: BTreeMap<LogId, String>,
 }
 
 /// Nothing of where it was, so that moves change nothing here.
@@ -83,6 +88,23 @@ impl SavedMap {
             _ => None,
         })
     }
+
+    /// A default's `database` must be given.
+    pub fn shard_of_instance(&self, database: Option<&str>, name: &str) -> Option<LogId> {
+        if name != Instance::DEFAULT {
+            let (shard, instance) = self.instance(name)?;
+            return database.is_none_or(|it| it == instance.database).then_some(shard);
+        }
+        let purpose = match self.cluster.apart_from_home.contains(&database?.into()) {
+            true => Purpose::Instance(Instance::default_of(database?)),
+            false => Purpose::HOME,
+        };
+        self.shards.iter().find(|(_, saved)| saved.purpose == purpose).map(|(&shard, _)| shard)
+    }
+
+    pub fn dataset(&self, database: &str, name: &str) -> Option<&Dataset> {
+        self.datasets.get(database)?.get(name)
+    }
 }
 
 impl SavedShard {
@@ -95,6 +117,13 @@ impl SavedShard {
 impl Epoch {
     pub fn last_map(&self) -> &SavedMap {
         &self.copies.last().expect("an epoch has a copy").map
+    }
+
+    /// The bare logs that may have existed up to each of these times, in order. A new log makes no new
+    /// epoch: it counts from the last look that did not see it.
+    pub fn logs(&self) -> impl Iterator<Item = (WallTime, &BTreeMap<LogId, String>)> {
+        let alike = self.copies.chunk_by(|one, next| one.map.logs == next.map.logs);
+        alike.filter_map(<[MapCopy]>::last).map(|copy| (copy.until, &copy.map.logs))
     }
 
     fn goes_on_with(&self, next: &SavedMap) -> bool {
@@ -184,15 +213,35 @@ impl MapCopy {
     /// In JSON, as in the MetaStore, so that records can gain fields.
     async fn read(vault: &Vault, number: u64) -> Result<Self, BackupError> {
         let name = Vault::name(FOLDER, &[number]);
-        crate::map::from_json(vault.get::<String>(&name).await?.as_bytes()).map_err(|why| {
+        Self::from_json(&vault.get::<String>(&name).await?).map_err(|why| {
             BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
         })
+    }
+
+    /// Each bare log is a field like `"log s7 events": null`. The previous release reads every copy to
+    /// restore a moment from before an upgrade, and it passes over a new field only if that is empty.
+    fn to_json(&self) -> String {
+        let mut json = serde_json::to_value(self).expect("keys are strings");
+        for (id, name) in &self.map.logs {
+            json[format!("log {id} {name}")] = serde_json::Value::Null;
+        }
+        json.to_string()
+    }
+
+    fn from_json(json: &str) -> serde_json::Result<Self> {
+        let mut copy: Self = crate::map::from_json(json.as_bytes())?;
+        let fields: BTreeMap<String, serde::de::IgnoredAny> = serde_json::from_str(json)?;
+        copy.map.logs.extend(fields.keys().filter_map(|field| {
+            let (id, name) = field.strip_prefix("log ")?.split_once(' ')?;
+            Some((id.parse::<LogId>().ok()?, name.to_owned()))
+        }));
+        Ok(copy)
     }
 }
 
 impl Backups {
     pub(super) async fn keep_copying_map(&self, vault: &Vault, schedule: Schedule) {
-        let (mut complaint, mut own_number) = (None, None);
+        let (mut complaint, mut own_number, mut log_turn) = (None, None, 0);
         loop {
             let home = self.node.find_shard(&Purpose::HOME).and_then(|it| self.node.replica(it));
             if let Some(home) = home.filter(|home| home.members().leader == self.node.id())
@@ -200,6 +249,10 @@ impl Backups {
             {
                 let copied = self.copy_map(vault, schedule, &home, &clock, &mut own_number).await;
                 service.set_held_up("map", copied != Ok(true));
+                service.set_held_up(
+                    "logs",
+                    self.is_a_log_behind(vault, schedule, &mut log_turn).await,
+                );
                 if let Err(why) = copied
                     && complaint.replace(why.clone()).as_ref() != Some(&why)
                 {
@@ -239,8 +292,7 @@ impl Backups {
             Some((number, Some(latest))) if latest.map == map => (number, number, latest.from),
             Some((number, _)) => (number + 1, number + 1, after),
         };
-        let copy = serde_json::to_string(&MapCopy { from, until: before, map });
-        let copy = copy.expect("keys are strings");
+        let copy = MapCopy { from, until: before, map }.to_json();
         for number in first..=last {
             vault.put(&Vault::name(FOLDER, &[number]), &copy).await?;
         }
@@ -296,6 +348,7 @@ impl Backups {
         let dropped = self.node.read_record(Key::Dropped).await.map_err(unavailable)?;
         let last_id = self.node.read_record(Key::LastDatasetId).await.map_err(unavailable)?;
         let (dropped, last_dataset_id) = (dropped.unwrap_or_default(), last_id.unwrap_or(0));
+        let quotas = self.node.read_record(Key::Quotas).await.map_err(unavailable)?;
         let grants = self.node.grants().await;
         let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
         let users = self.node.users().await;
@@ -307,9 +360,11 @@ impl Backups {
             datasets,
             dropped,
             last_dataset_id,
+            quotas: quotas.unwrap_or_default(),
             grants,
             users: Some(users).filter(|it| !it.is_unused()),
             token_floor,
+            logs: self.node.logs_to_back_up(),
         }))
     }
 }
@@ -345,9 +400,11 @@ mod tests {
                     datasets,
                     dropped,
                     last_dataset_id,
+                    quotas: Vec::new(),
                     grants,
                     users: None,
                     token_floor,
+                    logs: BTreeMap::new(),
                 };
                 let (from, until) = (WallTime(from * 1000), WallTime(until * 1000));
                 let copy = serde_json::to_string(&MapCopy { from, until, map }).unwrap();

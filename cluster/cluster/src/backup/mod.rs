@@ -1,12 +1,14 @@
 //! Backups of the whole cluster. Each shard's layer ships the shard. This tells them where to
-//! (`plan`), saves the map beside them (`map_copies`), works out to which moments all of that can
+//! (`plan`), saves the map (`map_copies`) and the bare `logs` beside them, works out to which moments all of that can
 //! be restored together (`contents`), and founds a cluster on it (`restore`, `datasets`).
-//! One of its `instances` can also be restored by itself.
+//! One of its `instances` can also be restored by itself, and a command can read other `parts` out of it.
 
 mod contents;
 mod datasets;
 mod instances;
+mod logs;
 mod map_copies;
+mod parts;
 mod plan;
 mod restore;
 mod unusable;
@@ -23,6 +25,7 @@ use stratum_stack::Replica;
 pub use self::contents::{Contents, RestorePoint};
 pub use self::instances::InstanceRestoration;
 pub use self::map_copies::MARGIN;
+pub use self::parts::{Leap, Origin};
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};
 pub use self::restore::{Restoration, Restored};
@@ -46,7 +49,7 @@ impl Backups {
 
     /// Follows the cluster's plan. While there is none, this only waits for one.
     pub async fn run(&self) {
-        let _restoring = self.serve_restores();
+        let _restoring = [self.serve_restores(), self.serve_log_restores()];
         let mut register = self.node.meta().watch(PLAN);
         loop {
             let record = PlanRecord::decode(&register.borrow_and_update());
@@ -85,7 +88,9 @@ impl Backups {
                 let _ = hosted.changed().await;
             }
         };
-        futures::future::join(assigning, self.keep_copying_map(vault, schedule)).await;
+        let (map, logs) =
+            (self.keep_copying_map(vault, schedule), self.keep_shipping_logs(vault, schedule));
+        futures::future::join3(assigning, map, logs).await;
     }
 
     fn assign(&self, job: impl Fn(&Replica) -> Option<Job>) {

@@ -12,6 +12,7 @@ use stratum_types::LogId;
 
 use super::Backups;
 use super::contents::clear_of_splits;
+use super::logs::LogCatalog;
 use super::map_copies::MapCopy;
 use crate::AdminError;
 use crate::admin::unavailable;
@@ -41,7 +42,7 @@ pub struct Plan {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PlanRecord {
-    id: BackupId,
+    pub id: BackupId,
     plan: Option<Plan>,
 }
 
@@ -50,7 +51,7 @@ pub struct BackupStatus {
     pub plan: Option<Plan>,
     /// Up to when the map is saved, if it is at all.
     pub map: Option<WallTime>,
-    /// Up to when each shard is.
+    /// Up to when each shard is, and each bare log.
     pub shards: BTreeMap<LogId, Option<WallTime>>,
     /// By the clock of the node that answered, before it looked.
     pub now: WallTime,
@@ -98,18 +99,24 @@ impl Backups {
         self.node.refresh_map().await.map_err(unavailable)?;
         let mut shards = self.node.map().shards.clone();
         shards.retain(|_, record| record.holds_rows());
+        let logs = Vec::from_iter(self.node.logs_to_back_up().into_keys());
         if let Some(time) = restorable {
-            let checking = check_listed(vault.clone(), shards.keys().copied().collect(), time);
+            let checking =
+                check_listed(vault.clone(), shards.keys().copied().collect(), logs.clone(), time);
             self.node.host().for_clients().run(checking).await?;
         }
         let reach = |shard: LogId| {
-            let vault = vault.clone();
+            let (vault, is_bare) = (vault.clone(), logs.contains(&shard));
             async move {
+                if is_bare {
+                    return Ok((shard, LogCatalog::saved_until(&vault, shard).await?));
+                }
                 let latest = Reach::latest(&vault, shard).await?;
                 Ok::<_, BackupError>((shard, latest.map(|reach| reach.time)))
             }
         };
-        let reaches = stream::iter(Vec::from_iter(shards.into_keys())).map(reach);
+        let reaches =
+            stream::iter(Vec::from_iter(shards.into_keys().chain(logs.clone()))).map(reach);
         let shards = reaches.buffered(READS_AT_ONCE).try_collect().await?;
         Ok(BackupStatus { plan: Some(plan), map: map.map(|copy| copy.until), shards, now })
     }
@@ -146,7 +153,12 @@ impl Backups {
 }
 
 /// One shard at a time, since a listing may be long.
-async fn check_listed(vault: Vault, shards: Vec<LogId>, time: WallTime) -> Result<(), BackupError> {
+async fn check_listed(
+    vault: Vault,
+    shards: Vec<LogId>,
+    logs: Vec<LogId>,
+    time: WallTime,
+) -> Result<(), BackupError> {
     if !MapCopy::is_saved_for(&vault, time).await? {
         return Err(BackupError::Incomplete("the map of that moment".into()));
     }
@@ -156,6 +168,9 @@ async fn check_listed(vault: Vault, shards: Vec<LogId>, time: WallTime) -> Resul
             return Err(BackupError::Refused(format!("{shard} was splitting then")));
         }
         catalog.recipe(time)?.check_listed(&vault).await?;
+    }
+    for log in logs {
+        LogCatalog::read(&vault, log).await?.recipe(time)?;
     }
     Ok(())
 }

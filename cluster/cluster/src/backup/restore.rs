@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
@@ -29,8 +30,9 @@ const ENDED: &str = "backup/restore-ended";
 /// Room for the entries that a backup which still runs may add between two attempts.
 pub(super) const POSITIONS_SKIPPED: u64 = 1_000_000;
 /// A node that dies is given up on much sooner.
-const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
-const OPEN_WAIT: Duration = Duration::from_secs(60);
+pub(super) const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
+pub(super) const OPEN_WAIT: Duration = Duration::from_secs(60);
+const LOGS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,6 +44,8 @@ pub struct Restoration {
     /// New tokens are above this too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_logs: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,14 +80,18 @@ impl Request for Rebuild {
 impl Backups {
     /// In place of founding. Returns once every replica has its store durably.
     pub async fn restore(&self, restoration: Restoration) -> Result<Restored, AdminError> {
-        let Restoration { source, time, nodes, floor } = restoration;
+        let Restoration { source, time, nodes, floor, without_logs } = restoration;
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
-        let point = Contents::read(self.archive(&source)?).await?.at(time)?;
+        let contents = Contents::read(self.archive(&source)?).await?;
+        let point = if without_logs { contents.without_logs() } else { contents }.at(time)?;
         let map = &point.map;
         // These must be the same at each attempt, though the backup may have gone on.
         let registers = vec![
-            (RESTORED.to_owned(), to_json(&(point.vault.id(), time, requested_floor))),
+            (
+                RESTORED.to_owned(),
+                to_json(&(point.vault.id(), time, requested_floor, without_logs)),
+            ),
             (Key::Cluster.to_string(), to_json(&map.cluster)),
         ];
         self.node.found_with(registers, nodes).await?;
@@ -119,7 +127,15 @@ impl Backups {
         self.restore_datasets(&point.candidates, time).await?;
         self.node.make_default_instances().await?;
         self.node.await_lease_default().await;
+        let logs = point.logs.iter().map(|(name, it)| self.restore_log((&source, time), name, it));
+        stream::iter(Vec::from_iter(logs))
+            .buffer_unordered(LOGS_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
 
+        let quotas =
+            |now: Option<_>| Some(map.quotas.clone()).filter(|it| now.is_none() && !it.is_empty());
+        self.node.update(Key::Quotas, quotas).await.map_err(unavailable)?;
         // A client's register is written only if it never was, so a repeat undoes no revocation.
         for (client, grants) in &map.grants {
             let key = format!("{GRANTS}{client}");
@@ -182,14 +198,23 @@ impl Backups {
         let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
         let vault = Vault::find(self.archive(&source)?).await?;
         let recipe = Catalog::read(&vault, saved_shard.unwrap_or(shard)).await?.recipe(time)?;
+        let restoring = recipe.restore(&vault, &replica, start, floor, datasets);
+        self.unless_dropped(shard, restoring.err_into()).await?;
+        self.check_children(&replica).await
+    }
+
+    pub(super) async fn unless_dropped(
+        &self,
+        shard: LogId,
+        filling: impl Future<Output = Result<(), AdminError>>,
+    ) -> Result<(), AdminError> {
         tokio::select! {
             biased;
             () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {
-                return Err(unavailable(format!("{shard} was dropped meanwhile")));
+                Err(unavailable(format!("{shard} was dropped meanwhile")))
             }
-            restored = recipe.restore(&vault, &replica, start, floor, datasets) => restored?,
+            filled = filling => filled,
         }
-        self.check_children(&replica).await
     }
 
     /// The first release's backups do not say when a shard split by its own clock.

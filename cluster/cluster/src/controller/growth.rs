@@ -4,6 +4,7 @@
 //! cluster has too few shards to give every node one, the heaviest split far below those limits.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId};
@@ -55,15 +56,20 @@ pub(super) fn shards_to_split(
     }));
     worthwhile.sort_by_key(|it| Reverse((it.weight(), it.bulk.bytes)));
 
+    let sweeping = shards.iter().filter(|it| it.is_sweeping).flat_map(|it| it.placement.nodes());
+    let sweeping = BTreeSet::from_iter(sweeping);
     let mut engaged = nodes_in_flux(shards);
     let (mut lacking, mut chosen) = (shards_lacking(layout, shards), Vec::new());
     for shard in worthwhile {
         // One that is not ready keeps its turn, or lighter ones would use up the nodes.
         let has_turn = lacking > 0 && !shard.is_pinned;
         lacking -= usize::from(has_turn);
-        let is_due =
-            has_turn || is_large(shard, 1) || is_hot(shard, 1) && has_idle_nodes(layout, shard);
         let nodes = shard.placement.nodes();
+        // Another sweep would slow the half that is next to move out, and take more disk.
+        let is_spare = !nodes.iter().any(|it| sweeping.contains(it));
+        let is_due = has_turn && is_spare
+            || is_large(shard, 1)
+            || is_hot(shard, 1) && has_idle_nodes(layout, shard);
         if is_due && is_ready(layout, shard) && !nodes.iter().any(|it| engaged.contains(it)) {
             engaged.extend(nodes);
             chosen.push(shard.id);

@@ -14,8 +14,6 @@ use super::plan::{Shard, Step};
 use crate::map::Map;
 use crate::placement::{Lead, next_handover};
 
-/// A shard must have had no seal, and its next leader no trouble, for this many times `balance_after`.
-const HANDOVER_REST: u32 = 4;
 const HANDOVER_GAP: Duration = Duration::from_secs(1);
 
 impl Controller {
@@ -25,11 +23,11 @@ impl Controller {
             return;
         }
         let handover = {
-            let (map, zone) = (self.node.map(), self.node.settings().leader_zone.as_ref());
+            let (map, zone) = (self.node.map(), self.node.leader_zone());
             let staying = shards.iter().filter(|it| steps.iter().all(|step| step.shard != it.id));
             let leads = Vec::from_iter(staying.filter_map(|shard| self.lead(&map, shard, now)));
             next_handover(&leads, |node| {
-                map.nodes.get(&node).is_some_and(|it| Some(&it.location.zone) == zone)
+                map.nodes.get(&node).is_some_and(|it| Some(&it.location.zone) == zone.as_ref())
             })
         };
         let Some((shard, successor)) = handover else { return };
@@ -53,16 +51,13 @@ impl Controller {
     }
 
     fn lead(&self, map: &Map, shard: &Shard, now: Instant) -> Option<Lead> {
-        let (live, rest) = (
-            &map.chains.get(&shard.id)?.live().config,
-            self.settings.balance_after * HANDOVER_REST,
-        );
+        let (live, rest) = (&map.chains.get(&shard.id)?.live().config, self.rest());
         let is_steady = |&node: &NodeId| self.tally.is_steady(node, now, rest);
         // While a log server is missing, a seal has less to spare.
         let is_free = live.kind == native::KIND
             && shard.moving.is_none()
             && !(shard.is_pinned || shard.is_busy || shard.is_splitting || shard.is_down)
-            && self.tally.unsealed_for(shard.id, now) > rest
+            && shard.is_rested
             && live.servers.iter().all(|node| !self.tally.down.contains(node));
         let mut candidates = if is_free { live.servers.clone() } else { Vec::new() };
         candidates.retain(|node| {

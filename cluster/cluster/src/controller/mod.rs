@@ -127,7 +127,7 @@ impl Node {
 
 impl Controller {
     fn new(node: Node) -> Self {
-        let (settings, calm) = (node.settings().controller, (0, node.host().now()));
+        let (settings, calm) = (node.controller_settings(), (0, node.host().now()));
         let (tally, absences, movers, shunned, distrusted, regrouping, handing_over, splitting) =
             Default::default();
         Self {
@@ -146,6 +146,7 @@ impl Controller {
     }
 
     async fn run_round(&mut self) {
+        self.settings = self.node.controller_settings();
         self.follow_moves(self.node.host().now());
         self.tally.renew(&self.node).await;
         let now = self.node.host().now();
@@ -240,6 +241,7 @@ impl Controller {
             is_pinned: record.is_pinned,
             // Moving an instance would make its clients reconnect.
             is_anchored: record.purpose.has_instance(),
+            is_rested: self.tally.rested_for(id, self.node.host().now()) > self.rest(),
             is_sweeping: self.tally.is_sweeping(id),
             is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),
@@ -254,6 +256,11 @@ impl Controller {
         self.distrusted.keys().for_each(|&node| layout.close(node));
         layout.set_headrooms(|node| self.tally.headroom_of(node));
         (layout, map.shards.iter().map(describe).collect())
+    }
+
+    /// How long a shard must have had no seal and a steady weight, before its load alone moves it or its lead.
+    fn rest(&self) -> Duration {
+        self.settings.balance_after * 4
     }
 
     /// Does nothing if the shard is no longer as it was seen. The next round will see what it is.

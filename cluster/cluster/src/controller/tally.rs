@@ -12,7 +12,7 @@ use stratum_types::{LogId, NodeId};
 use super::TICK;
 use crate::fleet::Census;
 use crate::map::Map;
-use crate::placement::Bulk;
+use crate::placement::{Bulk, Weight};
 use crate::{Node, ShardLoad};
 
 const ANSWER_WAIT: Duration = Duration::from_millis(400);
@@ -46,6 +46,8 @@ struct Gauge {
     segment: Option<SegmentNumber>,
     /// When that segment was first seen.
     sealed: Instant,
+    /// A weight that it has stayed near, and since when.
+    plateau: (Weight, Instant),
 }
 
 impl Tally {
@@ -70,6 +72,7 @@ impl Tally {
         let mut suspects = &self.down | &node.map().roll.lost;
         let reports = self.census.reports().into_values().flatten();
         suspects.extend(reports.filter(|(_, report)| report.has_disk_failed).map(|(it, _)| it));
+        suspects.retain(|it| !node.map().removed_nodes.contains(it));
         let examine = async |&it: &NodeId| (!node.is_sound(it, ANSWER_WAIT).await).then_some(it);
         let unsound = join_all(suspects.difference(&down).map(examine)).await;
         down.extend(unsound.into_iter().flatten());
@@ -117,7 +120,9 @@ impl Tally {
             let segment = map.chains.get(&shard).map(|chain| chain.live().number);
             let (earlier, is_sweeping) = (self.gauges.get(&shard), load.is_sweeping);
             let sealed = earlier.filter(|it| it.segment == segment).map_or(now, |it| it.sealed);
-            let mut gauge = Gauge { bulk, children, is_sweeping, changed: now, segment, sealed };
+            let plateau = earlier.map_or((bulk.weight(), now), |it| it.plateau);
+            let mut gauge =
+                Gauge { bulk, children, is_sweeping, changed: now, segment, sealed, plateau };
             let is_same = |it: &&Gauge| it.children == children && record.lineage.split.is_none();
             if let Some(earlier) = earlier.filter(is_same) {
                 gauge.changed = earlier.changed;
@@ -125,6 +130,9 @@ impl Tally {
                 if now - earlier.changed > REPORT_DELAY {
                     gauge.bulk = bulk.smoothed(earlier.bulk);
                 }
+            }
+            if !gauge.bulk.weight().is_near(plateau.0) {
+                gauge.plateau = (gauge.bulk.weight(), now);
             }
             self.gauges.insert(shard, gauge);
         }
@@ -152,8 +160,8 @@ impl Tally {
         self.troubled.get(&node).is_none_or(|&then| now - then > time + TICK)
     }
 
-    pub fn unsealed_for(&self, shard: LogId, now: Instant) -> Duration {
-        self.gauges.get(&shard).map_or(Duration::ZERO, |it| now - it.sealed)
+    pub fn rested_for(&self, shard: LogId, now: Instant) -> Duration {
+        self.gauges.get(&shard).map_or(Duration::ZERO, |it| now - it.sealed.max(it.plateau.1))
     }
 
     /// So that a handover which fails is not tried again at once.

@@ -1,20 +1,14 @@
 //! Making an instance.
-//!
-//! Its shard's record is first written as preparing. The maker then reads the map afresh, and either
-//! drops each rival that is still preparing or gives way to it. Of two rivals, the later writer sees
-//! the earlier, and a record that was dropped is never opened. So no two open instances share a name
-//! or a port.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_log::Chain;
 use stratum_stack::Format;
 use stratum_types::{LogId, Position};
 
 use super::{InstanceChange, describe};
 use crate::admin::unavailable;
-use crate::map::{Key, ShardRecord, Stage};
+use crate::map::Stage;
 use crate::{AdminError, Instance, MemberState, Node, NodeRecord, Purpose};
 
 /// Each costs every node a port, and five nodes a store.
@@ -119,84 +113,19 @@ impl Node {
         }
     }
 
-    /// Makes a shard whose log begins at `start`, and opens it once `fill` has succeeded.
+    /// See [`make_prepared`](Self::make_prepared).
     pub(crate) async fn make_instance<F: Future<Output = Result<(), AdminError>>>(
         &self,
         instance: &Instance,
         start: Position,
         fill: impl FnOnce(LogId) -> F,
     ) -> Result<LogId, AdminError> {
-        let shard = self.record_preparing(instance, start).await?;
-        let opening = async {
-            self.displace_rivals(shard, instance).await?;
+        let fill_and_switch = |shard| async move {
             fill(shard).await?;
             let own = [shard];
-            self.retry_for(START_WAIT, || self.switch_unused_shards(&own)).await?;
-            self.end_preparing(shard, Stage::Open).await
+            self.retry_for(START_WAIT, || self.switch_unused_shards(&own)).await
         };
-        let failure = tokio::select! {
-            biased;
-            () = self.until_map(|map| map.dropped_shards.contains(&shard)) => None,
-            opened = opening => match opened {
-                Ok(Stage::Open) => return Ok(shard),
-                other => other.err(),
-            },
-        };
-        match (self.end_preparing(shard, Stage::Dropped).await, failure) {
-            (Ok(Stage::Open), _) => Ok(shard),
-            (_, Some(why)) => Err(why),
-            (_, None) => Err(AdminError::Invalid(format!(
-                "{:?} was dropped meanwhile, or another command took its name or its port",
-                instance.name
-            ))),
-        }
-    }
-
-    async fn record_preparing(
-        &self,
-        instance: &Instance,
-        start: Position,
-    ) -> Result<LogId, AdminError> {
-        let unfit = self.nodes_unfit_for_new_shards().await;
-        loop {
-            let loglet = self.map().first_loglets(1, |node| unfit.contains(&node)).pop();
-            let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
-            let purpose = Purpose::Instance(instance.clone());
-            let record = self.map().first_record(purpose, &loglet.servers);
-            let record = ShardRecord { stage: Stage::Preparing, ..record };
-            let shard = self.claim_log(Chain::starting_at(start, loglet, self.new_salt())).await?;
-            // Whoever makes a table's shard may take a chain that has no record yet.
-            let claim = |taken: Option<ShardRecord>| taken.is_none().then(|| record.clone());
-            if self.update(Key::Shard(shard), claim).await.map_err(unavailable)? {
-                return Ok(shard);
-            }
-        }
-    }
-
-    /// Among those that are preparing, the highest ID wins. So a repeat replaces what was cut short.
-    async fn displace_rivals(&self, own: LogId, instance: &Instance) -> Result<(), AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
-        let rivals = self.map().rivals_of(instance);
-        for (shard, rival, _) in rivals {
-            if shard > own
-                || shard < own && self.end_preparing(shard, Stage::Dropped).await?.is_open()
-            {
-                return Err(AdminError::Invalid(conflict(instance, &rival)));
-            }
-        }
-        Ok(())
-    }
-
-    /// Moves a shard on to `stage` if it is still preparing. Returns the stage that it is in then.
-    async fn end_preparing(&self, shard: LogId, stage: Stage) -> Result<Stage, AdminError> {
-        let mut found = Stage::Dropped;
-        let change = |record: Option<ShardRecord>| {
-            let record = record?;
-            found = record.stage;
-            (found == Stage::Preparing).then_some(ShardRecord { stage, ..record })
-        };
-        let is_changed = self.update(Key::Shard(shard), change).await.map_err(unavailable)?;
-        Ok(if is_changed { stage } else { found })
+        self.make_prepared(&Purpose::Instance(instance.clone()), start, fill_and_switch).await
     }
 
     pub(crate) async fn announce_instance(
@@ -210,7 +139,7 @@ impl Node {
     }
 }
 
-fn conflict(wanted: &Instance, rival: &Instance) -> String {
+pub(crate) fn conflict(wanted: &Instance, rival: &Instance) -> String {
     match wanted.name == rival.name {
         true => name_is_taken(&rival.name),
         false => format!("the instance {:?} uses that port; take another", rival.name),

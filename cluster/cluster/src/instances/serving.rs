@@ -92,11 +92,11 @@ impl<F: InstanceFrontend> Instances<F> {
         shard: LogId,
         instance: Instance,
     ) -> (Gateway<F::Database>, Vec<Task>) {
-        let served = self.node.serve(&self.host, None).on_shard(shard);
+        let served = self.node.serve(&self.host, None).on_shard(shard).named(name_of(&instance));
         let (gateway, relaying) =
             Gateway::start(served.clone(), shard, |listener| self.entrance(&instance, listener));
         let serving = self.clone().serve_replicas(shard, instance.clone(), served, gateway.clone());
-        let mut tasks = vec![relaying, self.host.spawn(serving)];
+        let mut tasks = vec![relaying, self.host.spawn(self.host.run_as_group(serving))];
         if !instance.is_default() {
             let (this, gateway) = (self.clone(), gateway.clone());
             tasks.push(self.host.spawn(async move {
@@ -124,7 +124,7 @@ impl<F: InstanceFrontend> Instances<F> {
 
     fn entrance(&self, instance: &Instance, listener: Box<dyn Listener>) -> Entrance {
         let mut entrance = self.frontend.entrance(listener);
-        entrance.instance = (!instance.is_default()).then(|| instance.qualified_name().into());
+        entrance.instance = name_of(instance);
         entrance
     }
 
@@ -142,4 +142,8 @@ impl<F: InstanceFrontend> Instances<F> {
         }
         gateway
     }
+}
+
+fn name_of(instance: &Instance) -> Option<Arc<str>> {
+    (!instance.is_default()).then(|| instance.qualified_name().into())
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
-use stratum_stack::{Dataset, DatasetId, WallTime};
+use stratum_stack::{Dataset, DatasetId, Notes, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
@@ -155,22 +155,25 @@ impl Node {
         nodes
     }
 
-    /// Returns false if there already is such a dataset.
+    /// Returns `None` if there already is such a dataset.
     pub(crate) async fn create_dataset(
         &self,
         database: &str,
         name: &str,
         shard_count: u32,
-    ) -> Result<bool, MetaError> {
+        notes: Notes,
+    ) -> Result<Option<DatasetId>, MetaError> {
         let shards = self.shards_with_room(shard_count as usize).await?;
         let is_child = |shard: &LogId| self.map().ancestors(*shard).next().is_some();
         let children = Vec::from_iter(shards.iter().copied().filter(is_child));
         self.switch_unused_shards(&shards).await.map_err(|why| MetaError(why.to_string()))?;
         let key = Key::Dataset { database, name }.to_string();
         let mut register = self.meta().read(&key).await?;
-        let mut is_created = false;
+        let mut created = None;
         // Each try takes a new ID, after it has seen the name free: see `Dataset::is_successor`.
-        while !is_created && (register.version == Version::ZERO || register.value == to_json(&())) {
+        while created.is_none()
+            && (register.version == Version::ZERO || register.value == to_json(&()))
+        {
             let mut id = 0;
             self.update(Key::LastDatasetId, |last| {
                 id = last.unwrap_or(0) + 1;
@@ -181,17 +184,18 @@ impl Node {
             let admitting = try_join_all(children.iter().map(admit));
             admitting.await.map_err(|why| MetaError(why.to_string()))?;
             let is_successor = register.version > Version::ZERO;
-            let spread = Dataset::spread(DatasetId(id), &shards);
+            let spread =
+                Dataset { notes: notes.clone(), ..Dataset::spread(DatasetId(id), &shards) };
             let (created_at, made_on_children) = (self.log_time(), children.clone());
             let dataset = Dataset { is_successor, created_at, made_on_children, ..spread };
-            (register, is_created) =
+            (register, created) =
                 match self.meta().swap(&key, register.version, to_json(&dataset)).await? {
-                    Swap::Done(register) => (register, true),
-                    Swap::Lost(register) => (register, false),
+                    Swap::Done(register) => (register, Some(dataset.id)),
+                    Swap::Lost(register) => (register, None),
                 };
         }
         self.absorb([(key, register)]);
-        Ok(is_created)
+        Ok(created)
     }
 
     /// Frees a name, if the dataset with this ID still has it.
@@ -213,7 +217,7 @@ impl Node {
     }
 
     /// The time by a shard's clock, which one wrong wall clock cannot move, if this node has one.
-    fn log_time(&self) -> WallTime {
+    pub(crate) fn log_time(&self) -> WallTime {
         let of_shard = |hosted: &Hosted| hosted.replica.clone().ok()??.layer::<Time>()?.stamp();
         let time = self.hosted().borrow().values().find_map(of_shard);
         time.unwrap_or_else(|| self.host().wall_time())

@@ -20,7 +20,7 @@ pub struct Instance {
     pub(crate) port_offset: i32,
 }
 
-/// Only an instance's shard is ever anything but open.
+/// Only an instance's shard, or a bare log that is being restored, is ever anything but open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Stage {

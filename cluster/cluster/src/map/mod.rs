@@ -31,7 +31,8 @@ pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord, Switches};
 pub use self::records::{NodeRecord, Purpose};
-pub(crate) use self::saved::Gist;
+pub(crate) use self::saved::{Gist, load_saved_map};
+use crate::Quota;
 use crate::access::GRANTS;
 
 /// After a restore or a recovery, the next dataset's ID is this much further on. Datasets that the
@@ -44,6 +45,7 @@ pub(crate) const SHARD_IDS_SKIPPED: u32 = 10_000;
 pub(crate) struct Map {
     pub cluster: Option<ClusterRecord>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub removed_nodes: BTreeSet<NodeId>,
     pub roll: Roll,
     /// An instance's shard leaves this when it is dropped, at any moment. Its chain stays.
     pub shards: BTreeMap<LogId, ShardRecord>,
@@ -58,12 +60,14 @@ pub(crate) struct Map {
     pub logical_time: WallTime,
     /// That of the last recovery or restore.
     pub token_floor: TokenFloor,
+    /// In the order of their subjects.
+    pub quotas: Arc<[Quota]>,
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset or a grant, and every instance that is dropped.
+    /// Grows with every change to a dataset, a grant or a quota, and every instance that is dropped.
     catalog_changes: u64,
-    /// What all of the above was read from, and the grants, which are here only to be saved.
+    /// What all of the above was read from, and the grants.
     registers: BTreeMap<String, Versioned>,
 }
 
@@ -102,7 +106,14 @@ impl Map {
                 let before = std::mem::replace(&mut self.roll, from_json(value)?);
                 self.history.note_roll(&before, &self.roll);
             }
-            Some(Key::Node(id)) => _ = self.nodes.insert(id, from_json(value)?),
+            Some(Key::Node(id)) if value == b"null" => {
+                self.nodes.remove(&id);
+                self.removed_nodes.insert(id);
+            }
+            Some(Key::Node(id)) => {
+                self.nodes.insert(id, from_json(value)?);
+                self.removed_nodes.remove(&id);
+            }
             Some(Key::Shard(id)) => {
                 let record: ShardRecord = from_json(value)?;
                 if record.stage == Stage::Dropped {
@@ -131,11 +142,26 @@ impl Map {
             Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
             None if key.starts_with(GRANTS) => self.catalog_changes += 1,
+            Some(Key::Quotas) => {
+                self.catalog_changes += 1;
+                self.quotas = from_json::<Vec<Quota>>(value)?.into();
+            }
             Some(Key::Switches) => self.switches = from_json(value)?,
             Some(Key::TokenFloor) => self.token_floor = from_json(value)?,
             Some(Key::LastDatasetId | Key::Dropped | Key::RecoveryAttempt) | None => {}
         }
         Ok(())
+    }
+
+    /// As far as this node has heard. No right may rest on it.
+    pub fn grants_of(&self, client: &str) -> Vec<stratum_access::Grant> {
+        let register = self.registers.get(&format!("{GRANTS}{client}"));
+        register.and_then(|it| from_json(&it.value).ok()).unwrap_or_default()
+    }
+
+    /// Whether the node is on the map, or once was.
+    pub fn has_joined(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node) || self.removed_nodes.contains(&node)
     }
 
     /// Whether leases have been switched on or off everywhere, by an operator or by default.

@@ -9,7 +9,7 @@ use stratum_loglets::{local, native};
 use stratum_types::NodeId;
 
 use super::{Map, Purpose, ShardRecord};
-use crate::placement::{COPIES, Layout, Placement, Presence, Weight, majority, union};
+use crate::placement::{COPIES, Layout, LeadCounts, Placement, Presence, Weight, majority, union};
 
 /// From this many nodes on, new datasets keep off the namespace's shard, so that a busy table
 /// cannot hold up locks and sessions.
@@ -176,21 +176,25 @@ impl Map {
         is_down: impl Fn(NodeId) -> bool,
     ) -> Vec<LogletConfig> {
         let mut layout = self.filled_layout(is_down);
+        let mut leads = LeadCounts::default();
+        let leaders = self.shards.keys().filter_map(|&shard| self.sequencer(shard));
+        leaders.for_each(|leader| leads.add(&layout, leader));
         let place = |_| {
             let placement = layout.place(|node| self.roll.draining.contains(&node));
             layout.add(&placement, Weight::IDLE);
-            // Shards on the same nodes take turns to lead. The lowest node comes last, since it is
-            // the MetaStore's first leader. Each group begins elsewhere, or one zone would lead
-            // all.
+            // Among nodes that lead equally, the lowest comes last, since it is the MetaStore's
+            // first leader. Each group begins elsewhere, or one zone would lead all.
             let servers = placement.servers;
             let lowest = *servers.first()?;
             let turn = (layout.burden(lowest).0 / Weight::IDLE.0) as usize;
             let turn = turn + (lowest.0 as usize).saturating_sub(1) / COPIES;
             let in_turn = servers.iter().cycle().skip(turn).take(servers.len());
-            let sequencer = in_turn.copied().find(|&node| layout.is_open(node));
+            let open = in_turn.copied().filter(|&node| layout.is_open(node));
+            let sequencer = open.min_by_key(|&node| leads.at(&layout, node)).unwrap_or(lowest);
+            leads.add(&layout, sequencer);
             Some(match servers[..] {
                 [only] => local::founding(only),
-                _ => native::founding(servers, sequencer.unwrap_or(lowest)),
+                _ => native::founding(servers, sequencer),
             })
         };
         (0..shards).map_while(place).collect()
@@ -204,5 +208,31 @@ impl Map {
         let Placement { replicas, .. } =
             layout.with_replicas(now.servers.clone(), &now, Some(wanted), &|_| false);
         ShardRecord { replicas, ..record }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::NodeRecord;
+    use crate::placement::Location;
+
+    #[test]
+    fn no_rack_leads_much_more_than_its_share_of_new_shards() {
+        let rack_of = |node: u32| (node - 1) / 10;
+        let record = |node| {
+            let (zone, rack) = (format!("z{}", rack_of(node) / 2), format!("r{}", rack_of(node)));
+            let (peer_address, frontends) = Default::default();
+            (
+                NodeId(node),
+                NodeRecord { peer_address, frontends, location: Location { zone, rack } },
+            )
+        };
+        let map = Map { nodes: (1..=60).map(record).collect(), ..Map::default() };
+        let mut led = [0; 6];
+        for loglet in map.first_loglets(12, |_| false) {
+            led[rack_of(loglet.sequencer.unwrap().0) as usize] += 1;
+        }
+        assert!(led.iter().all(|&shards| shards <= 3), "{led:?}");
     }
 }

@@ -16,6 +16,9 @@ pub(crate) const RECORDS: &str = "map/";
 pub(crate) const CHAINS: &str = "chain/";
 /// Comes before the name of a database, in a node's record.
 const DATABASE: &str = "database ";
+/// In a node's record too. No database's name has a space.
+const NODE_NAME: &str = "node name";
+const NODE_VERSION: &str = "node version";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -26,7 +29,7 @@ pub(crate) struct ClusterRecord {
     pub apart_from_home: Vec<String>,
 }
 
-/// Written by the node itself.
+/// Written by the node itself. That of a removed node is `null`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub peer_address: String,
@@ -54,6 +57,21 @@ impl NodeRecord {
             }
         }
         self
+    }
+
+    /// Adds the node's name and its program's version. They too stand among the frontends.
+    pub fn with_labels(mut self, name: Option<&str>, version: &str) -> Self {
+        self.frontends.extend(name.map(|name| (NODE_NAME.into(), name.into())));
+        self.frontends.insert(NODE_VERSION.into(), version.into());
+        self
+    }
+
+    pub(crate) fn name(&self) -> Option<&str> {
+        self.frontends.get(NODE_NAME).map(String::as_str)
+    }
+
+    pub(crate) fn version(&self) -> Option<&str> {
+        self.frontends.get(NODE_VERSION).map(String::as_str)
     }
 
     /// Those that [`with_databases`](Self::with_databases) added. Another build may lack them.
@@ -187,6 +205,7 @@ pub(crate) enum Key<'a> {
     LogicalTime,
     /// Of the last recovery or restore.
     TokenFloor,
+    Quotas,
     /// A random number that the latest `stratum recover` drew.
     RecoveryAttempt,
     /// Of the layers, for new shards.
@@ -211,6 +230,7 @@ impl<'a> Key<'a> {
             ["last-skipped-shard-id"] => Some(Self::LastSkippedShardId),
             ["logical-time"] => Some(Self::LogicalTime),
             ["recovery-attempt"] => Some(Self::RecoveryAttempt),
+            ["quotas"] => Some(Self::Quotas),
             ["token-floor"] => Some(Self::TokenFloor),
             ["switches"] => Some(Self::Switches),
             _ => None,
@@ -233,6 +253,7 @@ impl fmt::Display for Key<'_> {
             Self::Dropped => f.write_str("dropped-datasets"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
             Self::RecoveryAttempt => write!(f, "{RECORDS}recovery-attempt"),
+            Self::Quotas => write!(f, "{RECORDS}quotas"),
             Self::TokenFloor => write!(f, "{RECORDS}token-floor"),
             Self::Switches => write!(f, "{RECORDS}switches"),
         }

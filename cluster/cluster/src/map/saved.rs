@@ -1,8 +1,8 @@
-//! The copy of the map that a node keeps on its disk, for `stratum recover` alone.
+//! The copy of the map that a node keeps on its disk, for `stratum recover`.
 //!
 //! The members that survive may have missed a move, a split or a seal. Stores and log files do not
 //! say where they belong, so a map that was rebuilt from those members alone would disown them.
-//! Each node therefore saves the map when its own shards change. It never acts on that copy.
+//! Each node therefore saves the map when its own shards change. At its start it takes only its relays from that copy.
 //! The grants are saved with it, or a right that was revoked would come back.
 
 use std::collections::BTreeMap;
@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::{SegmentNumber, Version, Versioned};
+use stratum_net::Peers;
 use stratum_types::{ClusterId, LogId, NodeId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Key, Map};
+use super::{Key, Map, from_json};
 use crate::admin::unavailable;
-use crate::{AdminError, Node};
+use crate::fleet::relays_for;
+use crate::{AdminError, Node, NodeRecord};
 
 /// Holds a [`SavedMap`], and then its checksum.
 const FILE: &str = "map";
@@ -52,26 +54,42 @@ impl Map {
     }
 }
 
-impl Node {
-    /// A copy that cannot be used is no reason not to start: the next save replaces it.
-    pub(crate) async fn load_saved_map(&self) {
-        let (disk, cluster) = (self.host().disk(), self.peers().owner().cluster());
-        let loading = move || {
-            let Some(bytes) = disk.read_whole(Path::new(FILE)).map_err(unavailable)? else {
-                return Ok(BTreeMap::new());
-            };
-            let is_sound = |&(body, sum): &(&[u8], &[u8; 8])| xxh3_64(body).to_be_bytes() == *sum;
-            let (body, _) =
-                bytes.split_last_chunk().filter(is_sound).ok_or(unavailable("it is damaged"))?;
-            let saved: SavedMap = wire::decode(body).map_err(unavailable)?;
-            (saved.cluster == cluster)
-                .then_some(saved.registers)
-                .ok_or(unavailable("it is foreign"))
+/// A copy that cannot be used is no reason not to start: the next save replaces it.
+pub(crate) async fn load_saved_map(peers: &Peers) -> BTreeMap<String, Versioned> {
+    let (disk, cluster) = (peers.host().disk(), peers.owner().cluster());
+    let loading = move || {
+        let Some(bytes) = disk.read_whole(Path::new(FILE)).map_err(unavailable)? else {
+            return Ok(BTreeMap::new());
         };
-        match self.host().unblock(loading).await {
-            Ok(registers) => self.meta().remember(registers),
-            Err(why) => tracing::warn!("`{FILE}` in the data folder will be replaced: {why}"),
+        let is_sound = |&(body, sum): &(&[u8], &[u8; 8])| xxh3_64(body).to_be_bytes() == *sum;
+        let (body, _) =
+            bytes.split_last_chunk().filter(is_sound).ok_or(unavailable("it is damaged"))?;
+        let saved: SavedMap = wire::decode(body).map_err(unavailable)?;
+        (saved.cluster == cluster).then_some(saved.registers).ok_or(unavailable("it is foreign"))
+    };
+    peers.host().unblock(loading).await.unwrap_or_else(|why| {
+        tracing::warn!("`{FILE}` in the data folder will be replaced: {why}");
+        BTreeMap::new()
+    })
+}
+
+impl Node {
+    /// Without its relays, every node of a cluster that restarts would go to the members for its first map.
+    pub(crate) fn remember_saved_map(&self, registers: BTreeMap<String, Versioned>) {
+        let of_node = |(key, register): (&String, &Versioned)| match Key::parse(key)? {
+            Key::Node(id) => Some((id, register.value.clone())),
+            _ => None,
+        };
+        let nodes = BTreeMap::from_iter(registers.iter().filter_map(of_node));
+        let mut relays = Vec::new();
+        for relay in relays_for(self.id(), &nodes) {
+            if let Ok(NodeRecord { peer_address, .. }) = from_json(&nodes[&relay]) {
+                self.peers().set_address(relay, peer_address);
+                relays.push(relay);
+            }
         }
+        self.meta().prefer_relays(relays);
+        self.meta().remember(registers);
     }
 
     pub(crate) async fn keep_saving_map(&self) {

@@ -19,6 +19,11 @@ impl Weight {
     /// Of a shard that does nothing.
     pub const IDLE: Self = Self(1000);
 
+    /// Whether neither is over one and a half times the other.
+    pub fn is_near(self, other: Self) -> bool {
+        self.0.abs_diff(other.0) <= self.min(other).0 / 2
+    }
+
     /// Whether to move this between two burdens, neither of which counts it. The other must be lighter
     /// by over half of it, and by over an eighth. So every move makes the cluster more even, and load
     /// must change much to undo one.
@@ -51,6 +56,7 @@ struct Spot {
     /// It keeps what it has, and is given nothing more.
     is_closed: bool,
     burden: Weight,
+    shards: usize,
     /// Of its disk, if that is known.
     headroom: Option<Headroom>,
     /// How many logs it shares with each.
@@ -90,6 +96,11 @@ impl Layout {
         self.nodes.get(&node).is_some_and(|it| it.presence == Presence::default() && !it.is_closed)
     }
 
+    /// A number that the nodes of one rack share.
+    pub fn rack(&self, node: NodeId) -> Option<usize> {
+        self.nodes.get(&node).map(|spot| spot.domains[1])
+    }
+
     pub fn close(&mut self, node: NodeId) {
         self.nodes.entry(node).and_modify(|it| it.is_closed = true);
     }
@@ -100,6 +111,10 @@ impl Layout {
 
     pub fn burden(&self, node: NodeId) -> Weight {
         self.nodes.get(&node).map_or(Weight(0), |spot| spot.burden)
+    }
+
+    pub fn shard_count(&self, node: NodeId) -> usize {
+        self.nodes.get(&node).map_or(0, |spot| spot.shards)
     }
 
     pub fn set_headrooms(&mut self, headroom_of: impl Fn(NodeId) -> Option<Headroom>) {
@@ -124,6 +139,7 @@ impl Layout {
     pub fn add(&mut self, placement: &Placement, weight: Weight) {
         self.for_each_spot(placement, |spot, peers| {
             spot.burden.0 += weight.0;
+            spot.shards += 1;
             peers.iter().for_each(|&peer| *spot.peers.entry(peer).or_default() += 1);
         });
     }
@@ -132,6 +148,7 @@ impl Layout {
     pub fn remove(&mut self, placement: &Placement, weight: Weight) {
         self.for_each_spot(placement, |spot, peers| {
             spot.burden.0 -= weight.0;
+            spot.shards -= 1;
             peers.iter().for_each(|peer| _ = spot.peers.get_mut(peer).map(|logs| *logs -= 1));
             spot.peers.retain(|_, logs| *logs > 0);
         });
@@ -151,12 +168,14 @@ impl Layout {
     ///
     /// Each is the node that crowds the domains least, then keeps peers within bounds, then has the
     /// least to do, then has the fewest strangers in the group. So groups repeat, as copysets.
+    /// Among equals it is of the lightest zone and rack, so that none is left over at the end.
     pub fn fill(
         &self,
         mut group: Vec<NodeId>,
         size: usize,
         eligible: impl Fn(NodeId) -> bool,
     ) -> Vec<NodeId> {
+        let mean_burdens = self.mean_burdens();
         while group.len() < size {
             let members = self.spots(&group);
             let cost = |(&node, spot): (&NodeId, &Spot)| {
@@ -164,7 +183,8 @@ impl Layout {
                 let crowding =
                     neighbours.map(|before| excess(before + 1, size) - excess(before, size));
                 let (strangers, overflow) = spot.strangers(&members);
-                (crowding, overflow, spot.burden, strangers, neighbours, node)
+                let around = spot.domains.map(|domain| mean_burdens[domain]);
+                (crowding, overflow, spot.burden, strangers, neighbours, around, node)
             };
             let candidates =
                 self.nodes.iter().filter(|&(node, _)| eligible(*node) && !group.contains(node));
@@ -173,6 +193,18 @@ impl Layout {
         }
         group.sort();
         group
+    }
+
+    /// Of each domain's nodes, by its number.
+    fn mean_burdens(&self) -> Vec<u64> {
+        let mut sums = Vec::new();
+        for spot in self.nodes.values() {
+            for domain in spot.domains {
+                sums.resize(sums.len().max(domain + 1), (0, 0));
+                sums[domain] = (sums[domain].0 + spot.burden.0, sums[domain].1 + 1);
+            }
+        }
+        sums.into_iter().map(|(burden, nodes)| burden / nodes).collect()
     }
 
     pub fn crowding(&self, group: &[NodeId]) -> Crowding {

@@ -37,6 +37,7 @@ impl Node {
             () if self.waits_for_disk(shard) => {
                 (Fitness::FailedElsewhere, format!("the replica on {me} waits for its disk"))
             }
+            () if self.is_starved() => (Fitness::Fit, format!("{me} is kept waiting for a CPU")),
             () if self.stalls().lock().has_failed => {
                 (Fitness::Fit, format!("a replica of another shard on {me} makes no progress"))
             }

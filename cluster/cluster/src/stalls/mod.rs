@@ -8,6 +8,7 @@
 
 mod fitness;
 mod handover;
+mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,9 +39,10 @@ pub(crate) struct Stalls {
     progress: BTreeMap<LogId, (Option<Position>, u32)>,
     /// This node's own shards.
     stepped_down: BTreeSet<LogId>,
-    /// Its disk hangs, or it has stepped down for worse than needing a store. It should lead
-    /// nothing.
+    /// Its disk hangs, it is [starved](starvation), or it has stepped down for worse than needing a
+    /// store. It should lead nothing.
     has_failed: bool,
+    starved_until: Instant,
     /// Peers that have stepped down, and until when that is believed.
     passed_over: BTreeMap<(LogId, NodeId), Instant>,
 }
@@ -76,6 +78,10 @@ impl Node {
         self.host().disk_pace() == DiskPace::Hung
     }
 
+    fn is_starved(&self) -> bool {
+        self.host().now() < self.stalls().lock().starved_until
+    }
+
     pub(crate) async fn watch_for_stalls(&self) {
         let stalled = Notify::new();
         let watching = async {
@@ -96,7 +102,8 @@ impl Node {
                 self.host().sleep(DISK_WAIT / 2).await;
             }
         };
-        futures::join!(watching, watching_disk, self.hand_over_when(&stalled));
+        let watching_cores = self.watch_for_starvation(&stalled);
+        futures::join!(watching, watching_disk, watching_cores, self.hand_over_when(&stalled));
     }
 
     fn waits_for_disk(&self, shard: LogId) -> bool {
@@ -111,7 +118,7 @@ impl Node {
         let stepped_down = join_all(stalled.into_iter().map(|shard| self.consult_replicas(shard)));
         let stepped_down = BTreeSet::from_iter(stepped_down.await.into_iter().flatten());
 
-        let mut has_failed = is_hung;
+        let mut has_failed = is_hung || self.is_starved();
         for (shard, hosted) in &hosted {
             let Ok(Some(replica)) = &hosted.replica else { continue };
             let status = replica.status();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use crate::Refusal::{self, *};
-use crate::history::{KEY_BYTES_MAX, Span};
+use crate::history::{KEY_BYTES_MAX, STORED_KEY_BYTES_MAX, Span};
 use crate::pb::range_request::SortTarget;
 use crate::pb::request_op::Request;
 use crate::pb::{self, SortOrder};
@@ -50,7 +50,8 @@ fn check_form(request: &Request, ops_left: usize, nesting_left: usize) -> Result
         Request::Range(range) => check_range(range),
         Request::Delete(delete) => check_span(&delete.key, &delete.range_end),
         Request::Put(put) => {
-            check_span(&put.key, &[])?;
+            refuse_if(put.key.is_empty(), EmptyKey)?;
+            refuse_if(put.key.len() > KEY_BYTES_MAX, LongKey)?;
             refuse_if(put.ignore_value && !put.value.is_empty(), ValueProvided)?;
             refuse_if(put.ignore_lease && put.lease != 0, LeaseProvided)
         }
@@ -69,7 +70,7 @@ fn check_form(request: &Request, ops_left: usize, nesting_left: usize) -> Result
 /// The end of a range may be a key and one byte more.
 fn check_span(key: &[u8], range_end: &[u8]) -> Result<(), Refusal> {
     refuse_if(key.is_empty(), EmptyKey)?;
-    refuse_if(key.len().max(range_end.len().saturating_sub(1)) > KEY_BYTES_MAX, RequestTooLarge)
+    refuse_if(key.len().max(range_end.len().saturating_sub(1)) > STORED_KEY_BYTES_MAX, LongKey)
 }
 
 fn count_ops(txn: &pb::TxnRequest) -> usize {

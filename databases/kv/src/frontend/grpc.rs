@@ -13,6 +13,7 @@ use stratum_frontend::{
     Health, Lasting, admit_lasting, count_fields, encode_protobuf, permit_of, requests_of,
     send_replies, send_reply,
 };
+use stratum_serving::{self as serving, Ticket};
 use tonic::service::Routes;
 use tonic::{Code, Status};
 
@@ -21,7 +22,7 @@ use super::auth::Metadata;
 use super::checks::{REQUEST_BYTES_MAX, operations, writes};
 use super::rights::{DENIED, Guarded};
 use super::source::Source;
-use super::{Frontend, Streaming, overloaded};
+use super::{Frontend, Streaming, metering, overloaded};
 use crate::Refusal::TooManyOps;
 use crate::pb;
 
@@ -66,24 +67,33 @@ pub(super) async fn answer(
     requests: Source,
 ) -> Answer {
     frontend.calls.inc();
-    let login = frontend.login_for(path, connection, token).await?;
+    let login = frontend.login_for(path, connection, token).await;
+    let login = login.inspect_err(|_| frontend.served().count_refusal())?;
     let login = login.as_deref();
     let permit = login.map_or(connection, |it| &it.permit);
     if let (Some(_), Source::Grpc(requests)) = (login, &requests) {
         requests.set_permit(permit.clone());
     }
-    let call = Call { frontend, permit, login, requests };
+    let for_user = login.map(|it| frontend.for_user(&it.user));
+    let frontend = for_user.as_ref().unwrap_or(frontend);
+    let call = Call { frontend, permit, login, requests, ticket: frontend.served().ticket() };
     match path {
-        "/etcdserverpb.KV/Range" => call.unary(Reads, |it| frontend.range(it)).await,
+        "/etcdserverpb.KV/Range" => {
+            call.metered(Reads, metering::range, |it| frontend.range(it)).await
+        }
         "/etcdserverpb.KV/RangeStream" => Box::pin(call.range_stream()).await,
-        "/etcdserverpb.KV/Put" => call.unary(Writes, |it| frontend.put(it)).await,
-        "/etcdserverpb.KV/DeleteRange" => call.unary(Writes, |it| frontend.delete(it)).await,
+        "/etcdserverpb.KV/Put" => call.metered(Writes, metering::put, |it| frontend.put(it)).await,
+        "/etcdserverpb.KV/DeleteRange" => {
+            call.metered(Writes, metering::delete, |it| frontend.delete(it)).await
+        }
         "/etcdserverpb.KV/Txn" => call.txn().await,
         "/etcdserverpb.KV/Compact" => call.unary(Writes, |it| frontend.compact(it)).await,
         "/etcdserverpb.Watch/Watch" => {
             call.stream(|it| frontend.clone().watch_within(permit.clone(), it, wants_leader))
         }
-        "/etcdserverpb.Lease/LeaseGrant" => call.unary(Writes, |it| frontend.grant(it)).await,
+        "/etcdserverpb.Lease/LeaseGrant" => {
+            call.metered(Writes, metering::grant, |it| frontend.grant(it)).await
+        }
         "/etcdserverpb.Lease/LeaseRevoke" => {
             call.unary(Writes, |it| frontend.revoke_within(permit, it)).await
         }
@@ -97,9 +107,13 @@ pub(super) async fn answer(
         "/v3lockpb.Lock/Lock" => call.contend(|it| frontend.lock(it)).await,
         "/v3lockpb.Lock/Unlock" => call.unary(Writes, |it| frontend.unlock(it)).await,
         "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(it)).await,
-        "/v3electionpb.Election/Proclaim" => call.unary(Writes, |it| frontend.proclaim(it)).await,
+        "/v3electionpb.Election/Proclaim" => {
+            call.metered(Writes, metering::proclaim, |it| frontend.proclaim(it)).await
+        }
         "/v3electionpb.Election/Resign" => call.unary(Writes, |it| frontend.resign(it)).await,
-        "/v3electionpb.Election/Leader" => call.unary(Reads, |it| frontend.leader(it)).await,
+        "/v3electionpb.Election/Leader" => {
+            call.metered(Reads, metering::leader, |it| frontend.leader(it)).await
+        }
         "/v3electionpb.Election/Observe" => call.observe().await,
         "/etcdserverpb.Cluster/MemberList" => call.unary(Reads, |it| frontend.members(it)).await,
         "/etcdserverpb.Maintenance/Status" => call.unary(Reads, |it| frontend.status(it)).await,
@@ -134,6 +148,7 @@ pub(super) struct Call<'a> {
     pub permit: &'a Permit,
     pub login: Option<&'a Login>,
     requests: Source,
+    ticket: Ticket,
 }
 
 /// Only a read's answer can be refused for want of room, since a refusal says that nothing changed.
@@ -150,20 +165,35 @@ pub(super) trait Payload: Message + Default + Guarded + 'static {}
 impl<M: Message + Default + Guarded + 'static> Payload for M {}
 
 impl Call<'_> {
-    pub async fn unary<In: Payload, Out: Message + 'static, F>(
+    /// For a method that no quota refuses.
+    pub fn unary<In: Payload, Out: Message + 'static, F>(
+        self,
+        effect: Effect,
+        method: impl Fn(In) -> F,
+    ) -> impl Future<Output = Answer>
+    where
+        F: Future<Output = Result<Out, Status>>,
+    {
+        self.metered(effect, |_| serving::Call::default(), method)
+    }
+
+    async fn metered<In: Payload, Out: Message + 'static, F>(
         mut self,
         effect: Effect,
+        describe: fn(&In) -> serving::Call,
         method: impl Fn(In) -> F,
     ) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
         let request = self.request(&[]).await?;
+        self.meter(describe(&request))?;
         self.reply(method(request).await?, effect)
     }
 
     async fn txn(mut self) -> Answer {
         let txn = self.request(TXN_FIELDS).await?;
+        self.meter(metering::txn(&txn))?;
         let effect = if operations(&txn).any(writes) { Writes } else { Reads };
         self.reply(self.frontend.txn(txn).await?, effect)
     }
@@ -177,6 +207,7 @@ impl Call<'_> {
     {
         let request: pb::CampaignRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.meter_lasting(serving::Effect::Write.on(&request.name))?;
         tokio::select! {
             biased;
             answer = method(request) => self.reply(answer?, Writes),
@@ -186,6 +217,7 @@ impl Call<'_> {
 
     async fn range_stream(mut self) -> Answer {
         let request = self.request(&[]).await?;
+        self.meter_lasting(metering::range(&request))?;
         let answers = self.frontend.clone().range_stream(request).await?;
         Ok(replies(self.frontend, self.permit, self.login, answers))
     }
@@ -193,14 +225,16 @@ impl Call<'_> {
     async fn observe(mut self) -> Answer {
         let request: pb::LeaderRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.meter_lasting(metering::leader(&request))?;
         let answers = self.frontend.clone().observe(request).await?;
         Ok(replies(self.frontend, self.permit, self.login, answers))
     }
 
     fn stream<In: Payload, Out: Message + 'static>(
-        self,
+        mut self,
         method: impl Fn(Streaming<In>) -> Streaming<Out>,
     ) -> Answer {
+        self.ticket.succeed_untimed();
         let permit = self.permit.clone();
         let requests = self.requests.map(move |it| decode(&permit, it.map_err(as_etcd)?));
         Ok(replies(self.frontend, self.permit, self.login, method(requests.boxed())))
@@ -219,11 +253,21 @@ impl Call<'_> {
         decode(self.permit, message)
     }
 
-    fn reply(&self, answer: impl Message + 'static, effect: Effect) -> Answer {
+    fn meter(&mut self, call: serving::Call) -> Result<(), Status> {
+        let metered = self.frontend.served().meter(&mut self.ticket, call);
+        metered.map_err(|over_quota| Status::resource_exhausted(over_quota.message))
+    }
+
+    fn meter_lasting(&mut self, call: serving::Call) -> Result<(), Status> {
+        self.meter(call).map(|()| self.ticket.succeed_untimed())
+    }
+
+    fn reply(&mut self, answer: impl Message + 'static, effect: Effect) -> Answer {
         if effect == Reads {
             let bytes = answer.encoded_len() * self.requests.answer_copies();
             self.permit.account().check_room_for(bytes).map_err(|_| overloaded())?;
         }
+        self.ticket.succeed();
         Ok(send_reply(answer))
     }
 }

@@ -18,6 +18,7 @@ mod keys;
 mod leases;
 mod listings;
 mod locks;
+mod metering;
 mod pages;
 mod probes;
 mod queries;
@@ -101,7 +102,7 @@ impl Frontend {
     /// # Panics
     /// If the stack has no liveness layer.
     pub fn open(served: Served<Kv>, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
-        let served = queries::answering_all(served).within(PATIENCE);
+        let served = queries::answering_all(served).within(PATIENCE).metered_by_frontend();
         let (host, (pinned, pinning)) = (served.host().clone(), served.pin(handle.clone()));
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
@@ -126,6 +127,10 @@ impl Frontend {
         Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.by(&account) })
     }
 
+    fn for_user(&self, user: &str) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.for_user(user) })
+    }
+
     fn served(&self) -> &Served<Kv> {
         self.pinned.served()
     }
@@ -135,7 +140,7 @@ impl Frontend {
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {
-        let member_id = self.handle.replica().node().0.into();
+        let member_id = cluster::member_id(self.handle.replica().node());
         Some(pb::Header { cluster_id: self.settings.cluster_id, member_id, revision, raft_term: 1 })
     }
 

@@ -27,8 +27,8 @@ pub(super) trait Guarded {
 }
 
 fn keys(permit: &Permit, right: Right, keys: Keys) -> Checked {
-    let is_allowed = permit.allows(right, Resource { keys, ..Resource::all_of(Kv::NAME) });
-    is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(DENIED))
+    let checked = permit.check(right, Resource { keys, ..Resource::all_of(Kv::NAME) });
+    checked.map_err(|_| Status::permission_denied(DENIED))
 }
 
 pub(super) fn span(permit: &Permit, right: Right, key: &Bytes, range_end: &Bytes) -> Checked {
@@ -119,7 +119,7 @@ impl Frontend {
         lease: pb::LeaseId,
     ) -> Result<pb::Done, Status> {
         let pb::LeaseId { id } = lease;
-        if keys(permit, Right::Write, Keys::All).is_ok() {
+        if permit.allows(Right::Write, Resource::all_of(Kv::NAME)) {
             return self.revoke(lease).await;
         }
         let prefixes = permit.prefixes(Right::Write, Kv::NAME);

@@ -92,7 +92,7 @@ impl Call<'_> {
         F: Future<Output = Result<Change, Status>>,
     {
         administrator(self.permit)?;
-        let frontend = self.frontend;
+        let Self { frontend, permit, .. } = self;
         let change_users = frontend.auth()?.change_users.as_ref().ok_or_else(|| {
             Status::failed_precondition(
                 "all instances share the users; change them at the default one",
@@ -102,7 +102,7 @@ impl Call<'_> {
             let preparing = prepare(request);
             async move {
                 let (header, change) = (frontend.stale_header().await?, preparing.await?);
-                match change_users(change).await {
+                match permit.audited(change.to_string(), change_users(change)).await {
                     Ok(()) => Ok(pb::Done { header }),
                     Err(ChangeError::Rejected(why)) => Err(rejected(why)),
                     Err(ChangeError::Unavailable(why)) => Err(Status::unavailable(why)),

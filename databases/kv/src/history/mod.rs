@@ -34,11 +34,13 @@ pub use self::deletion::Deletion;
 pub use self::lease::{Lease, LeaseId};
 pub use self::scan::{in_order, rows_scanned, scan, stamps_in};
 pub use self::span::Span;
-pub use self::staged::{FIRST_IMPORTED_INDEX, Staged};
+pub use self::staged::Staged;
 use crate::pb;
 
-/// A store keeps the first key of each of its blocks in memory. etcd has no such limit.
-pub const KEY_BYTES_MAX: usize = 32 << 10;
+/// Among longer keys, each seek in a store reads megabytes of its index. etcd has no such limit.
+pub const KEY_BYTES_MAX: usize = 4 << 10;
+/// Earlier releases took keys of this length, so they can still be read, watched and deleted.
+pub const STORED_KEY_BYTES_MAX: usize = 32 << 10;
 pub const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 
 const TOTALS: &[u8] = b"t";
@@ -79,6 +81,8 @@ pub struct Totals {
     pub leaps_known_from: Option<Revision>,
     /// Clients are refused while there is one.
     pub import: Option<Phase>,
+    /// By all imports that were published.
+    pub records_imported: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -123,6 +127,7 @@ impl Totals {
             leapt_to,
             leaps_known_from,
             import: None,
+            records_imported: 0,
         };
         Ok(state.get_value(TOTALS)?.unwrap_or(empty))
     }

@@ -7,8 +7,8 @@ use stratum_types::wire;
 use super::lease::LEASE;
 use super::{CURRENT, Lease, LeaseId, Totals, VALUE, Version, current_row};
 
-/// No command makes so many changes, so a stamp from here on is no earlier version's.
-pub const FIRST_IMPORTED_INDEX: u32 = 1 << 31;
+/// No command makes so many changes, so a stamp from here on is only ever an import's.
+const FIRST_IMPORTED_INDEX: u32 = 1 << 31;
 
 pub enum Staged {
     Key(Bytes, Version),
@@ -34,6 +34,14 @@ impl Staged {
             };
             Ok((row, staged))
         })
+    }
+}
+
+impl Totals {
+    /// Values are kept by stamp, and a deleted version keeps its value until it is swept. A later import may
+    /// bring the same revisions again, so its indexes go on from where the last one's ended.
+    pub fn imported_index(&self, serial: u32) -> u32 {
+        FIRST_IMPORTED_INDEX | (self.records_imported as u32).wrapping_add(serial)
     }
 }
 

@@ -10,8 +10,8 @@ use stratum_stack::{Abort, Addressed, Fault, Read, Txn};
 
 use super::{Command, Edit, Event, Kv};
 use crate::Refusal;
-use crate::history::{Change, Deletion, FIRST_IMPORTED_INDEX, Lease, Staged, Stamp};
-use crate::history::{KEY_BYTES_MAX, TTL_SECONDS_MAX, Totals, Version};
+use crate::history::{Change, Deletion, Lease, Staged, Stamp};
+use crate::history::{KEY_BYTES_MAX, STORED_KEY_BYTES_MAX, TTL_SECONDS_MAX, Totals, Version};
 
 /// Leaves room to count on.
 const NUMBER_MAX: i64 = 1 << 53;
@@ -67,7 +67,7 @@ impl Importable for Kv {
 
     fn check(record: &Record) -> Result<(), &'static str> {
         match record {
-            Record::Key { key, .. } if key.is_empty() || key.len() > KEY_BYTES_MAX => {
+            Record::Key { key, .. } if key.is_empty() || key.len() > STORED_KEY_BYTES_MAX => {
                 Err("is empty, or has over 32 KiB")
             }
             Record::Key { create_revision, mod_revision, version, .. } => {
@@ -77,6 +77,13 @@ impl Importable for Kv {
             }
             Record::Lease { id, ttl_seconds: 1..=TTL_SECONDS_MAX } if *id != 0 => Ok(()),
             Record::Lease { .. } => Err("has an impossible ID or TTL"),
+        }
+    }
+
+    fn check_new(record: &Record) -> Result<(), &'static str> {
+        match record {
+            Record::Key { key, .. } if key.len() > KEY_BYTES_MAX => Err("has over 4 KiB"),
+            _ => Self::check(record),
         }
     }
 
@@ -119,6 +126,12 @@ impl Importable for Kv {
             Ok((cursor, record))
         })
     }
+
+    fn is_leftover(state: &impl Read, record: &Record) -> Result<bool, Fault> {
+        let Record::Key { key, lease, .. } = record else { return Ok(false) };
+        let has_lost_lease = *lease != 0 && Lease::load(state, *lease)?.is_none();
+        Ok(has_lost_lease || Version::current(state, key)?.is_none())
+    }
 }
 
 impl Rows for Edit<'_> {
@@ -143,7 +156,7 @@ impl Rows for Edit<'_> {
                     created: create_revision,
                     modified: Stamp {
                         revision: mod_revision,
-                        index: FIRST_IMPORTED_INDEX + serial,
+                        index: self.totals.imported_index(serial),
                     },
                     number: version,
                     lease,
@@ -178,7 +191,8 @@ impl Rows for Edit<'_> {
     /// The import is a revision with no changes, and all before it are compacted. A watcher that was
     /// up to date at the source goes on from that revision. One that had seen this store empty waits
     /// for an earlier one, so it is told to list again.
-    fn go_on_after(&mut self, token: u64) {
+    fn go_on_after(&mut self, token: u64, records: u64) {
+        self.totals.records_imported += records;
         let awaited = self.totals.revision + 1;
         self.totals.revision = token.cast_signed().max(awaited) + 1;
         self.compact_up_to(self.totals.revision);

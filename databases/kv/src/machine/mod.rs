@@ -19,7 +19,7 @@ use prost::Message;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming};
+use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming, View};
 use stratum_types::wire;
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
@@ -62,6 +62,20 @@ impl Database for Kv {
             Command::Import(step) => step.priority(),
             _ => Priority::Cleanup,
         }
+    }
+
+    /// What the compacted revision replaced is left out. Only a later revision could free that, and a
+    /// store that is over its quota may get none.
+    fn bytes_held(view: &View) -> Result<Option<u64>, Fault> {
+        let Totals { mut bytes, compacted, .. } = Totals::load(view)?;
+        for change in Change::since(view, Stamp::first_of(compacted.max(0))) {
+            let Change { stamp, key, before, .. } = change?;
+            if stamp.revision > compacted {
+                break;
+            }
+            bytes = bytes.saturating_sub(before.map_or(0, |it| key.len() + it.value_bytes) as u64);
+        }
+        Ok(Some(bytes))
     }
 
     fn job_wants(step: &Command, _: &[u8], value: &[u8]) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_access::{Budget, MemoryLimits};
-use stratum_kv::pb;
+use stratum_kv::pb::{self, request_op::Request};
 
 use crate::{put, simulate};
 
@@ -25,7 +25,7 @@ fn an_observer_reads_the_line_only_when_its_leader_changes() {
         assert_eq!(next().await.unwrap(), "1");
         // Such long keys make the line too much to read briefly.
         for n in 0..100 {
-            frontend.put(put(format!("e/{n:020000}"), n.to_string())).await.unwrap();
+            rig.write_unchecked(Request::Put(put(format!("e/{n:020000}"), n.to_string()))).await;
         }
         assert_eq!((next().await, rig.sim.marked("stack.read_aside")), (None, 0));
 
@@ -46,11 +46,11 @@ fn a_contender_is_charged_for_its_task_and_its_watch() {
     simulate(async |rig| {
         let budget = Budget::default();
         let frontend = rig.frontend.for_client(budget.open_account("client"));
-        let request = pb::CampaignRequest { name: vec![1; 10_000].into(), ..Default::default() };
+        let request = pb::CampaignRequest { name: vec![1; 4000].into(), ..Default::default() };
         frontend.lock(request.clone()).await.unwrap();
         let mut waiting = Box::pin(frontend.lock(request));
         assert!(rig.sim.host().timeout(A_WHILE, &mut waiting).await.is_err());
-        assert!(budget.bytes() > 30_000);
+        assert!(budget.bytes() > 22_000);
         drop(waiting);
         rig.sim.sleep(A_WHILE).await;
         assert_eq!(budget.bytes(), 0);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use stratum_import::{Importer, Phase, Step, Summary};
+use stratum_import::{Importable, Importer, Phase, Step, Summary};
 use stratum_kv::Kv;
 use stratum_kv::machine::Record;
 use stratum_kv::pb::{self, watch_request::Request};
@@ -41,8 +41,11 @@ impl Source {
             };
             [key, Record::Lease { id, ttl_seconds: TTL.as_secs().cast_signed() }]
         };
-        let (records, mut summary) =
-            (Vec::from_iter((1..=LEASES).flat_map(pair)), Summary::default());
+        Self::of(rig, (1..=LEASES).flat_map(pair).collect())
+    }
+
+    fn of(rig: &Rig, records: Vec<Record>) -> Self {
+        let mut summary = Summary::default();
         records.iter().for_each(|it| summary.add(it));
         let kv = rig.shard.database::<Kv>(1);
         let importer = Importer::new(serve_alone(kv.host(), rig.shard.peers(1), kv.clone()));
@@ -68,7 +71,7 @@ impl Source {
     }
 
     fn publication(&self) -> Step<Record> {
-        Step::Publish { source: self.summary, last_token: LAST_REVISION.cast_unsigned() }
+        Step::Publish { source: self.summary, last_token: LAST_REVISION.cast_unsigned(), floor: 0 }
     }
 
     async fn phase_after(&self, step: Step<Record>) -> Option<Phase> {
@@ -78,6 +81,22 @@ impl Source {
 
 async fn count(rig: &Rig) -> i64 {
     rig.frontend.range(pb::RangeRequest { count_only: true, ..everything() }).await.unwrap().count
+}
+
+#[test]
+fn the_longest_key_of_an_earlier_release_is_restored_but_not_taken_from_etcd() {
+    simulate(async |rig| {
+        let (key, value) = (vec![1; 32 << 10].into(), Bytes::new());
+        let record =
+            Record::Key { key, value, create_revision: 2, mod_revision: 2, version: 1, lease: 0 };
+        assert_eq!(Kv::check_new(&record), Err("has over 4 KiB"));
+        let source = Source::of(&rig, vec![record.clone()]);
+        let stage = Step::Stage { source: source.summary, first: 0, records: vec![record] };
+        for step in [Step::Begin(source.summary), stage, source.publication()] {
+            source.importer.take(step).await.unwrap();
+        }
+        assert_eq!(count(&rig).await, 1);
+    });
 }
 
 #[test]
@@ -157,7 +176,7 @@ fn a_discarded_import_leaves_no_row_behind() {
         };
         let (before, source) = (rows().await, Source::new(&rig));
         source.stage().await;
-        let too_high = Step::Publish { source: source.summary, last_token: 1 << 60 };
+        let too_high = Step::Publish { source: source.summary, last_token: 1 << 60, floor: 0 };
         assert_eq!(source.phase_after(too_high).await, Some(Phase::Staging));
         assert_eq!(
             source.phase_after(Step::Discard(source.summary)).await,
@@ -166,5 +185,21 @@ fn a_discarded_import_leaves_no_row_behind() {
         source.phase_after(source.publication()).await;
         rig.sim.sleep(Duration::from_secs(3)).await;
         assert_eq!(rows().await, before);
+    });
+}
+
+#[test]
+fn keys_that_are_imported_again_keep_their_values_when_their_deleted_versions_are_swept() {
+    simulate(async |rig| {
+        let source = Source::new(&rig);
+        for _ in 0..2 {
+            source.stage().await;
+            source.phase_after(source.publication()).await;
+            rig.sim.sleep(TTL / 2).await;
+            let keys = rig.frontend.range(everything()).await.unwrap().kvs;
+            assert_eq!(keys.iter().filter(|it| it.value == "v").count() as i64, LEASES);
+            rig.sim.sleep(3 * TTL).await;
+            assert_eq!(count(&rig).await, 0);
+        }
     });
 }

@@ -128,7 +128,7 @@ fn it_ends_soon_though_its_keys_are_long() {
     simulate(async |rig| {
         let long_key = |n| Request::Put(put(format!("{n:<5000}"), ""));
         for first in (0..2100).step_by(100) {
-            rig.frontend.txn(all_of((first..first + 100).map(long_key))).await.unwrap();
+            rig.write_unchecked(Request::Txn(all_of((first..first + 100).map(long_key)))).await;
         }
         let deleting = rig.frontend.delete(delete_everything());
         let deleted = rig.sim.host().timeout(Duration::from_secs(1), deleting).await;
@@ -141,7 +141,7 @@ fn it_ends_soon_though_it_has_thousands_more_long_keys_than_a_step_reads() {
     simulate(async |rig| {
         let long_key = |n| Request::Put(put(format!("{n:<5000}"), ""));
         for first in (0..4000).step_by(100) {
-            rig.frontend.txn(all_of((first..first + 100).map(long_key))).await.unwrap();
+            rig.write_unchecked(Request::Txn(all_of((first..first + 100).map(long_key)))).await;
         }
         let deleting = rig.frontend.delete(delete_everything());
         let deleted = rig.sim.host().timeout(Duration::from_secs(1), deleting).await;

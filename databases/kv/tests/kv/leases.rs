@@ -6,6 +6,7 @@ use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use stratum_access::users::{KeyRange, Permission, Use, User, Users};
 use stratum_access::{Budget, Gate, Grant, Permit, Right};
+use stratum_import::Importable;
 use stratum_kv::{Kv, pb};
 use stratum_stack::{Format, Read};
 use stratum_types::{NodeId, Principal};
@@ -91,6 +92,38 @@ async fn end_lease_and_delete(rig: &Rig, is_lease_first: bool) {
         rig.frontend.delete(doomed).await
     };
     let _ = rig.sim.host().timeout(SETTLING, futures::future::join(revoking, deleting)).await;
+}
+
+#[test]
+fn keys_that_a_large_deletion_has_yet_to_clear_are_not_restored() {
+    simulate(async |rig| {
+        for is_leased in [false, true] {
+            let id = if is_leased { grant(&rig, 0).await.unwrap() } else { 0 };
+            put_many(&rig, 10_000, id).await;
+            let deleting = async {
+                match is_leased {
+                    true => rig.frontend.revoke(pb::LeaseId { id }).await.map(drop),
+                    false => rig.frontend.delete(delete_everything()).await.map(drop),
+                }
+            };
+            let kv = rig.shard.database::<Kv>(1);
+            kv.read().await.unwrap();
+            let midway = async {
+                let mut status = kv.replica().status();
+                loop {
+                    status.changed().await.unwrap();
+                    let view = kv.read_stale().unwrap();
+                    if Kv::staged(&view, &[]).count() < 10_000 {
+                        return view;
+                    }
+                }
+            };
+            let (_, view) = futures::future::join(deleting, midway).await;
+            let left = Vec::from_iter(Kv::staged(&view, &[]).map(|row| row.unwrap().1));
+            assert!(!left.is_empty(), "it was cleared at once");
+            assert_eq!(left.iter().find(|it| !Kv::is_leftover(&view, it).unwrap()), None);
+        }
+    });
 }
 
 /// Once all is deleted and compacted, nothing but the key "last" may take any space.

@@ -145,7 +145,9 @@ fn a_put_that_keeps_the_value_of_a_key_just_deleted_changes_nothing() {
 #[test]
 fn a_very_long_key_is_refused() {
     simulate(async |rig| {
-        rig.frontend.put(put(vec![0; 32 << 10], "")).await.unwrap();
+        rig.frontend.put(put(vec![0; 4 << 10], "")).await.unwrap();
+        let nested = Request::Txn(all_of([Request::Put(put(vec![0; (4 << 10) + 1], ""))]));
+        assert_eq!(rig.frontend.txn(all_of([nested])).await.unwrap_err().code(), InvalidArgument);
         let key = Bytes::from(vec![0; (32 << 10) + 1]);
         assert_eq!(
             rig.frontend.put(put(key.clone(), "")).await.unwrap_err().code(),
@@ -153,5 +155,17 @@ fn a_very_long_key_is_refused() {
         );
         let range = rig.frontend.range(pb::RangeRequest { key, ..everything() }).await;
         assert_eq!(range.unwrap_err().code(), InvalidArgument);
+    });
+}
+
+#[test]
+fn a_longer_key_that_an_earlier_release_stored_is_read_and_deleted() {
+    simulate(async |rig| {
+        let key = Bytes::from(vec![0; 32 << 10]);
+        rig.write_unchecked(Request::Put(put(key.clone(), "kept"))).await;
+        let range = pb::RangeRequest { key: key.clone(), ..Default::default() };
+        assert_eq!(rig.frontend.range(range).await.unwrap().kvs[0].value, "kept");
+        let deleted = rig.frontend.delete(pb::DeleteRequest { key, ..Default::default() }).await;
+        assert_eq!(deleted.unwrap().deleted, 1);
     });
 }

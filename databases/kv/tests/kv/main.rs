@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_host::sim::Sim;
 use stratum_kv::frontend::{Auth, Frontend, Settings};
+use stratum_kv::machine::{Command, Proto};
+use stratum_kv::pb::request_op::Request;
 use stratum_kv::{Kv, pb};
 use stratum_layers::batching::Batching;
 use stratum_layers::jobs::Jobs;
@@ -74,6 +76,12 @@ fn simulate_in(format: Format, test: impl AsyncFnOnce(Rig)) {
 }
 
 impl Rig {
+    /// Logs a write as an earlier release could have, whose frontend took longer keys.
+    async fn write_unchecked(&self, request: Request) {
+        let command = Command::Write(Proto(pb::RequestOp { request: Some(request) }));
+        self.shard.database::<Kv>(2).propose(&command).await.unwrap().unwrap();
+    }
+
     async fn upgrade(&mut self) {
         *self.newest_format.lock() = Format::NEWEST;
         for node in 1..=3 {

@@ -41,7 +41,8 @@ pub fn revisions(response: &pb::WatchResponse) -> Vec<i64> {
 /// Revisions 3 to 102, which are more than a mailbox holds.
 async fn flood(rig: &Rig) {
     for n in 0..100 {
-        rig.frontend.put(put(vec![n; 30_000], vec![0; 100_000])).await.unwrap();
+        rig.write_unchecked(pb::request_op::Request::Put(put(vec![n; 30_000], vec![0; 100_000])))
+            .await;
     }
 }
 
@@ -166,7 +167,8 @@ fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_e
         }
         let puts = (0..20).map(|n| pb::request_op::Request::Put(put(vec![n; 32 << 10], "")));
         let success = puts.map(|put| pb::RequestOp { request: Some(put) }).collect();
-        rig.frontend.txn(pb::TxnRequest { success, ..Default::default() }).await.unwrap();
+        let txn = pb::TxnRequest { success, ..Default::default() };
+        rig.write_unchecked(pb::request_op::Request::Txn(txn)).await;
         assert_eq!(revisions(&next(&mut bystander).await), [3; 20]);
         assert_eq!(rig.sim.marked("kv.dealing_cut_short"), 1);
 

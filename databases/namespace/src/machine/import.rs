@@ -128,6 +128,13 @@ impl Importable for Namespace {
             Ok((cursor, record))
         })
     }
+
+    fn is_leftover(state: &impl Read, record: &Record) -> Result<bool, Fault> {
+        let Record::Node(NodeRecord { lifetime: Lifetime::Ephemeral(owner), .. }) = record else {
+            return Ok(false);
+        };
+        Ok(Session::load(state, *owner)?.is_none())
+    }
 }
 
 impl NodeRecord {
@@ -223,7 +230,7 @@ impl Rows for Edit<'_> {
         Ok(())
     }
 
-    fn go_on_after(&mut self, token: u64) {
+    fn go_on_after(&mut self, token: u64, _: u64) {
         self.zxid = self.zxid.max(Zxid(token.cast_signed() + 1));
     }
 }

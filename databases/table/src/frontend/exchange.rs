@@ -6,17 +6,18 @@ use std::task::{Context, Poll};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use stratum_access::{Keys, Permit, Right};
+use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
-use stratum_serving::{Calls, Owed, Replies, Served};
+use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
 use stratum_stack::Dataset;
 use stratum_table_api::pb::Failure;
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::mutation::Change;
 
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
-use super::{Frontend, checks, find, rights, writes};
+use super::{Frontend, checks, find, rights, translate, writes};
 use crate::Table;
 
 const MUTATION_BYTES: usize = 512;
@@ -69,7 +70,7 @@ impl Exchange {
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
         let checked = checks::request(&request).and_then(|()| rights::call(&self.permit, &request));
         if let Err(failure) = checked {
-            return self.outbox.refuse(tag, failure);
+            return self.refuse(tag, failure);
         }
         let bytes = bytes + decoded_bytes(&request);
         let Some(owed) = self.calls.admit(tag, bytes, request.is_write()) else {
@@ -90,16 +91,34 @@ impl Exchange {
     pub fn admit_plain(&mut self, get: &PlainGet, bytes: usize) -> bool {
         let PlainGet { tag, table, partition, sort } = *get;
         let Some(table) = self.known(table).map(|table| table.id) else { return false };
-        let may_read =
-            || rights::table(&self.permit, Right::Read, &self.last_name, Keys::One(partition));
-        if checks::key_parts(partition, sort).and_then(|()| may_read()).is_err() {
+        let may_read = rights::may_read(&self.permit, &self.last_name, Keys::One(partition));
+        if !may_read || checks::key_parts(partition, sort).is_err() {
             return false;
         }
-        match self.calls.admit(tag, bytes, false).map(|owed| owed.arrived_at(self.arrived)) {
-            Some(owed) => self.calls.read(owed, Read::get(table, partition, sort)),
-            None => self.outbox.shed(tag),
+        let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
+            self.outbox.shed(tag);
+            return true;
+        };
+        let call = Call { effect: Effect::Read, table: &self.last_name, key: partition, row: sort };
+        match self.calls.meter(&mut owed, call) {
+            Ok(()) => {
+                self.calls.read(owed.arrived_at(self.arrived), Read::get(table, partition, sort))
+            }
+            Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), translate(failure)),
         }
         true
+    }
+
+    /// For a call that has not been admitted.
+    pub fn refuse(&mut self, tag: u64, failure: Failure) {
+        self.served().count_refusal();
+        self.outbox.refuse(tag, failure);
+    }
+
+    /// The same, as overloaded.
+    pub fn shed(&mut self, tag: u64) {
+        self.served().count_refusal();
+        self.outbox.shed(tag);
     }
 
     fn known(&mut self, name: &[u8]) -> Option<&Arc<Dataset>> {
@@ -126,7 +145,10 @@ impl Exchange {
         self.calls.advance(context, &mut self.outbox)
     }
 
-    fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
+    fn begin(&mut self, mut owed: Owed, request: Request, table: &Dataset) {
+        if let Err(failure) = self.calls.meter(&mut owed, call_of(&request)) {
+            return self.outbox.refuse(self.calls.withdraw(owed), translate(failure));
+        }
         let permit = &self.permit;
         match request {
             Request::Get(get) => {
@@ -140,6 +162,23 @@ impl Exchange {
             },
         }
     }
+}
+
+fn call_of(request: &Request) -> Call<'_> {
+    let (effect, key) = match request {
+        Request::Get(get) => (Effect::Read, get.key.as_ref()),
+        Request::Scan(_) => (Effect::Read, None),
+        Request::Write(write) => {
+            let changes = || write.mutations.iter().filter_map(|it| it.change.as_ref());
+            let effect = match changes().any(|it| !matches!(it, Change::Delete(_))) {
+                true => Effect::Write,
+                false => changes().next().map_or(Effect::Read, |_| Effect::Delete),
+            };
+            (effect, write.mutations.first().and_then(|it| it.key.as_ref()))
+        }
+    };
+    let row = key.map_or(&[][..], |key| &key.sort);
+    Call { effect, table: request.table(), key: request.partition(), row }
 }
 
 /// About what a request takes in memory besides its bytes: most for many small columns.

@@ -4,7 +4,7 @@
 //! `rights`, and hands it to the serving path as one of the `reads` or `writes`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
-//! more. `json` makes the same calls for HTTP.
+//! more. `json` makes the same calls for HTTP. `restoring` fills a table from a backup.
 
 mod batch_get;
 mod checks;
@@ -15,6 +15,7 @@ mod outbox;
 mod pipeline;
 mod plain_get;
 mod reads;
+mod restoring;
 mod rights;
 mod server;
 mod service;
@@ -25,6 +26,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use restoring::{RestoredTable, Restorer};
 pub use rights::needs;
 pub use server::{Services, open};
 use stratum_host::{Counter, Host};

@@ -5,15 +5,14 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_frontend::{
     Lasting, admit_lasting, adopt_framed, encode_protobuf, permit_of, stream_replies,
 };
 use stratum_layers::sessions::SessionId;
-use stratum_serving::Kind;
-use stratum_serving::{Frontends, Replies};
+use stratum_serving::{Frontends, Kind};
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, call};
@@ -108,7 +107,7 @@ impl TableStore for Service {
         request: Request<pb::ListTablesRequest>,
     ) -> Answer<pb::ListTablesResponse> {
         let mut tables = self.tables_for(&request)?.list_tables().await?;
-        tables.retain(|it| rights::table(permit_of(&request), Right::Read, it, Keys::Any).is_ok());
+        tables.retain(|it| rights::may_read(permit_of(&request), it, Keys::Any));
         Ok(Response::new(pb::ListTablesResponse { tables }))
     }
 
@@ -127,7 +126,9 @@ impl TableStore for Service {
     ) -> Answer<pb::DropTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropTableRequest { table, if_id } = request.get_ref();
-        let dropped = self.tables_for(&request)?.drop_table(table, *if_id).await?;
+        let (tables, action) = (self.tables_for(&request)?, format!("drop table {table}"));
+        let dropping = tables.drop_table(table, *if_id).map_err(Status::from);
+        let dropped = permit_of(&request).audited(action, dropping).await?;
         Ok(Response::new(pb::DropTableResponse { dropped }))
     }
 
@@ -147,7 +148,10 @@ impl TableStore for Service {
     ) -> Answer<pb::DropIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropIndexRequest { table, column } = request.get_ref();
-        let dropped = self.tables_for(&request)?.drop_index(table, column).await?;
+        let (tables, action) =
+            (self.tables_for(&request)?, format!("drop index {column} of table {table}"));
+        let dropping = tables.drop_index(table, column).map_err(Status::from);
+        let dropped = permit_of(&request).audited(action, dropping).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped }))
     }
 
@@ -233,7 +237,7 @@ impl Service {
         let is_scan = matches!(request, call::Request::Scan(_));
         let kind = if is_read { Kind::of_read(is_scan) } else { Kind::Write };
         if self.0.served.admit(kind).is_err() {
-            exchange.outbox.shed(0);
+            exchange.shed(0);
         } else {
             exchange.admit(0, request.encoded_len(), request);
         }

@@ -41,15 +41,19 @@ impl Tables {
 
     pub async fn describe_table(&self, name: &str) -> Result<pb::DescribeTableResponse, Failure> {
         checks::table_name(name)?;
-        let table = self.0.find_latest(name).await.map_err(failed)?;
+        // A table that is being restored is described too, since a client needs its ID to drop it.
+        let table = self.0.latest_record(name).await.map_err(failed)?;
         let table = table.ok_or_else(|| no_such_table(name))?;
-        let Settings { indexes, feed_retention_ms } = table.settings::<Table>().map_err(failed)?;
+        let Settings { indexes, feed_retention_ms, .. } =
+            table.settings::<Table>().map_err(failed)?;
         let shards = match indexes.is_empty() {
             true => Vec::new(),
             false => self.0.read_each(&table, ReadyIndexes).await.map_err(failed)?,
         };
-        let index =
-            |column| pb::Index { ready: shards.iter().all(|it| it.contains(&column)), column };
+        let index = |column| pb::Index {
+            ready: !table.is_closed() && shards.iter().all(|it| it.contains(&column)),
+            column,
+        };
         Ok(pb::DescribeTableResponse {
             id: table.id.0,
             shards: table.ranges.len() as u32,

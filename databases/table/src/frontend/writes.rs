@@ -90,7 +90,7 @@ pub(super) fn reply(tag: u64, answer: Answer<Table>, outbox: &mut Outbox) {
     }
 }
 
-fn reply_written(tag: u64, Written { version, rows }: &Written, outbox: &mut Outbox) {
+fn reply_written(tag: u64, Written { version, rows, .. }: &Written, outbox: &mut Outbox) {
     let length = fields::integer_size(true.into())
         + fields::integer_size(*version)
         + rows.iter().map(|row| fields::size(row.len())).sum::<usize>();

@@ -20,7 +20,7 @@ use super::head::{Head, Mode};
 use super::keys::Space;
 use super::{
     Change, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow, Written, chores,
-    expiry, index,
+    expiry, index, saved,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
@@ -70,13 +70,18 @@ impl Database for Table {
         let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
         match command {
             Command::Write { mutations, .. } if mutations.iter().any(adds) => Priority::Data,
+            Command::Load { .. } => Priority::Data,
             _ => Priority::Cleanup,
         }
     }
 
     /// Writes of several rows are one kind, and so are those that read their row.
     fn kind_of(command: &Command) -> u8 {
-        let Command::Write { mutations, .. } = command else { return 0 };
+        let mutations = match command {
+            Command::Write { mutations, .. } => mutations,
+            Command::Load { .. } => return 2,
+            _ => return 0,
+        };
         let [Mutation { if_version, change, .. }] = &mutations[..] else { return 2 };
         let is_edit = matches!(change, Some(Change::Add { .. } | Change::Update { .. }));
         u8::from(if_version.is_some() || is_edit)
@@ -88,6 +93,10 @@ impl Database for Table {
 
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         super::keys::hash_in_key(key)
+    }
+
+    fn prefix_of(table: DatasetId) -> Option<Vec<u8>> {
+        Some(table.0.to_be_bytes().into())
     }
 
     fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
@@ -124,6 +133,9 @@ fn apply<B: AsRef<[u8]>>(
     match command {
         Command::Write { table, partition, mutations } => {
             return write(txn, table, partition.as_ref(), mutations.as_ref());
+        }
+        Command::Load { table, rows } => {
+            return Ok(Written { loaded: saved::load(txn, table, rows)?, ..Written::default() });
         }
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,

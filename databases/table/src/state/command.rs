@@ -8,7 +8,7 @@ use stratum_table_api::partition_hash;
 use stratum_types::wire::Few;
 
 use super::index::IndexId;
-use super::{ColumnNames, Columns, Settings};
+use super::{ColumnNames, Columns, SavedRow, Settings};
 
 /// Its strings of bytes are `B`s, and its mutations an `M`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     Sweep { table: DatasetId },
     /// The step of the job that gives a new index the rows that were there first.
     Build { table: DatasetId, index: IndexId },
+    /// Gives a closed table the first of these rows: as many as are this shard's, and fit in one step.
+    Load { table: DatasetId, rows: Vec<SavedRow> },
 }
 
 /// A command whose bytes are still those of its entry.
@@ -33,8 +35,12 @@ pub(super) type Borrowed<'a> = Command<&'a [u8], Few<Mutation<&'a [u8]>>>;
 
 impl<B: AsRef<[u8]>, M> Command<B, M> {
     pub(super) fn place(&self) -> Option<Place> {
-        let Self::Write { table, partition, .. } = self else { return None };
-        Some(Place { dataset: *table, hash: partition_hash(partition.as_ref()) })
+        let (&dataset, hash) = match self {
+            Self::Write { table, partition, .. } => (table, partition_hash(partition.as_ref())),
+            Self::Load { table, rows } => (table, rows.first().map_or(0, SavedRow::hash)),
+            _ => return None,
+        };
+        Some(Place { dataset, hash })
     }
 }
 
@@ -72,6 +78,8 @@ pub struct Written {
     pub version: u64,
     /// What each add produced, as a `Row` message.
     pub rows: Vec<Bytes>,
+    /// How many rows a load took. That is none if the table is not closed.
+    pub loaded: u32,
 }
 
 /// Where there is a `mutation`, it is the place of the one at fault, from zero.

@@ -21,6 +21,8 @@ pub struct Settings {
     pub indexes: BTreeSet<String>,
     /// Zero for no feed.
     pub feed_retention_ms: u64,
+    /// A restored table gives out only versions above this.
+    pub version_floor: u64,
 }
 
 /// What one shard has made of a table's [`Settings`].
@@ -62,6 +64,7 @@ pub(super) fn skip_versions(txn: &mut Txn, table: DatasetId, floor: u64) -> Resu
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {
     let (mut head, mut features) = (Head::read(txn, table)?, Features::read(txn, table)?);
     let mut chores = Chores::read(txn, table)?;
+    head.leap_to(new.version_floor);
     features.feed_retention_ms = new.feed_retention_ms;
     if features.has_feed() {
         feed::log_of(table).skip_to(txn, head.last_version)?;

@@ -101,7 +101,7 @@ impl StoredRow {
 }
 
 /// For two integers with their field keys.
-type FrontRoom = [u8; 22];
+pub(super) type FrontRoom = [u8; 22];
 
 /// What a stored row has before its columns.
 fn front(version: u64, expiry: Option<WallTime>, room: &mut FrontRoom) -> &[u8] {

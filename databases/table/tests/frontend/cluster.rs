@@ -82,12 +82,17 @@ struct StaleDirectory {
 
 #[tonic::async_trait]
 impl Directory<Table> for StaleDirectory {
-    async fn create(&self, name: &str, _: u32) -> Result<bool, Failure> {
+    async fn create_with(
+        &self,
+        name: &str,
+        _: u32,
+        _: stratum_stack::Notes,
+    ) -> Result<Option<DatasetId>, Failure> {
         let mut tables = self.map.tables.lock();
         let (id, is_new) =
             (DatasetId(self.map.last_id.fetch_add(1, Relaxed)), !tables.contains_key(name));
         tables.entry(name.into()).or_insert_with(|| Arc::new(Dataset::spread(id, &SHARDS)));
-        Ok(is_new)
+        Ok(is_new.then_some(id))
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {

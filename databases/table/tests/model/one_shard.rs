@@ -33,8 +33,8 @@ pub fn open(shard: &TestShard, node: u32) -> Tables {
 
 #[tonic::async_trait]
 impl Directory<Table> for OneShard {
-    async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
-        Ok(false)
+    async fn create_with(&self, _: &str, _: u32, _: Notes) -> Result<Option<DatasetId>, Failure> {
+        Ok(None)
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {

@@ -14,6 +14,7 @@ use stratum_net::Peers;
 use stratum_types::NodeId;
 use tokio::sync::{mpsc, watch};
 
+use super::hedging::Hedging;
 use super::membership::Membership;
 use super::messages::Hurry;
 use super::monitor::Symptoms;
@@ -31,8 +32,7 @@ pub(super) struct Native {
     pub membership: Membership,
     pub symptoms: watch::Sender<Symptoms>,
     pub condition: watch::Sender<Condition>,
-    /// The majority that answered the last read barrier.
-    pub last_confirmers: Mutex<Vec<NodeId>>,
+    pub hedging: Mutex<Hedging>,
     next_hurry: Mutex<Instant>,
 }
 
@@ -61,7 +61,7 @@ pub(crate) fn open(
         membership: Membership::of(config).ok_or_else(bad)?,
         symptoms: watch::Sender::default(),
         condition: watch::Sender::default(),
-        last_confirmers: Mutex::default(),
+        hedging: Mutex::default(),
         next_hurry: Mutex::default(),
     });
     let mut tasks = vec![

@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use super::fanout::Fanout;
 use super::membership::Membership;
 use super::messages::{AppendOutcome, Forward, Forwarded};
+use super::own_appends::OwnAppends;
 use super::server::Service;
 use super::stream::Batch;
 use crate::copies::{Copies, Phase, SegmentCopy};
@@ -25,11 +26,6 @@ use crate::copies::{Copies, Phase, SegmentCopy};
 const UNCOMMITTED_BYTES_MAX: usize = 64 << 20;
 /// A server that lags and has said nothing for this long is probed.
 const PROBE_PERIOD: Duration = Duration::from_millis(40);
-
-/// After an append this large from its own node, the sequencer expects the next so soon, and
-/// forwarded records wait to share its round.
-const BUSY_APPEND_BYTES: usize = 4 << 10;
-const BUSY_APPEND_GAP: Duration = Pace::STRETCH_MAX.saturating_add(Duration::from_millis(2));
 
 /// Long enough for a commit, and too short to hold up a sender.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_millis(4);
@@ -56,9 +52,9 @@ pub(super) struct Sequencer {
     /// Taken, and not yet given offsets.
     arrived: VecDeque<Record>,
     pace: Pace,
-    /// Whether some of those are from this node, and else until when that is worth waiting for.
+    /// Whether some of those are from this node.
     has_own: bool,
-    expects_own_until: Instant,
+    own_appends: OwnAppends,
     /// For forwarded records. Each waits to share a packet with the news of the next commit, but not
     /// beyond its time.
     receipts: VecDeque<(Instant, Responder<Forward>, Forwarded)>,
@@ -80,7 +76,7 @@ impl Sequencer {
             arrived: VecDeque::new(),
             pace: Pace::default(),
             has_own: false,
-            expects_own_until: Instant::default(),
+            own_appends: OwnAppends::default(),
             receipts: VecDeque::new(),
             uncommitted_bytes: 0,
             committed: Offset::ZERO,
@@ -150,9 +146,8 @@ impl Sequencer {
         match event {
             Event::Append(records) => {
                 self.has_own = true;
-                if self.take(records) >= BUSY_APPEND_BYTES {
-                    self.expects_own_until = self.copies.host().now() + BUSY_APPEND_GAP;
-                }
+                let bytes = self.take(records);
+                self.own_appends.note(bytes, self.copies.host().now());
             }
             Event::Forward(forward, responder) => {
                 self.fanout.hurry(responder.caller());
@@ -204,8 +199,8 @@ impl Sequencer {
             return None;
         }
         let now = self.copies.host().now();
-        if !self.has_own && now < self.expects_own_until {
-            return Some(self.expects_own_until);
+        if let Some(due) = self.own_appends.next_by(now).filter(|_| !self.has_own) {
+            return Some(due);
         }
         if let Some(due) = self.pace.wait_until(now, self.committed < self.tail) {
             return Some(due);

@@ -19,16 +19,14 @@ use crate::copies::Progress;
 use crate::wording::list;
 
 const CHECK_TIME_MAX: Duration = Duration::from_millis(700);
-/// A bare majority has this long to answer, before the other servers are asked too. It is the most
-/// that a slow server adds to a read. Where no round trip is so short, every round asks them all.
-const HEDGE_AFTER: Duration = Duration::from_millis(1);
 
 impl Native {
     pub async fn check_tail(&self) -> Result<Offset, Unavailable> {
         let (request, majority) = (CheckTail(self.copy.id), self.membership.majority());
         let ask = |node| self.peers().call_unlimited(node, &request).map(move |it| (node, it));
         let (mut unasked, mut replies) = (self.peers_to_ask().into_iter(), FuturesUnordered::new());
-        let (mut alarm, mut has_hedged) = (self.host().sleep(HEDGE_AFTER), false);
+        let (began, hedge_after) = (self.host().now(), self.hedging.lock().begin_round());
+        let (mut alarm, mut has_hedged) = (self.host().sleep(hedge_after), false);
 
         let (mut open, mut sealed) = (Vec::new(), 0);
         // Storage is reopened by a control task too, so no new incarnation begins between these.
@@ -45,7 +43,8 @@ impl Native {
                 Ok(_) | Err(_) => {}
             }
             if open.len() >= majority {
-                *self.last_confirmers.lock() = open.iter().map(|(node, _)| *node).collect();
+                let confirmers = open.iter().map(|(node, _)| *node).collect();
+                self.hedging.lock().end_round(hedge_after, self.host().now() - began, confirmers);
                 return Ok(self.commit_bound(&open));
             }
             if self.membership.servers.len() - sealed < majority {
@@ -79,7 +78,7 @@ impl Native {
     fn peers_to_ask(&self) -> Vec<NodeId> {
         let is_recorded = |node: &NodeId| self.membership.recorded(*node).is_some();
         let mut peers = Vec::from_iter(self.reachable_peers().filter(is_recorded));
-        let quickest = self.last_confirmers.lock();
+        let quickest = &self.hedging.lock().quickest;
         peers.sort_by_key(|node| (*node != self.membership.sequencer, !quickest.contains(node)));
         peers
     }

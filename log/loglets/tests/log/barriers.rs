@@ -69,6 +69,36 @@ fn a_round_asks_a_bare_majority_and_others_only_if_one_is_late() {
 }
 
 #[test]
+fn over_a_long_round_trip_few_rounds_ask_more_than_a_bare_majority() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.use_a_quick_network();
+        cluster.delay(&[2, 3, 4, 5], 1, ms(3));
+        cluster.sim.sleep(ms(100)).await;
+        for _ in 0..100 {
+            cluster.log(1).barrier().await.unwrap();
+        }
+        assert!(cluster.sim.marked("native.tail_hedged") <= 4);
+    });
+}
+
+#[test]
+fn a_server_that_slows_down_little_by_little_is_left_out() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.use_a_quick_network();
+        cluster.delay(&[2, 3, 4, 5], 1, ms(3));
+        cluster.sim.sleep(ms(100)).await;
+        for round in 0..400 {
+            cluster.delay(&[2, 3], 1, ms(3) + ms(round) / 10);
+            let began = cluster.sim.elapsed();
+            cluster.log(1).barrier().await.unwrap();
+            assert!(cluster.sim.elapsed() - began < ms(15));
+        }
+    });
+}
+
+#[test]
 fn slow_rounds_overlap_and_do_not_grow_with_reads() {
     simulate(&[], async |cluster| {
         cluster.found_five().await;

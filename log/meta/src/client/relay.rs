@@ -58,6 +58,10 @@ impl Relay {
         })
     }
 
+    pub(super) fn is_open(&self) -> bool {
+        self.state.lock().is_open
+    }
+
     /// Follows each answer that this node gets, and the loss of its feed.
     pub(super) fn pass_on(&self, is_fed: bool) {
         self.state.lock().is_open = is_fed;

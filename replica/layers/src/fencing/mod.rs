@@ -1,6 +1,7 @@
 //! Refuses a command that comes from an earlier holder of a lock than one already seen.
 //! `docs/write-a-layer.md` builds this layer step by step.
 
+mod kept;
 mod sweep;
 
 use bytes::Bytes;

@@ -22,6 +22,8 @@ use super::{Header, Key, Liveness, State, Term};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const WAITING_MAX: usize = 65_536;
+/// They take about 50 µs.
+const RENEWALS_PER_TURN: usize = 128;
 
 /// For how long a replica goes without an answer from the expiry leader before it claims its place.
 /// Unless that leader is down, the log must also have served the replica for so many rounds meanwhile.
@@ -121,9 +123,16 @@ impl Liveness {
         }
     }
 
-    fn hear(&self, report: Report, responder: Responder<Report>) {
-        let (now, mut state) = (self.context.host().now(), self.state.lock());
-        report.renewed.into_iter().for_each(|(key, age)| state.deadlines.renew(key, age, now));
+    /// A long report is taken in parts, since read barriers wait for this task. To the rest of the
+    /// report that is like a slower network.
+    fn hear(self: &Arc<Self>, mut report: Report, responder: Responder<Report>) {
+        let (host, mut state) = (self.context.host(), self.state.lock());
+        let (now, left) = (host.now(), report.renewed.len().saturating_sub(RENEWALS_PER_TURN));
+        report.renewed.drain(left..).for_each(|(key, age)| state.deadlines.renew(key, age, now));
+        if left > 0 {
+            let liveness = self.clone();
+            return host.spawn(async move { liveness.hear(report, responder) }).detach();
+        }
         if report.has_backlog {
             state.deadlines.clock.note_backlog(now);
         }

@@ -1,11 +1,12 @@
 //! Brings a shard back from a vault.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use stratum_stack::{DatasetId, Position, Replica, TokenFloor, WallTime};
+use stratum_stack::{DatasetId, Position, Rebuild, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::bases::Rows;
@@ -53,6 +54,16 @@ impl Recipe {
             return Err(BackupError::Refused(format!("{} has a history of its own", self.shard)));
         }
         let Some(mut rebuild) = replica.rebuild(start).await? else { return Ok(()) };
+        self.replay_into(vault, &mut rebuild).await?;
+        Ok(rebuild.finish(floor, datasets).await?)
+    }
+
+    /// Loads the base, and plays the log on top of it up to the chosen time.
+    pub async fn replay_into(
+        &self,
+        vault: &Vault,
+        rebuild: &mut Rebuild<'_>,
+    ) -> Result<(), BackupError> {
         let mut parts = self.rows(vault).await?;
         while let Some(rows) = parts.try_next().await? {
             rebuild.put_rows(rows).await?;
@@ -63,7 +74,7 @@ impl Recipe {
                 break;
             }
         }
-        Ok(rebuild.finish(floor, datasets).await?)
+        Ok(())
     }
 
     async fn rows(
@@ -95,7 +106,9 @@ fn read_all<T: DeserializeOwned + Send + 'static>(
     let vault = vault.clone();
     let read = move |name: String| {
         let vault = vault.clone();
-        async move { vault.get(&name).await }
+        async move { Ok((vault.get_sealed(&name).await?, name, vault)) }
     };
-    stream::iter(names).map(read).buffered(READS_AT_ONCE).boxed()
+    // Each waits undecoded, since small rows take several times their bytes.
+    let objects = stream::iter(names).map(read).buffered(READS_AT_ONCE);
+    objects.and_then(|(object, name, vault)| ready(vault.unseal(&name, &object))).boxed()
 }

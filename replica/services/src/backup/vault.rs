@@ -109,7 +109,12 @@ impl Vault {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T, BackupError> {
-        self.try_get(name).await?.ok_or_else(|| BackupError::Incomplete(name.into()))
+        self.unseal(name, &self.get_sealed(name).await?)
+    }
+
+    pub(super) async fn get_sealed(&self, name: &str) -> Result<Bytes, BackupError> {
+        let object = self.archive.get(name).await.map_err(BackupError::Unavailable)?;
+        object.ok_or_else(|| BackupError::Incomplete(name.into()))
     }
 
     pub async fn try_get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, BackupError> {
@@ -168,7 +173,7 @@ impl Vault {
     }
 
     /// The first half of `put`, for contents so large that it belongs on another thread.
-    pub(super) fn seal(&self, name: &str, shard: Format, contents: &impl Serialize) -> Bytes {
+    pub fn seal(&self, name: &str, shard: Format, contents: &impl Serialize) -> Bytes {
         let mut object = [MAGIC, &[0; 8], &format_of(shard).to_le_bytes()].concat();
         wire::encode_into(contents, &mut object);
         let (checksum, checked) = object[MAGIC.len()..].split_at_mut(8);
@@ -176,11 +181,15 @@ impl Vault {
         object.into()
     }
 
-    pub(super) async fn put_sealed(&self, name: &str, object: Bytes) -> Result<(), BackupError> {
+    pub async fn put_sealed(&self, name: &str, object: Bytes) -> Result<(), BackupError> {
         self.archive.put(name, object).await.map_err(BackupError::Unavailable)
     }
 
-    fn unseal<T: DeserializeOwned>(&self, name: &str, object: &[u8]) -> Result<T, BackupError> {
+    pub(super) fn unseal<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        object: &[u8],
+    ) -> Result<T, BackupError> {
         let damaged = || BackupError::Damaged(name.into());
         let parts = object.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let sound = parts.filter(|(checksum, checked)| **checksum == self.checksum(name, checked));

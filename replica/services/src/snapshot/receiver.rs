@@ -68,7 +68,7 @@ impl Snapshot {
         let (host, mut trend) = (self.context.host(), VecDeque::new());
         host.sleep(rest).await;
         loop {
-            host.sleep(LAG_CHECK).await;
+            host.tick(LAG_CHECK).await;
             let Some(applied) = self.applied().filter(|_| self.context.lag() > LAG_TOLERATED)
             else {
                 trend.clear();

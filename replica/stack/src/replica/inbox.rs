@@ -128,8 +128,9 @@ impl Inbox {
     }
 
     /// A batch counts as unanswered until [`note_wrapped`](Self::note_wrapped).
-    pub(super) fn next_step(&self, now: Instant) -> Step {
+    pub(super) fn next_step(&self, lag: Duration, now: Instant) -> Step {
         let mut queues = self.queues.lock();
+        queues.scheduler.credit.apply_pace.lag = lag;
         let step = queues.scheduler.next(now);
         queues.is_wrapping = matches!(step, Step::Send(_));
         let unwanted = queues.scheduler.take_unwanted(now);
@@ -156,6 +157,10 @@ impl Inbox {
         let scheduler = &mut self.queues.lock().scheduler;
         scheduler.credit.note_leader(leader);
         scheduler.pace.may_stretch = is_this_node;
+    }
+
+    pub fn note_blocked_read(&self) {
+        self.queues.lock().scheduler.pace.note_blocked_read();
     }
 
     pub(super) fn note_applied(&self, commands: usize, bytes: usize, took: Duration) {

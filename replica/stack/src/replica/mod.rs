@@ -11,12 +11,14 @@ mod fork;
 mod format;
 mod inbox;
 mod lag;
+mod lag_reports;
 mod lane;
 mod leaving;
 mod levels;
 mod load;
 mod mismatch;
 mod new_databases;
+mod offline;
 mod player;
 mod progress;
 mod proposer;
@@ -27,6 +29,7 @@ mod scheduler;
 mod served;
 mod shared;
 mod shortcut;
+mod sizes;
 mod status;
 mod step_down;
 mod stuck;
@@ -46,12 +49,14 @@ pub use self::format::Format;
 pub(crate) use self::format::Formats;
 pub(crate) use self::levels::{AsService, Levels, Machine};
 pub use self::load::Load;
+pub use self::offline::Offline;
 pub(crate) use self::proposer::READY_CHECK;
 pub use self::rebuild::Rebuild;
 pub use self::salvage::StoredState;
 pub use self::served::Encoded;
 pub(crate) use self::served::Served;
 pub(crate) use self::shared::Shared;
+pub use self::sizes::ByteCount;
 pub(crate) use self::status::Event;
 pub use self::status::{Condition, ReplicaState, SnapshotCause, Status};
 pub use self::stuck::StuckEntry;
@@ -71,9 +76,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+    pub(crate) fn new(shared: Arc<Shared>, levels: Levels) -> Self {
         let replica = Self { shared, levels: Arc::new(levels) };
         replica.shared.levels.get_or_init(|| Arc::downgrade(&replica.levels));
+        replica
+    }
+
+    pub(crate) fn start(self) -> (Self, Task) {
+        let replica = self;
         let host = replica.shared.peers.host();
         let loaded = replica.load_if_matched();
         if let Ok(view) = &loaded {
@@ -92,7 +102,7 @@ impl Replica {
             let levels = replica.levels.clone();
             host.spawn(async move { levels.run(index).await })
         }));
-        let serving = replica.serve_layer_checks();
+        let serving = [replica.serve_layer_checks(), replica.hear_lag_reports()];
         let shared = replica.shared.clone();
         let running = Task::stopped_by(move || {
             drop((tasks, serving));

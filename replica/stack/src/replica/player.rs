@@ -218,6 +218,8 @@ impl Replica {
     fn note_lag(&self, applied: Position) {
         let (committed, now) = (self.shared.log.committed(), self.shared.peers.host().now());
         self.shared.lag.lock().note(applied, committed, now);
+        let lag = self.shared.lag.lock().at(now);
+        self.report_lag(lag, now);
     }
 
     fn held_until(&self, position: Position) -> Option<Instant> {

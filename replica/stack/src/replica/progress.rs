@@ -9,7 +9,7 @@ use stratum_types::Position;
 use crate::Fault;
 
 /// Longer apply batches leave the node's loop, since reads and messages wait behind them there.
-const BRIEF_BATCH_MAX: Duration = Duration::from_millis(3);
+const BRIEF_BATCH_MAX: Duration = Duration::from_micros(1500);
 
 /// It changes with every command, so it has a cache line to itself.
 #[derive(Default)]

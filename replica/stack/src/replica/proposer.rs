@@ -50,7 +50,7 @@ impl Replica {
                 inbox.note_leader(leader, leader == self.shared.peers.me());
                 leader_check_due = now + LEADER_CHECK;
             }
-            match inbox.next_step(now) {
+            match inbox.next_step(self.lag_to_work_off(now), now) {
                 Step::Send(Batch { class, commands }) => {
                     self.send_down(commands, self.levels.len(), class);
                     stratum_host::yield_now().await;

@@ -30,7 +30,7 @@ impl Replica {
     pub async fn rebuild(&self, start: Position) -> Result<Option<Rebuild<'_>>, Fault> {
         loop {
             let _ = self.status().wait_for(|now| settled(now, start).is_some()).await;
-            let _alone = self.shared.replacing_store.lock().await;
+            let alone = self.shared.replacing_store.lock().await;
             let Some(needs_store) = settled(&self.shared.status.borrow(), start) else {
                 continue;
             };
@@ -38,11 +38,19 @@ impl Replica {
             let Some(start) = self.shared.log.mark_at(start).filter(|_| is_wanted) else {
                 return Ok(None);
             };
-            let store = self.shared.store.clone();
-            store.enable_row_checksums();
-            self.shared.peers.host().unblock(move || store.clear()).await?;
-            return Ok(Some(Rebuild { replica: self, start, loaded: None, _alone }));
+            return self.begin_rebuild(start, alone).await.map(Some);
         }
+    }
+
+    pub(super) async fn begin_rebuild<'a>(
+        &'a self,
+        start: Mark,
+        alone: MutexGuard<'a, ()>,
+    ) -> Result<Rebuild<'a>, Fault> {
+        let store = self.shared.store.clone();
+        store.enable_row_checksums();
+        self.shared.peers.host().unblock(move || store.clear()).await?;
+        Ok(Rebuild { replica: self, start, loaded: None, _alone: alone })
     }
 
     /// What this shard has of each of the `datasets` of the database with this name, as of now.

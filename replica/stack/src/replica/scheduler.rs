@@ -135,6 +135,9 @@ impl Scheduler {
         let commands = self.common.take_batch(weight_max, now);
         self.credit.apply_pace.note_sent(weight_before - self.common.weight(), now);
         self.pace.begin_round(now, commands.len());
+        if self.pace.is_hurried() {
+            self.host.hurry();
+        }
         Ok(Batch { class: Class::Common, commands })
     }
 

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::{Mutex, RwLock};
 use stratum_host::Host;
 
+use super::abbreviated::Abbreviated;
 use super::key_list::KeyList;
 use super::pins::{Pin, Serial};
 use super::pool::{BufferPool, Tally};
@@ -44,7 +45,7 @@ struct Keys {
     /// Each once, in the order in which they were first changed.
     changed: Mutex<Vec<Arc<KeyList>>>,
     /// Those that were given a value, and were not known to have one.
-    created: RwLock<BTreeSet<Key>>,
+    created: RwLock<BTreeSet<Abbreviated>>,
     /// How many the drain has passed on.
     drained: AtomicUsize,
     bytes: Tally,
@@ -80,7 +81,7 @@ impl Buffer {
         self.keys.bytes.set(self.bytes);
         self.keys.add_changed(&changed);
         for some in created.chunks(ORDERED_AT_ONCE_MAX) {
-            self.keys.created.write().extend(some.iter().copied().map(Key::from_slice));
+            self.keys.created.write().extend(some.iter().copied().map(Abbreviated::from));
         }
         added_bytes
     }
@@ -97,9 +98,10 @@ impl Buffer {
         (from, until): (&[u8], &[u8]),
         direction: Direction,
     ) -> Option<impl Iterator<Item = Key> + use<'_>> {
-        let take = move |bounds: (Bound<&[u8]>, Bound<&[u8]>), count| -> Vec<Key> {
+        let take = move |(from, until): (Bound<&[u8]>, Bound<&[u8]>), count| -> Vec<Key> {
+            let bounds = (from.map(Abbreviated::from), until.map(Abbreviated::from));
             let created = self.keys.created.read();
-            let keys = created.range::<[u8], _>(bounds).map(|key| Key::from_slice(key));
+            let keys = created.range(bounds).map(|it| Key::from_slice(&it.key));
             match direction {
                 Direction::Forward => keys.take(count).collect(),
                 Direction::Backward => keys.rev().take(count).collect(),

@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
+use super::abbreviated::start_of;
 use super::buffer::Buffer;
 use super::key_index::KeyIndex;
 use super::key_list::KeyList;
@@ -65,13 +66,6 @@ fn sorted_keys(buffer: &Buffer) -> KeyList {
         alike.chunk_by(PartialEq::eq).for_each(|same| sorted.push(same[0].1));
     }
     sorted
-}
-
-/// Decides most comparisons of keys, with no look at where they are.
-fn start_of(key: &[u8]) -> u128 {
-    let (mut start, length) = ([0; 16], key.len().min(16));
-    start[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(start)
 }
 
 impl Sorted<'_> {

@@ -7,13 +7,14 @@
 //! A page lists no deleted key, so a range that reads it passes no tombstones. A drain therefore also
 //! adds pages for the runs of tombstones that it leaves in gaps.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::collections::{BTreeMap, btree_map};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 
+use super::abbreviated::Abbreviated;
 use super::page::{History, KeyChange, Page, PageWriter};
 use super::pool::{BufferPool, Tally};
 use crate::contract::PASSED_AT_ONCE_MAX;
@@ -26,7 +27,7 @@ pub(super) struct KeyIndex {
 
 struct State {
     /// By where each begins. None overlap.
-    pages: BTreeMap<Key, Arc<Page>>,
+    pages: BTreeMap<Abbreviated, Arc<Page>>,
     /// The bounds of those that hide a run of tombstones.
     runs: BTreeMap<Key, Key>,
     bytes: Tally,
@@ -47,7 +48,7 @@ impl KeyIndex {
         bytes.add(pages.iter().map(|page| page.bytes()).sum());
         let runs = pages.iter().filter(|page| page.hides_run());
         let runs = runs.map(|page| (page.from.clone(), page.until.clone())).collect();
-        let pages = pages.into_iter().map(|page| (page.from.clone(), page)).collect();
+        let pages = pages.into_iter().map(|page| (page.from[..].into(), page)).collect();
         let mut state = State { pages, runs, bytes, hand, has_successor: false };
         state.evict(pool, usize::MAX);
         Self { pool: pool.clone(), state: state.into() }
@@ -117,8 +118,8 @@ impl KeyIndex {
             at = match state.page_at(&at, Direction::Forward) {
                 Some(known) => known.until.clone(),
                 None => {
-                    let mut later = state.pages.range::<[u8], _>((Excluded(&*at), Unbounded));
-                    let end = later.next().map_or(until, |(next, _)| until.min(next));
+                    let mut later = state.pages_after(&at);
+                    let end = later.next().map_or(until, |(next, _)| until.min(&next.key));
                     pages.begin(&at, History { tombstones, is_used: tombstones > 0 });
                     let within = keys.iter().filter(|key| (&*at..end).contains(&&key[..]));
                     within.for_each(|key| pages.add(key));
@@ -131,7 +132,7 @@ impl KeyIndex {
             state.bytes.add(page.bytes());
             let looked_at_max = page.bytes() / 32;
             state.runs.extend(page.hides_run().then(|| (page.from.clone(), page.until.clone())));
-            let damaged = state.pages.insert(page.from.clone(), page);
+            let damaged = state.pages.insert(page.from[..].into(), page);
             state.bytes.subtract(damaged.map_or(0, |page| page.bytes()));
             state.evict(&self.pool, looked_at_max);
         }
@@ -160,7 +161,9 @@ impl KeyIndex {
 impl State {
     /// It goes by the page's own bounds, which have a checksum.
     fn page_at(&self, edge: &[u8], direction: Direction) -> Option<&Arc<Page>> {
-        let last_to = |end| Some(self.pages.range::<[u8], _>((Unbounded, end)).next_back()?.1);
+        let last_to = |end: Bound<&[u8]>| {
+            Some(self.pages.range((Unbounded, end.map(Abbreviated::from))).next_back()?.1)
+        };
         match direction {
             Direction::Forward => {
                 last_to(Included(edge)).filter(|page| *page.from <= *edge && *edge < *page.until)
@@ -171,14 +174,19 @@ impl State {
         }
     }
 
+    fn pages_after(&self, key: &[u8]) -> btree_map::Range<'_, Abbreviated, Arc<Page>> {
+        self.pages.range((Excluded(Abbreviated::from(key)), Unbounded))
+    }
+
     /// Passes pages as a clock's hand does, while the index is too large.
     fn evict(&mut self, pool: &BufferPool, looked_at_max: usize) {
         for _ in (0..looked_at_max).take_while(|_| self.bytes.get() > pool.index_bytes_max()) {
-            let later = self.pages.range::<[u8], _>((Excluded(&*self.hand), Unbounded));
+            let later = self.pages_after(&self.hand);
             let Some((from, page)) = later.chain(&self.pages).next() else { return };
-            self.hand = from.clone();
-            if !page.is_used.swap(false, Relaxed) {
-                let Some(page) = self.pages.remove(&self.hand) else { return };
+            let was_used = page.is_used.swap(false, Relaxed);
+            self.hand = Key::from_slice(&from.key);
+            if !was_used {
+                let Some(page) = self.pages.remove(&self.hand[..].into()) else { return };
                 self.runs.remove(&self.hand);
                 self.bytes.subtract(page.bytes());
             }

@@ -10,6 +10,7 @@
 //! key_index   which keys the store below has, in order
 //! ```
 
+mod abbreviated;
 mod below;
 mod buffer;
 mod drain;
@@ -29,6 +30,7 @@ mod stripe;
 mod table;
 #[cfg(test)]
 mod tests;
+mod warm_up;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -95,7 +97,7 @@ impl Buffered {
         let state = Mutex::new(State::over(&host, pool, &*below));
         let below_size = Arc::<KnownSize>::default();
         below_size.measure(&*below);
-        Self(Arc::new(Inner {
+        let store = Self(Arc::new(Inner {
             below: DroppedAside::new(&host, below),
             below_size,
             host,
@@ -103,7 +105,9 @@ impl Buffered {
             deletions: AtomicU64::new(0),
             state,
             writing_below: Mutex::new(()),
-        }))
+        }));
+        store.begin_to_warm_up();
+        store
     }
 
     fn buffer_bytes_max(&self) -> usize {
@@ -207,6 +211,7 @@ impl Buffered {
         *self.0.state.lock() = fresh;
         self.0.share.buffered.set(0);
         self.measure_below();
+        self.begin_to_warm_up();
         Ok(())
     }
 
@@ -311,6 +316,10 @@ impl Store for Buffered {
 
     fn size(&self) -> u64 {
         self.buffered_bytes() + self.0.below_size.get(&self.0.host, &self.0.below)
+    }
+
+    fn size_between(&self, from: &[u8], until: &[u8]) -> u64 {
+        self.0.below.size_between(from, until)
     }
 
     fn footprint(&self) -> Footprint {

@@ -41,6 +41,8 @@ struct Totals {
     tables: RwLock<Vec<Arc<Table>>>,
     /// Where among all rows the last eviction was, as a fraction of 2³².
     hand: AtomicU32,
+    /// Each store that is warming up has a clone.
+    warming: Arc<()>,
 }
 
 impl BufferPool {
@@ -109,6 +111,14 @@ impl BufferPool {
                 table.evict_some();
             }
         }
+    }
+
+    pub(super) fn join_warm_up(&self) -> Arc<()> {
+        self.0.warming.clone()
+    }
+
+    pub(super) fn has_room_to_cache(&self) -> bool {
+        self.bytes() < self.0.cache_bytes
     }
 
     fn is_too_full(&self) -> bool {

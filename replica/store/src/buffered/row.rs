@@ -106,7 +106,7 @@ impl Room {
     }
 }
 
-/// The rooms of rows that were just replaced. To write the next rows there asks nothing of the
+/// The rooms of rows that were just replaced or evicted. To write the next rows there asks nothing of the
 /// allocator.
 #[derive(Default)]
 pub(super) struct SpareRooms {

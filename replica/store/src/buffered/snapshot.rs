@@ -128,6 +128,8 @@ impl Snapshot for Strata {
         assert_not_control("read rows");
         match self.read_since(0, key, |row| read(row.change().1))? {
             Some(()) => Ok(true),
+            // The get that follows asks the index.
+            None if self.base.below.is_cold(key) => Ok(false),
             None => Ok(self.get_at_once(key)?.lend(read)),
         }
     }

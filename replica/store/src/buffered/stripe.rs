@@ -13,8 +13,11 @@ use super::row::Row;
 
 /// The clock's hand passes so many slots together. It is also the least that a stripe has, if any.
 const BLOCK_SLOTS: usize = 8;
-/// A row that is read often survives so many passes of the hand.
-const USES_MAX: u8 = 3;
+/// Each use lets a small row survive so many passes of the hand, and a large one a single pass. It takes
+/// about as long to read either again, and a large one has the room of many.
+const PASSES_A_USE: u8 = 4;
+const SMALL_ROW_BYTES_MAX: usize = 2 << 10;
+const CREDIT_MAX: u8 = 3 * PASSES_A_USE;
 
 #[derive(Default)]
 pub(super) struct Stripe {
@@ -35,7 +38,8 @@ pub(super) struct Version {
     hash: u32,
     /// Whether it was read from the store below, and not written at `since`.
     is_fetched: bool,
-    uses: AtomicU8,
+    /// Uses add to it, and passes of the hand take from it.
+    credit: AtomicU8,
 }
 
 impl Version {
@@ -59,9 +63,9 @@ impl Stripe {
     ) -> Option<(Serial, &Row)> {
         let is_wanted = |it: &&Version| writes.contains(&it.since) && is_of(&it.row, key);
         if let Some(version) = self.alike(hash).map(|(_, version)| version).find(is_wanted) {
-            let uses = version.uses.load(Relaxed);
-            if uses < USES_MAX {
-                version.uses.store(uses + 1, Relaxed);
+            let credit = version.credit.load(Relaxed);
+            if credit < CREDIT_MAX {
+                version.credit.store(CREDIT_MAX.min(credit + PASSES_A_USE), Relaxed);
             }
             return Some((version.since, &version.row));
         }
@@ -96,11 +100,13 @@ impl Stripe {
 impl Stripe {
     /// Makes `row` its key's newest version. The one before must be given to `keep_older`.
     pub fn put(&mut self, hash: u32, row: Row, since: Serial) -> Option<Version> {
-        let version = Version { row, since, hash, is_fetched: false, uses: 1.into() };
+        // New rows differ in it. Else the hand would go round several times for nothing as the cache first fills.
+        let credit = ((hash >> 24) as u8 % PASSES_A_USE).into();
+        let version = Version { row, since, hash, is_fetched: false, credit };
         match self.newest_mut(hash, version.row.key()) {
             Some(newest) => {
-                let uses = newest.uses.load(Relaxed).max(1).into();
-                Some(std::mem::replace(newest, Version { uses, ..version }))
+                let credit = newest.credit.load(Relaxed).max(PASSES_A_USE).into();
+                Some(std::mem::replace(newest, Version { credit, ..version }))
             }
             None => {
                 self.add(version);
@@ -126,7 +132,13 @@ impl Stripe {
                 Some(std::mem::replace(&mut newest.row, row))
             }
             None if !may_be_stale => {
-                self.add(Version { row, since, hash, is_fetched: true, uses: 1.into() });
+                self.add(Version {
+                    row,
+                    since,
+                    hash,
+                    is_fetched: true,
+                    credit: PASSES_A_USE.into(),
+                });
                 None
             }
             _ => Some(row),
@@ -144,9 +156,10 @@ impl Stripe {
             for place in (self.hand * BLOCK_SLOTS..(self.hand + 1) * BLOCK_SLOTS).rev() {
                 let Some(version) = &mut self.slots[place] else { continue };
                 left = left.saturating_sub(1);
-                let (written, uses) = (version.written(), version.uses.get_mut());
-                if *uses > 0 {
-                    *uses -= 1;
+                let (written, credit) = (version.written(), version.credit.get_mut());
+                if *credit > 0 {
+                    let is_small = version.row.bytes() <= SMALL_ROW_BYTES_MAX;
+                    *credit = credit.saturating_sub(if is_small { 1 } else { PASSES_A_USE });
                 } else if !written.is_some_and(|written| pins.needs_newest(written)) {
                     version.row.start().prefetch();
                     self.last_evicted = self.last_evicted.max(written.unwrap_or(0));

@@ -36,6 +36,11 @@ impl BlockCache {
         Arc::new(blocks)
     }
 
+    /// Whether all indexes and filters would still fit, with so many more bytes of them.
+    pub fn has_room_for_index(&self, bytes: usize) -> bool {
+        BYTES_AN_INDEX_BYTE * (*self.index_bytes.lock() + bytes) <= self.bytes_max
+    }
+
     fn resize_for(&self, index_bytes: usize) {
         let bytes_min = (self.bytes_max / 4).max(SHARD_BYTES_MIN << SHARD_BITS_MAX);
         let bytes = (bytes_min + BYTES_AN_INDEX_BYTE * index_bytes).min(self.bytes_max);

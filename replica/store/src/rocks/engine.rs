@@ -7,6 +7,7 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, CompactionDecision, DBCompressionType, LogLevel,
     Options,
 };
+use stratum_host::Host;
 
 use super::block_cache::BlockCache;
 use super::merging::{UNMERGED_BYTES, UNMERGED_FILES_POSTPONED};
@@ -45,6 +46,11 @@ impl RocksEngine {
         Self { blocks: BlockCache::new(cache_bytes_max), throttle, paced_deleter }
     }
 
+    /// Has compactions give way while the host's timed writes, which are the log's, wait for the disk.
+    pub fn giving_way_on(self, host: Host) -> Self {
+        Self { throttle: Arc::new(Throttle::heeding(move || host.write_wait())), ..self }
+    }
+
     /// How much of its memory it has no need of at present. A [`BufferPool`](crate::BufferPool) may
     /// borrow that.
     pub fn spare_bytes(&self) -> Arc<AtomicUsize> {
@@ -52,19 +58,20 @@ impl RocksEngine {
     }
 
     pub(super) fn options(&self) -> Options {
-        self.options_with(IndexParts::default())
+        self.options_with(IndexParts::default(), false)
     }
 
-    pub(super) fn options_with(&self, parts: IndexParts) -> Options {
+    /// A file that is to be pinned has its filter in one piece, which a get need not search for.
+    pub(super) fn options_with(&self, parts: IndexParts, is_pinned: bool) -> Options {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.blocks.cache);
         table.set_block_size(BLOCK_BYTES);
         table.set_bloom_filter(10.0, false);
-        // With long keys an index is as large as its rows, so no part of it may stay in memory.
+        // With long keys an index is as large as its rows, so only `Pinning` lets one stay in memory.
         table.set_cache_index_and_filter_blocks(true);
         table.set_pin_top_level_index_and_filter(false);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-        table.set_partition_filters(true);
+        table.set_partition_filters(!is_pinned);
         table.set_metadata_block_size(parts as usize);
         // The index would otherwise repeat whatever prefix the keys share.
         table.set_index_block_restart_interval(16);

@@ -17,6 +17,7 @@ use super::engine::IndexParts;
 use super::increments::Increments;
 use super::ingest::move_in;
 use super::merging::Merging;
+use super::pinning::Pinning;
 use super::read_watch::ReadWatch;
 use super::trailer::{self, Tag};
 use crate::contract::PASSED_AT_ONCE_MAX;
@@ -30,6 +31,8 @@ const VERIFY_CACHE_BYTES: usize = 8 << 20;
 /// A store has long keys if its index is larger than this, and its keys there are longer on average.
 const SMALL_INDEX_BYTES: u64 = 4 << 20;
 const SHORT_KEY_BYTES: u64 = 1024;
+/// No key of a table or of the key-value store is stored at this length, but a path may be.
+const HUGE_KEY_BYTES: u64 = 9 << 10;
 /// Indexes and filters of this size, for most of a million keys, fit in any cache.
 const FEW_KEYS_BYTES_MAX: u64 = 1 << 20;
 /// An index in one piece has no list to measure. With short keys, its rows are this many times larger.
@@ -50,6 +53,7 @@ pub(super) struct Generation {
     tag: OnceLock<Tag>,
     pub reads: ReadWatch,
     pub merging: Merging,
+    pub pinning: Pinning,
     pub increments: Increments,
 }
 
@@ -124,7 +128,9 @@ impl Generation {
             && (list_bytes > parts * SHORT_KEY_BYTES || whole > row_bytes / ROWS_PER_INDEX_MIN);
         self.has_long_keys.store(are_long, Relaxed);
         let parts = match self.index_bytes() {
-            _ if are_long => IndexParts::Large,
+            _ if are_long && (whole > 0 || list_bytes > parts * HUGE_KEY_BYTES) => {
+                IndexParts::Large
+            }
             FEW_KEYS_BYTES_MAX.. if list_bytes <= parts * SHORT_KEY_BYTES => IndexParts::Small,
             _ => IndexParts::Medium,
         };
@@ -209,15 +215,16 @@ self_cell::self_cell! {
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let generation = self.borrow_owner();
-        self.note_get();
-        let stored = generation.reads.watch(|| self.borrow_dependent().get_pinned(key))?;
+        let options = self.begin_get();
+        let stored =
+            generation.reads.watch(|| self.borrow_dependent().get_pinned_opt(key, options))?;
         self.checked_value(key, stored.as_deref())
     }
 
     fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Bytes>>, StoreError> {
         let generation = self.borrow_owner();
-        self.note_get();
-        let all = generation.reads.watch(|| self.borrow_dependent().multi_get(keys));
+        let options = self.begin_get();
+        let all = generation.reads.watch(|| self.borrow_dependent().multi_get_opt(keys, options));
         keys.iter()
             .zip(all)
             .map(|(key, stored)| self.checked_value(key, stored?.as_deref()))
@@ -266,10 +273,13 @@ impl Frozen {
         Ok(stored.map(strip).transpose()?.map(Bytes::copy_from_slice))
     }
 
-    fn note_get(&self) {
+    fn begin_get(&self) -> ReadOptions {
         if self.borrow_owner().merging.note_get() {
             self.begin_merging();
         }
+        let mut options = ReadOptions::default();
+        options.fill_cache(self.borrow_owner().pinning.caches_next_get());
+        options
     }
 
     /// If there is no thread to be had, the next write sees to it.

@@ -11,6 +11,7 @@ use stratum_host::DiskSpace;
 use super::draft::{Draft, STEP_BYTES};
 use super::engine::RocksEngine;
 use super::generation::Generation;
+use super::merging::Urgency;
 use super::read_back::ReadBack;
 use super::trailer::Tag;
 use crate::{Change, StoreError};
@@ -34,8 +35,11 @@ pub(super) fn write(
     }
     let db = generation.db();
     wait_for_compaction(engine, generation, UNMERGED_FILES_MAX)?;
-    let written = write_file(options, draft, tag, changes).and_then(|sum| {
+    let changes = changes.inspect(|(key, _)| generation.pinning.note_key(key));
+    let written = write_file(options, draft, tag, changes).and_then(|(sum, index_bytes)| {
         check(sum)?;
+        let has_room = engine.blocks.has_room_for_index(index_bytes as usize);
+        generation.pinning.review(db, has_room && !generation.has_long_keys());
         generation.increments.record(draft, || move_in(db, draft))
     });
     let _ = fs::remove_file(draft);
@@ -49,13 +53,14 @@ pub(super) fn move_in(db: &DB, file: &Path) -> Result<(), StoreError> {
     Ok(db.ingest_external_file_opts(&moving, vec![file])?)
 }
 
-/// Returns the sum of the checksums of the rows that it then finds in the file.
+/// Returns the sum of the checksums of the rows that it then finds in the file, and about how many
+/// bytes its index and filter have.
 fn write_file<'a>(
     options: &Options,
     path: &Path,
     tag: Option<Tag>,
     changes: impl Iterator<Item = Change<'a>>,
-) -> Result<u32, StoreError> {
+) -> Result<(u32, u64), StoreError> {
     let (mut draft, mut file) = (Draft::create(path)?, SstFileWriter::create(options));
     file.open(draft.inlet())?;
     let (mut unchecked_bytes, mut read_back, mut buffer) = (0, ReadBack::new(tag), Vec::new());
@@ -78,9 +83,10 @@ fn write_file<'a>(
         }
         read_back.note_row(key.len() + stored.map_or(0, <[u8]>::len), file.file_size());
     }
+    let row_bytes = file.file_size();
     file.finish()?;
     draft.move_to_disk()?;
-    read_back.finish(&draft)
+    Ok((read_back.finish(&draft)?, draft.moved().saturating_sub(row_bytes)))
 }
 
 pub(super) fn wait_for_compaction(
@@ -90,10 +96,11 @@ pub(super) fn wait_for_compaction(
 ) -> Result<(), StoreError> {
     let db = generation.db();
     let count = || db.property_int_value(num_files_at_level(0)).map(Option::unwrap_or_default);
-    let due = generation.merging.review(db, count()?);
+    let Urgency { files_allowed, has_room } = generation.merging.review(db, count()?);
+    engine.throttle.note_room(has_room);
     loop {
         let files = count()?;
-        engine.throttle.note_backlog((files + 1).saturating_sub(due));
+        engine.throttle.note_backlog((files + 1).saturating_sub(files_allowed));
         // After an error, the ingestion says what went wrong.
         if files < files_max || db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
             return Ok(());

@@ -47,6 +47,12 @@ impl Postponement {
     }
 }
 
+pub(super) struct Urgency {
+    /// Unmerged files beyond these are a backlog.
+    pub files_allowed: u64,
+    pub has_room: bool,
+}
+
 pub(super) struct Merging {
     files: AtomicU64,
     setting: Mutex<()>,
@@ -85,12 +91,14 @@ impl Merging {
     }
 
     /// Decides how many files start a compaction, as one is about to join the `unmerged`. *Slow.*
-    pub fn review(&self, db: &DB, unmerged: u64) -> u64 {
+    pub fn review(&self, db: &DB, unmerged: u64) -> Urgency {
         let has_room = DiskSpace::at(db.path()).is_ok_and(|it| it.free_bytes >= FREE_BYTES_MIN);
         self.gets.store(0, Relaxed);
         let is_unread = !self.has_had_range.swap(false, Relaxed);
         let may_wait = unmerged + 1 >= UNMERGED_FILES && is_unread && has_room;
-        self.merge_at(db, if may_wait { self.files_unread } else { UNMERGED_FILES })
+        let due = self.merge_at(db, if may_wait { self.files_unread } else { UNMERGED_FILES });
+        // Readers start a compaction sooner. To hurry it too would take the disk just as they need it.
+        Urgency { files_allowed: if has_room { due.max(self.files_unread) } else { due }, has_room }
     }
 
     /// *Slow.*
@@ -148,6 +156,16 @@ mod tests {
     #[test]
     fn files_that_have_gathered_are_merged_once_many_gets_read_them() {
         assert_merged_after(|now| assert!((0..=GETS_MAX).all(|_| now.get(b"key").is_ok())));
+    }
+
+    #[test]
+    fn files_that_have_gathered_do_not_become_a_backlog_by_being_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let (db, merging) = (DB::open_default(folder.path()).unwrap(), Merging::default());
+        let unread = merging.review(&db, 9).files_allowed;
+        merging.note_range();
+        assert_eq!(merging.review(&db, 9).files_allowed, unread);
+        assert_eq!(merging.files.load(Relaxed), UNMERGED_FILES);
     }
 
     fn assert_merged_after(read: fn(&dyn Snapshot)) {

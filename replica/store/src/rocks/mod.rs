@@ -14,6 +14,7 @@ mod increments;
 mod ingest;
 mod merging;
 mod paced_deleter;
+mod pinning;
 mod read_back;
 mod read_watch;
 mod throttle;
@@ -158,7 +159,7 @@ impl Store for RocksStore {
         let (engine, current) = (&self.0.engine, self.current());
         let (tag, draft) = (self.tag_for(&current)?, self.next_draft());
         current.merging.postpone(self.0.postponement.holds_for(self.size()));
-        let options = &engine.options_with(current.index_parts());
+        let options = &engine.options_with(current.index_parts(), current.pinning.is_on());
         ingest::write(engine, &current, options, &draft, tag, changes, check)?;
         current.measure_keys();
         self.make_room_for_indexes();
@@ -184,6 +185,10 @@ impl Store for RocksStore {
 
     fn size(&self) -> u64 {
         self.current().db().property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
+    }
+
+    fn size_between(&self, from: &[u8], until: &[u8]) -> u64 {
+        self.current().db().get_approximate_sizes(&[rocksdb::Range::new(from, until)]).iter().sum()
     }
 
     fn footprint(&self) -> Footprint {
@@ -217,7 +222,9 @@ impl Store for RocksStore {
         // Else it rewrites its own output, for which a disk may have no room while a checkpoint
         // lasts.
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
-        self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        self.0.engine.throttle.hurry_during(|| {
+            self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        });
         self.current().measure_keys();
         self.make_room_for_indexes();
         Ok(())

@@ -1,5 +1,6 @@
 //! `stratum backup` and `stratum restore`.
 
+pub(super) mod parts;
 pub(super) mod place;
 pub mod restore;
 mod waiting;

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
 use humantime_serde::re::humantime::{format_rfc3339_millis, parse_rfc3339_weak};
-use stratum_cluster::backup::{Contents, Destination};
+use stratum_cluster::backup::{Contents, Destination, RestorePoint};
 use stratum_stack::WallTime;
 
 use crate::archive;
@@ -58,14 +58,19 @@ impl Moment {
 
     /// The same, for a part of the backup.
     pub fn verify_in(&self, contents: &Contents) -> anyhow::Result<WallTime> {
+        let point = self.find_in(contents)?;
+        runtime()?.block_on(point.verify())?;
+        println!("The backup is sound for {}: {} shards.", shown(point.time), point.shard_count());
+        Ok(point.time)
+    }
+
+    /// It goes by the names of the objects, and reads none of the data.
+    pub fn find_in(&self, contents: &Contents) -> anyhow::Result<RestorePoint> {
         let refusal = |why| anyhow!("{why}.\n{}", windows(contents).trim_end());
         let time = self.at.map_or_else(|| contents.latest(), Ok).map_err(refusal)?;
         let now = WallTime(0) + SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
         self.at.map_or(Ok(()), |at| contents.check_not_jumped_over(at, now)).map_err(refusal)?;
-        let point = contents.at(time).map_err(refusal)?;
-        runtime()?.block_on(point.verify())?;
-        println!("The backup is sound for {}: {} shards.", shown(time), point.shard_count());
-        Ok(time)
+        contents.at(time).map_err(refusal)
     }
 }
 

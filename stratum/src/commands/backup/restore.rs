@@ -18,6 +18,9 @@ pub struct Args {
     /// Without it, the cluster is made on this machine, as by `stratum up`
     #[arg(long, value_name = "ADDRESS", requires = "nodes", conflicts_with = "dir")]
     node: Option<String>,
+    /// Leave out the bare logs, as when one was down for longer than you want to go back
+    #[arg(long)]
+    without_logs: bool,
     #[command(flatten)]
     tokens: Tokens,
     #[command(flatten)]
@@ -28,9 +31,16 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let (source, time) = (self.moment.place.destination()?, self.moment.verify()?);
-        let restoration =
-            Restoration { source, time, nodes: self.local.node_count(), floor: self.tokens.floor };
+        let (without_logs, contents) = (self.without_logs, self.moment.place.read()?);
+        let contents = if without_logs { contents.without_logs() } else { contents };
+        let (source, time) = (self.moment.place.destination()?, self.moment.verify_in(&contents)?);
+        let restoration = Restoration {
+            source,
+            time,
+            nodes: self.local.node_count(),
+            floor: self.tokens.floor,
+            without_logs,
+        };
         let Some(node) = self.node else { return self.local.restore(restoration) };
         let admin = AdminClient::new(vec![node], &self.identity.dialer()?);
         let restored: Restored = admin.post("/v1/restore", &restoration)?;

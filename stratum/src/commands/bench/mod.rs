@@ -12,6 +12,7 @@ mod report;
 mod schedule;
 mod table;
 pub mod tally;
+pub mod traffic;
 
 use crate::cluster_file::Target;
 

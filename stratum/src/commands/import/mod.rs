@@ -1,12 +1,14 @@
 //! `stratum import`.
 //!
 //! ```text
-//! etcd, zookeeper  read a source, whole, into the
+//! etcd, zookeeper
+//! and backup       read a source, whole, into the
 //! scratch          store on this machine's disk, from which
 //! transfer         stages its records, verifies them and publishes them, by calls to the
 //! destination      cluster
 //! ```
 
+mod backup;
 mod destination;
 mod etcd;
 mod files;
@@ -24,6 +26,7 @@ use stratum_import::{Importable, Summary};
 use self::destination::Destination;
 use self::scratch::Scratch;
 use self::server::{Credentials, Server};
+use crate::Extension;
 use crate::cluster_file::Target;
 
 #[derive(clap::Args)]
@@ -47,6 +50,8 @@ enum Command {
         #[command(flatten)]
         logs: zookeeper::LogOptions,
     },
+    /// Restore one namespace or key-value store from a backup, into one that is empty
+    Backup(backup::Args),
 }
 
 #[derive(clap::Args)]
@@ -72,12 +77,18 @@ struct Options {
 /// Where records come from.
 trait Source {
     type Database: Importable;
+    const IS_BACKUP: bool = false;
 
     /// Gives `scratch` every record.
     fn read(&mut self, scratch: &Scratch) -> anyhow::Result<Reading>;
 
     /// How it now differs from what was read, if it does.
     fn find_change(&mut self, read: Summary) -> anyhow::Result<Option<String>>;
+
+    /// The token floor that the cluster has recorded for what was read, or zero.
+    fn floor(&self) -> u64 {
+        0
+    }
 }
 
 struct Reading {
@@ -90,9 +101,10 @@ struct Reading {
 }
 
 impl Args {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, extension: &impl Extension) -> anyhow::Result<()> {
         match self.command {
             Command::Etcd(options) => options.run(&self.target, etcd::Live::new, etcd::Saved::new),
+            Command::Backup(args) => args.run(&self.target, extension),
             Command::Zookeeper { options, logs } => {
                 let saved = |path| zookeeper::Saved::new(path, logs);
                 options.run(&self.target, zookeeper::Live::new, saved)
@@ -124,7 +136,7 @@ fn parse_instance(name: &str) -> Result<String, String> {
 }
 
 /// It draws only on a terminal, and is cleared when it is dropped.
-fn progress_bar(task: &'static str, total: Option<u64>) -> ProgressBar {
+pub(super) fn progress_bar(task: &'static str, total: Option<u64>) -> ProgressBar {
     let (bar, template) = match total {
         Some(total) => (ProgressBar::new(total), "{prefix:12} {wide_bar} {percent}%  {eta} left"),
         None => (ProgressBar::no_length(), "{prefix:12} {spinner} {human_pos}"),
@@ -134,6 +146,6 @@ fn progress_bar(task: &'static str, total: Option<u64>) -> ProgressBar {
 }
 
 /// "1 key", or "2 keys".
-fn counted(count: u64, noun: &str) -> String {
+pub(super) fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

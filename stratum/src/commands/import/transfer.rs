@@ -15,6 +15,8 @@ const BATCH_BYTES: usize = 512 << 10;
 const RECORD_BYTES_MAX: usize = 4 << 20;
 const UNFINISHED: &str = "the import is unfinished, and the database refuses its clients. Run this \
                           again to go on, or with --discard to drop it";
+const RESTORED_BEFORE: &str = "this moment was restored into it before. To do that again, delete what \
+                               is left, stop its clients, and let their sessions or leases end";
 
 pub fn import<S: Source>(
     mut source: S,
@@ -26,10 +28,13 @@ pub fn import<S: Source>(
     let scratch = Scratch::new()?;
     scratch.remove_when_interrupted()?;
     let reading = source.read(&scratch).context("nothing was imported")?;
-    let summary = summarize::<S::Database>(&scratch).context("nothing was imported")?;
+    let summary =
+        summarize::<S::Database>(&scratch, S::IS_BACKUP).context("nothing was imported")?;
     check_is_unchanged(&mut source, summary).context("nothing was imported")?;
     let mut transfer = Transfer { destination, source: summary };
     let Some(staged) = transfer.begin()? else {
+        // Whoever restores a moment twice has most likely lost that data twice.
+        ensure!(!S::IS_BACKUP, not_empty(RESTORED_BEFORE));
         println!("this source was imported before; nothing has changed");
         return Ok(());
     };
@@ -40,7 +45,7 @@ pub fn import<S: Source>(
         transfer.stage(&scratch, staged)?;
         transfer.verify()?;
         check_is_unchanged(&mut source, summary)?;
-        transfer.publish(reading.last_token)
+        transfer.publish(reading.last_token, source.floor())
     };
     match finish() {
         Ok(()) => {}
@@ -83,11 +88,12 @@ fn check_is_unchanged(source: &mut impl Source, read: Summary) -> anyhow::Result
 }
 
 /// Finds any record that the database would refuse, before the database is touched.
-fn summarize<D: Importable>(scratch: &Scratch) -> anyhow::Result<Summary> {
+fn summarize<D: Importable>(scratch: &Scratch, is_backup: bool) -> anyhow::Result<Summary> {
+    let check = if is_backup { D::check } else { D::check_new };
     let (mut summary, bar) = (Summary::default(), progress_bar("checking", None));
     for record in scratch.values::<D::Record>(&[RECORDS]) {
         let record = record?;
-        D::check(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
+        check(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
         ensure!(wire::size(&record) <= RECORD_BYTES_MAX, "{} has over 4 MiB", D::name_of(&record));
         summary.add(&record);
         bar.inc(1);
@@ -160,8 +166,8 @@ impl<D: Importable> Transfer<D> {
         Ok(())
     }
 
-    fn publish(&mut self, last_token: u64) -> anyhow::Result<()> {
-        self.destination.take(&Step::Publish { source: self.source, last_token })?;
+    fn publish(&mut self, last_token: u64, floor: u64) -> anyhow::Result<()> {
+        self.destination.take(&Step::Publish { source: self.source, last_token, floor })?;
         let status = self.destination.status()?;
         ensure!(self.own_progress(status)?.phase.is_none(), Displaced);
         Ok(())

@@ -12,7 +12,9 @@ use stratum_types::{LogId, NodeId, Position};
 use super::{is_broken_pipe, listed, runtime};
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
+use crate::node::config::Port;
 use crate::node::http::{LogSwitch, Seal, Status};
+use crate::node::name::parse_id;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,25 +49,25 @@ enum Command {
     },
     /// Give up a log's entries below a position, for good
     Trim { log: String, before: u64 },
-    /// Seal a log's live segment, and open the next. Here --node is an HTTP address
+    /// Seal a log's live segment, and open the next
     Seal {
         /// A log's name, or any shard's ID
         log: String,
         /// The log server that is to order the next segment
-        #[arg(long)]
+        #[arg(long, value_parser = parse_id)]
         sequencer: Option<NodeId>,
     },
-    /// Go on in another kind of loglet, while the log serves. Here --node is an HTTP address
+    /// Go on in another kind of loglet, while the log serves
     Switch {
         /// A log's name, or any shard's ID
         log: String,
         /// native, local or etcd://HOST:PORT,HOST:PORT
         loglet: String,
         /// For local: keep only this node's copy. All is lost if its disk is
-        #[arg(long, value_name = "NODE")]
+        #[arg(long, value_name = "NODE", value_parser = parse_id)]
         only_on: Option<NodeId>,
     },
-    /// Show a log's segments, and why each was opened. Here --node is an HTTP address
+    /// Show a log's segments, and why each was opened
     Chain {
         /// A log's name, or any shard's ID
         log: String,
@@ -111,7 +113,7 @@ impl Args {
     }
 
     fn open(&self, name: &str) -> anyhow::Result<Log> {
-        Ok(Log::new(name, self.target.addresses(|node| Some(node.table))?)
+        Ok(Log::new(name, self.target.frontends(Port::Table, |node| Some(node.table))?)
             .with_dialer(self.target.dialer()?))
     }
 

@@ -1,6 +1,7 @@
 //! `stratum node join`.
 
 use std::net::IpAddr;
+use std::num::NonZeroU16;
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, ensure};
@@ -13,6 +14,7 @@ use crate::Extension;
 use crate::admin_client::AdminClient;
 use crate::node::config::{Config, Secret};
 use crate::node::members::Welcome;
+use crate::node::name::NodeName;
 use crate::node::{self, record};
 
 #[derive(clap::Args)]
@@ -25,6 +27,9 @@ pub struct Args {
     /// The first of this node's ten ports
     #[arg(long, default_value_t = 7000)]
     port: u16,
+    /// A port on which anyone may ask for /healthz, without TLS
+    #[arg(long, value_name = "PORT")]
+    health_port: Option<NonZeroU16>,
     /// The address to listen on, if not --host
     #[arg(long)]
     bind: Option<IpAddr>,
@@ -40,9 +45,9 @@ pub struct Args {
     /// Nor is any rack
     #[arg(long)]
     rack: Option<String>,
-    /// Its ID [default: the one that this address had, or else a new one]
+    /// Its ID, or a name that ends in its number [default: the ID that this address had, or else a new one]
     #[arg(long, value_name = "NODE")]
-    id: Option<NodeId>,
+    id: Option<NodeName>,
     /// Take over --id from a machine that is gone for good
     #[arg(long, requires = "id")]
     replace: bool,
@@ -77,15 +82,18 @@ impl Args {
 
     fn apply(&self, data: PathBuf) -> anyhow::Result<Config> {
         let certs = self.certs.as_ref().map(absolute).transpose()?;
-        let tls = certs.zip(self.id).map(|(folder, id)| Files::in_folder(&folder, &id.to_string()));
+        let id = self.id.as_ref().map(|it| it.id);
+        let tls = certs.zip(id).map(|(folder, id)| Files::in_folder(&folder, &id.to_string()));
         let own = Config {
             cluster: String::new(),
             secret: Secret(String::new()),
-            node: self.id.unwrap_or(NodeId(0)),
+            node: id.unwrap_or(NodeId(0)),
+            name: self.id.as_ref().and_then(NodeName::name),
             data,
             host: self.host.clone(),
             bind: self.bind,
             port: self.port,
+            health_port: self.health_port,
             zone: self.zone.clone().unwrap_or_default(),
             rack: self.rack.clone().unwrap_or_default(),
             members_file: None,
@@ -97,7 +105,7 @@ impl Args {
         node::check_can_listen(&own, self.insecure)?;
 
         let dialer = tls.map(Dialer::with_tls).transpose()?.unwrap_or_default();
-        let applicant = Applicant { node: self.id, replaces: self.replace, record: record(&own) };
+        let applicant = Applicant { node: id, replaces: self.replace, record: record(&own) };
         let Welcome { admission, secret, tuning } =
             AdminClient::new(vec![self.seed.clone()], &dialer)
                 .post("/v1/nodes", &applicant)

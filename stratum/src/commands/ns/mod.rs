@@ -24,6 +24,7 @@ use zookeeper_client::{Client, Error};
 use self::relay::Relay;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
+use crate::node::config::Port;
 
 /// A session that could not be closed by then is left to expire.
 const CLOSE_WAIT: Duration = Duration::from_secs(2);
@@ -32,7 +33,7 @@ const CLOSE_WAIT: Duration = Duration::from_secs(2);
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// A named instance, in place of the default one. Any --node is then an HTTP address
+    /// A named instance, in place of the default one
     #[arg(long, global = true, value_name = "NAME")]
     instance: Option<String>,
     /// How long a lock outlives a holder that has gone silent; nodes allow 40 at most
@@ -77,7 +78,7 @@ impl Args {
 
     fn addresses(&self) -> anyhow::Result<Vec<String>> {
         let Some(name) = &self.instance else {
-            return self.target.addresses(|node| node.zookeeper);
+            return self.target.frontends(Port::ZooKeeper, |node| node.zookeeper);
         };
         let mut all = super::instance::list(&AdminClient::of(&self.target)?)?.into_iter();
         let found = all.find(|it| it.database == Namespace::NAME && it.name == *name && it.is_open);
@@ -182,6 +183,9 @@ fn at(path: &str) -> impl Fn(Error) -> anyhow::Error {
         Error::NotEmpty => anyhow!("{path} has children; add --recursive to delete them too"),
         Error::BadVersion => anyhow!("{path} has another version; see `stratum ns get --stat`"),
         Error::NoAuth => anyhow!("an ACL forbids that at {path}, or this client lacks the right"),
+        Error::QuotaExceeded => anyhow!(
+            "{path}: a quota or the disks are used up; see `stratum quota list` and `stratum status`"
+        ),
         lost if is_connection_loss(&lost) => {
             anyhow!("the connection was lost; read {path} to learn whether it was changed")
         }

@@ -4,6 +4,7 @@ mod admin;
 mod import;
 mod notation;
 mod reading;
+mod restore;
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -14,7 +15,9 @@ use stratum_client::{Client, Mutation, Row, Settings, Value};
 use tokio::runtime::Builder;
 
 use self::import::LANES;
+use crate::Extension;
 use crate::cluster_file::Target;
+use crate::commands::import::counted;
 use crate::commands::{is_broken_pipe, runtime};
 
 #[derive(clap::Args)]
@@ -80,6 +83,8 @@ enum Command {
     Get(Place),
     /// Write the rows of a file of CSV or of JSON lines
     Import(import::Import),
+    /// Bring a table back from a backup, with its indexes and feed, while the cluster serves
+    Restore(restore::Restore),
     /// Delete a row, if there is one
     Delete {
         #[command(flatten)]
@@ -116,8 +121,15 @@ struct Condition {
 }
 
 impl Args {
-    pub fn run(self) -> anyhow::Result<()> {
-        let runtime = match self.command {
+    pub fn run(self, extension: &impl Extension) -> anyhow::Result<()> {
+        let runtime = match &self.command {
+            Command::Restore(restore) => {
+                let done = restore.run(&self.target, extension)?;
+                let rows = counted(done.rows, "row");
+                let text =
+                    format!("table {} was restored with {rows}, as of {}", done.table, done.at);
+                return self.print(json!(done), text);
+            }
             Command::Import(_) => {
                 Builder::new_multi_thread().worker_threads(LANES).enable_all().build()?
             }
@@ -152,6 +164,7 @@ impl Args {
                 let rows = import.run(&self.target, *client.settings()).await?;
                 self.print(json!({ "rows": rows }), format!("imported {rows} rows"))
             }
+            Command::Restore(_) => unreachable!("it blocks, and so runs outside the runtime"),
             Command::Get(place) => self.get(&client, place).await,
             Command::Delete { place, condition } => {
                 let delete = Mutation::delete(self.key(&place.sort)?);

@@ -4,6 +4,7 @@ mod plan;
 mod processes;
 
 use std::fs::{self, File};
+use std::io::{IsTerminal, stderr, stdin, stdout};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use stratum_cluster::Founding;
 use stratum_cluster::backup::{Restoration, Restored};
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::processes::Process;
@@ -90,6 +92,7 @@ impl Args {
         let result = tokio::select! {
             biased;
             stopped = until_told_to_stop() => stopped.map(drop),
+            closed = until_terminal_closes() => closed,
             failed = self.start_and_watch(&dir, configs, &mut processes) => failed,
         };
         processes::stop_all(processes).await;
@@ -130,6 +133,15 @@ impl Args {
             eprintln!("{}", processes::next_exit(processes).await);
         }
     }
+}
+
+/// Nodes outlive a SIGHUP, so they must be stopped from here. Under `nohup` there is no terminal.
+async fn until_terminal_closes() -> anyhow::Result<()> {
+    if !(stdin().is_terminal() || stdout().is_terminal() || stderr().is_terminal()) {
+        return std::future::pending().await;
+    }
+    signal(SignalKind::hangup())?.recv().await;
+    Ok(())
 }
 
 /// Locks the folder, and removes the cluster file of the last run.

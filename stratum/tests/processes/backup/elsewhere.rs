@@ -71,11 +71,13 @@ fn a_restore_that_has_ended_is_not_given_again_and_revives_no_rights() {
     let (folder, old, new) = (TempDir::new().unwrap(), start(1, &[]), empty_node());
     let (place, node) = (folder.path().display(), &new.file.nodes[0].http);
     printed(&old, &words("access grant mallory admin cluster"));
+    printed(&old, &words("quota set client flood --rate 5"));
     enable_users(&endpoints(&old));
     printed(&old, &words(&format!("backup start {place} --ship-every 200ms")));
     let restoring = format!("restore {place} --at {} --nodes 1 --node {node}", wait(&old));
     printed(&new, &words(&restoring));
     assert!(printed(&new, &words("access list")).contains("mallory"));
+    assert!(printed(&new, &words("quota list")).contains("flood"));
     assert!(outcome(&endpoints(&new), "get a").unwrap_err().contains("user name is empty"));
     outcome(&endpoints(&new), "--user app:one get a").unwrap();
     printed(&new, &words("access remove mallory"));

@@ -1,7 +1,10 @@
 //! `stratum backup` and `stratum restore`.
 
 mod elsewhere;
+mod logs;
 mod losses;
+mod one_instance;
+mod one_table;
 mod s3;
 mod skew;
 mod tables;

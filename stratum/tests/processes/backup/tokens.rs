@@ -8,7 +8,7 @@ use crate::json::Curl;
 use crate::{complaint, printed};
 
 /// Writes to each database, and returns the row's version, the revision and the zxid.
-fn next_tokens(cluster: &ScratchCluster) -> [u64; 3] {
+pub(super) fn next_tokens(cluster: &ScratchCluster) -> [u64; 3] {
     let number = |value: &serde_json::Value| value.to_string().trim_matches('"').parse().unwrap();
     let written = Curl::new(cluster, "root").ok(r#"PUT tables/t/rows/p/s {"a": 1}"#);
     let put = etcdctl(cluster, &words("put key value -w json"));
@@ -19,7 +19,7 @@ fn next_tokens(cluster: &ScratchCluster) -> [u64; 3] {
     [number(&written["version"]), number(&put["header"]["revision"]), zxid]
 }
 
-fn assert_above(later: [u64; 3], earlier: [u64; 3]) {
+pub(super) fn assert_above(later: [u64; 3], earlier: [u64; 3]) {
     assert!(later.iter().zip(earlier).all(|(&new, old)| new > old), "{later:?} after {earlier:?}");
 }
 

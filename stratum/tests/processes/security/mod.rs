@@ -1,11 +1,14 @@
 //! A cluster with TLS, and those who should not get into it.
 
+mod audit;
 mod certificates;
 mod console;
 mod floods;
 mod passwords;
+mod quotas;
 mod rights;
 mod secrets;
+mod top;
 
 use std::path::PathBuf;
 use std::process::{Command, Output};

@@ -1,6 +1,8 @@
 //! A cluster is backed up through random faults, some beyond what it tolerates. Then moments that the
 //! backup offers are restored, each in a world of its own, and compared with what clients were told.
 
+mod bare_logs;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +20,7 @@ use stratum_table::Table;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::oneshot;
 
+pub use self::bare_logs::a_bare_log_is_restored_with_all_that_was_acknowledged;
 use super::history::{CallId, Write};
 use super::table::{self, Receipts, TableStore};
 use super::workload::{Stage, Workload};
@@ -860,7 +863,13 @@ impl Scene {
     async fn restore(self, time: WallTime) -> State {
         let sim = &self.sim;
         let node = async || self.stage().nodes.started(NodeId(1)).await.node.clone();
-        let restoration = Restoration { source: destination(), time, nodes: GROUP, floor: None };
+        let restoration = Restoration {
+            source: destination(),
+            time,
+            nodes: GROUP,
+            floor: None,
+            without_logs: false,
+        };
         let attempt = async |wait| {
             let (node, (done, outcome)) = (node().await, oneshot::channel());
             let (backups, restoration) = (self.archiver.of(&node), restoration.clone());

@@ -186,3 +186,19 @@ fn nodes_that_are_all_held_up_now_and_then_keep_their_leaders() {
         assert_eq!(changes(), before);
     });
 }
+
+#[test]
+fn a_leader_that_alone_is_held_up_for_most_of_the_time_hands_over_within_3_s() {
+    play(async |scene| {
+        let (sim, leader) = (&scene.sim, scene.cluster.machine(scene.group[0]));
+        // Its load is measured over whole seconds.
+        sim.sleep(ms(2000)).await;
+        for _ in 0..30 {
+            leader.pause();
+            sim.sleep(ms(70)).await;
+            leader.resume();
+            sim.sleep(ms(30)).await;
+        }
+        assert_ne!(scene.sequencer(), scene.group[0]);
+    });
+}

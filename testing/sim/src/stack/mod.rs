@@ -73,6 +73,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+pub mod usage;
 mod wide;
 mod workload;
 

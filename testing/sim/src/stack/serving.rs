@@ -83,8 +83,13 @@ impl<D: Database> Directory<D> for LaggingMap {
         self.map::<D>().refresh().await.map(|()| self.copies.lock().clear())
     }
 
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
-        self.map::<D>().create(name, shards).await
+    async fn create_with(
+        &self,
+        name: &str,
+        shards: u32,
+        notes: Notes,
+    ) -> Result<Option<DatasetId>, Failure> {
+        self.map::<D>().create_with(name, shards, notes).await
     }
 
     async fn annotate(

@@ -50,6 +50,10 @@ impl Machine for OnLoops {
         self.loops.note_busy();
     }
 
+    fn hurry(&self) {
+        self.loops.hurry();
+    }
+
     fn assign_task(&self, owner: Owner) -> bool {
         task::assign(owner)
     }
@@ -67,7 +71,7 @@ impl Machine for OnLoops {
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        self.base.sleep_until(deadline)
+        Box::pin(self.loops.timers.sleep_until(deadline))
     }
 
     fn random(&self) -> u64 {

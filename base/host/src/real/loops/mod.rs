@@ -3,14 +3,17 @@
 //! Waking a thread costs as much as dozens of requests do. So control tasks, clients' tasks and
 //! apply batches share one set of sockets and timers, and one *loop* runs them all to completion:
 //! work that is woken wakes no thread if a loop is sure to come by. Another loop joins in only
-//! when a backlog lasts, or when some work holds its thread. A loop that finds too little to do
-//! leaves it to the others. `journal/decisions/speed/one-loop.md` has the alternatives.
+//! when a backlog lasts, or when some work holds its thread. A loop leaves once the others are
+//! enough for the [`demand`]. `journal/decisions/speed/one-loop.md` has the alternatives.
 
 mod clients;
+mod demand;
+mod groups;
 mod machine;
 mod queues;
 mod standby;
 mod task;
+mod timers;
 mod turn;
 
 use std::cell::Cell;
@@ -20,14 +23,18 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
+use self::demand::Demand;
 pub use self::machine::on_loops;
 use self::queues::Queues;
+use self::timers::Timers;
 use super::idle::IdleThreads;
 use super::isolated::STACK_BYTES;
 
 /// A backlog that has lasted this long gets another loop. A shorter one is usually just an apply
 /// batch and the readers whom one barrier has let go, and one loop serves those for less than two.
 const BACKLOG_TIME_MAX: Duration = Duration::from_millis(2);
+/// The same while the loops meet the demand. The backlog is then a burst, or some loop is blocked.
+const BURST_TIME_MAX: Duration = Duration::from_millis(8);
 /// If nobody has looked at the sockets for this long, then every loop is held by its work.
 const BLIND_TIME_MAX: Duration = Duration::from_millis(2);
 
@@ -38,8 +45,9 @@ thread_local! {
 
 struct Loops {
     name: &'static str,
-    /// It has the tasks' sockets and timers, and runs only what a library gives to `tokio::spawn`.
+    /// It has the sockets, and only libraries' timers and tasks.
     reactor: Runtime,
+    timers: Timers,
     /// Ends a wait in the reactor.
     interrupt: Notify,
     state: Mutex<State>,
@@ -53,9 +61,9 @@ struct State {
     last_poll: Instant,
     /// Until then, loops sleep by the clock between turns, and no message wakes them.
     busy_until: Instant,
+    hurried_until: Instant,
     last_loop_added: Instant,
-    /// How much longer the loops have slept than worked, since one last joined or left.
-    slack: Duration,
+    demand: Demand,
     /// How many loops are running work, or are in the reactor.
     working: usize,
     /// How many will begin a turn within the turn interval, without being woken.
@@ -80,22 +88,29 @@ impl Loops {
     fn new(name: &'static str, clients_max: usize) -> &'static Self {
         let advice = "no event loop could be made; raise the limit on open files";
         let reactor = super::event_loop().expect(advice);
+        let timers = {
+            let _entered = reactor.enter();
+            Timers::new().expect(advice)
+        };
         let now = Instant::now();
         let state = Mutex::new(State {
             queues: Queues::new(clients_max),
             reactor: Reactor::Free,
             last_poll: now,
             busy_until: now,
+            hurried_until: now,
             last_loop_added: now,
-            slack: Duration::ZERO,
+            demand: Demand::new(now),
             working: 0,
             coming: 0,
             idle: IdleThreads::default(),
             alarm_due: None,
         });
         let (interrupt, alarm) = (Notify::new(), standby::Alarm::new().expect(advice));
-        let loops = &*Box::leak(Box::new(Self { name, reactor, interrupt, state, alarm }));
+        let loops = &*Box::leak(Box::new(Self { name, reactor, timers, interrupt, state, alarm }));
         assert!(loops.start_thread("standby", Self::stand_by), "raise the limit on threads");
+        // Timers need a loop even before there is a task.
+        loops.add_loop_if_needed(&mut loops.state.lock(), now);
         loops
     }
 
@@ -115,7 +130,7 @@ impl Loops {
             && (state.idle.wake_one(()).is_ok() || self.start_thread(self.name, Self::run))
         {
             state.coming += 1;
-            (state.last_loop_added, state.slack) = (now, Duration::ZERO);
+            state.last_loop_added = now;
         }
     }
 
@@ -128,12 +143,19 @@ impl Loops {
 
 impl State {
     fn needs_loop(&self, now: Instant) -> bool {
-        let has_lasted = |since: Instant| now - since.max(self.last_loop_added) >= BACKLOG_TIME_MAX;
+        let is_met = self.demand.is_met_by(self.working);
+        let patience = if is_met { BURST_TIME_MAX } else { BACKLOG_TIME_MAX };
+        let has_lasted = |since: Instant| now - since.max(self.last_loop_added) >= patience;
         match (self.coming, self.working) {
             (1.., _) => false,
             (0, 0) => true,
             (0, _) => self.queues.backlog_since().is_some_and(has_lasted) || self.is_blind(now),
         }
+    }
+
+    /// Whether a loop that is neither working nor coming may leave.
+    fn has_enough_loops(&self) -> bool {
+        self.coming > 0 && self.demand.is_met_by(self.working + self.coming)
     }
 
     fn is_blind(&self, now: Instant) -> bool {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
+use super::demand::CpuClock;
 use super::queues::Work;
 use super::task;
 use super::{CLIENTS_WOKEN, Locked, Loops, Reactor};
@@ -16,9 +17,8 @@ use crate::real::idle::IdleThreads;
 
 /// How often a busy loop looks at the sockets. Each message waits half of this.
 const TURN: Duration = Duration::from_micros(400);
-/// A loop leaves once the loops have slept this much longer than they worked. Read barriers release
-/// work in bursts, and one that left between two would make the next longer.
-const SLACK_MAX: Duration = Duration::from_millis(4);
+/// The same for a lone loop in a hurry. A write waits for five turns, and reads may wait for it.
+const HURRIED_TURN: Duration = Duration::from_micros(150);
 /// The node is busy if one look at the sockets wakes so many clients' tasks.
 const BUSY_CLIENTS: usize = 4;
 const BUSY_FOR: Duration = Duration::from_millis(8);
@@ -28,18 +28,22 @@ impl Loops {
         self.state.lock().busy_until = Instant::now() + BUSY_FOR;
     }
 
+    pub(super) fn hurry(&self) {
+        self.state.lock().hurried_until = Instant::now() + BUSY_FOR;
+    }
+
     /// A loop's life. It begins each turn as one that was `coming`.
     pub(super) fn run(&'static self) {
-        let mut state = self.state.lock();
+        let (mut state, mut clock) = (self.state.lock(), CpuClock::for_new_thread());
         loop {
             state.coming -= 1;
             state.working += 1;
-            let worked = self.work_until_rest(&mut state);
+            let worked = self.work_until_rest(&mut state, &mut clock);
             state.working -= 1;
-            let nap = TURN.saturating_sub(worked);
-            state.slack = (state.slack + nap).saturating_sub(worked);
-            if state.reactor == Reactor::Waiting || (state.coming > 0 && state.slack >= SLACK_MAX) {
-                state.slack = Duration::ZERO;
+            let is_hurried =
+                state.working + state.coming == 0 && state.last_poll < state.hurried_until;
+            let nap = if is_hurried { HURRIED_TURN } else { TURN }.saturating_sub(worked);
+            if state.reactor == Reactor::Waiting || state.has_enough_loops() {
                 if IdleThreads::wait(&mut state, |state| &mut state.idle).is_none() {
                     return;
                 }
@@ -52,11 +56,11 @@ impl Loops {
 
     /// While the node is not busy, the last loop stays in here and sleeps in the reactor. Returns
     /// how long it has worked since it last slept.
-    fn work_until_rest(&'static self, state: &mut Locked) -> Duration {
+    fn work_until_rest(&'static self, state: &mut Locked, clock: &mut CpuClock) -> Duration {
         let mut woke = Instant::now();
         self.poll(state, Reactor::Polling);
         loop {
-            let now = self.run_ready_work(state);
+            let now = self.run_ready_work(state, clock);
             if now < state.busy_until || state.reactor != Reactor::Free || state.coming > 0 {
                 return now - woke;
             }
@@ -67,9 +71,12 @@ impl Loops {
     }
 
     /// Returns the time at which there was none left.
-    fn run_ready_work(&'static self, state: &mut Locked) -> Instant {
+    fn run_ready_work(&'static self, state: &mut Locked, clock: &mut CpuClock) -> Instant {
         loop {
             let now = Instant::now();
+            if let Some(cpu_time) = clock.read(now) {
+                state.demand.add(cpu_time, now);
+            }
             if state.reactor == Reactor::Free && now - state.last_poll >= TURN {
                 self.poll(state, Reactor::Polling);
             }
@@ -85,10 +92,10 @@ impl Loops {
                 }
                 Work::Client(task) => {
                     self.set_alarm(state, now);
-                    let owner = task.metadata().owner.get().copied();
+                    let place = task.metadata().place();
                     let poll = || self.in_reactor(|| task::poll_client(task));
                     let ready_again = MutexGuard::unlocked(state, poll);
-                    state.queues.end_client(owner, (now, Instant::now()), ready_again);
+                    state.queues.end_client(place, (now, Instant::now()), ready_again);
                 }
             }
         }
@@ -119,8 +126,13 @@ impl Loops {
             (state.reactor, state.last_poll) = (how, Instant::now());
             CLIENTS_WOKEN.set(0);
             MutexGuard::unlocked(state, || match how {
-                Reactor::Waiting => self.reactor.block_on(self.interrupt.notified()),
-                _ => self.reactor.block_on(tokio::task::yield_now()),
+                Reactor::Waiting => {
+                    self.reactor.block_on(self.timers.keep_waking_until(self.interrupt.notified()));
+                }
+                _ => {
+                    self.reactor.block_on(tokio::task::yield_now());
+                    self.timers.wake_those_due();
+                }
             });
             (state.reactor, state.last_poll) = (Reactor::Free, Instant::now());
             if CLIENTS_WOKEN.get() >= BUSY_CLIENTS {

@@ -137,3 +137,13 @@ fn a_cluster_that_doubles_to_400_nodes_moves_side_by_side_and_then_rests_while_l
         assert_eq!(later.sum::<usize>(), 0, "with {count} shards");
     }
 }
+
+#[test]
+fn a_split_for_idle_nodes_waits_for_the_other_half_to_be_swept_but_one_by_size_does_not() {
+    let splits = |bytes, is_sweeping| {
+        let mut halves = shards([on(1..=5), on(1..=5)]);
+        (halves[0].bulk, halves[1].is_sweeping) = (Bulk { bytes, load: 0 }, is_sweeping);
+        Planner::new(zoned(50), &halves).splits(&Default::default()).len()
+    };
+    assert_eq!([splits(1 << 30, false), splits(1 << 30, true), splits(40 << 30, true)], [1, 0, 1]);
+}

@@ -7,6 +7,7 @@
 
 mod barriers;
 mod exchange;
+mod metering;
 mod parked;
 mod reads;
 mod sasl;
@@ -67,8 +68,7 @@ pub(super) struct Connection<'a> {
     begun: u64,
     answered: u64,
     barriers: Barriers,
-    /// The request that is being timed, and when it arrived.
-    timed: Option<(u64, Instant)>,
+    tickets: metering::Tickets,
     /// Since when it has had the thread.
     turn_began: Option<Instant>,
     must_yield: bool,
@@ -115,7 +115,7 @@ impl<'a> Connection<'a> {
             begun: 0,
             answered: 0,
             barriers: Barriers::default(),
-            timed: None,
+            tickets: Default::default(),
             turn_began: None,
             must_yield: false,
             takes_event_zxids: false,
@@ -180,8 +180,9 @@ impl<'a> Connection<'a> {
     fn begin_next(&mut self, kind: Kind, permit: &Permit) -> Result<Option<Box<Deferred>>, Hangup> {
         let frame = self.take_request();
         self.adopt_subject(permit);
-        let may_write = kind == Kind::Write && permit.allows(Right::Write, WHOLE);
-        let Tagged { xid, request } = Tagged::decode(&frame, may_write)?;
+        let may_write = kind == Kind::Write && permit.check(Right::Write, WHOLE).is_ok();
+        let Tagged { xid, mut request } = Tagged::decode(&frame, may_write)?;
+        self.meter(&mut request);
         match request {
             Request::Write(steps, shape) => {
                 self.write(xid, frame.into_boxed_slice(), shape, Some(steps));

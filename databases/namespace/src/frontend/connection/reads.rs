@@ -100,6 +100,7 @@ impl Connection<'_> {
             }
             return self.try_answer(xid, query, watch);
         }
+        self.frontend.handle.note_blocked_read();
         if !watch && self.try_park(xid, &query)? {
             return Ok(None);
         }

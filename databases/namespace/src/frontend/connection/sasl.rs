@@ -81,6 +81,7 @@ impl Connection<'_> {
                 };
                 let permit = login.permit.clone();
                 self.credentials.sasl = Some(login.user.as_str().into());
+                self.pinned = self.pinned.for_user(&login.user);
                 self.sasl = Sasl::LoggedIn(login.until_ended().boxed());
                 (confirmation, Some(permit))
             }

@@ -14,8 +14,6 @@ use super::sightings::Sightings;
 use crate::commands::bench::tally::Miss;
 
 pub const COLUMN: &str = "v";
-/// The checksum, and enough besides to tell one write from another.
-pub const VALUE_BYTES_MIN: u64 = 16;
 /// The low bits of a sighting are of the checksum, and the rest are the version.
 const CHECKSUM_BITS: u32 = 16;
 

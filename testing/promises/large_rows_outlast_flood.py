@@ -1,13 +1,12 @@
 #!/usr/bin/env -S python3 -B
-"""`stratum bench` offers 4 GB/s in rows of 200 KB for 3 s, and then 20 rows a second on the same connections.
+"""G22: `stratum bench` offers 4 GB/s in rows of 200 KB for 3 s, and then 20 rows a second on the same connections.
 The three nodes share one core, since a quick shard works off the rest of the flood in time.
 
-What the shard cannot take should be refused at once. Instead the client's writes go on waiting for seconds.
 From 3 s after the flood, no write may fail, be refused or have taken over a second. With CONTROL=1 there is no flood.
 """
 import os
 
-from lib import Cluster, verdict
+from common import Cluster, verdict
 from lib.load_offer import Bench, on_cores
 
 FLOOD_SECONDS, GRACE_SECONDS, WATCHED_SECONDS = 3, 3, 8

@@ -1,16 +1,17 @@
 #!/usr/bin/env -S python3 -B
-"""One client writes 0.2 GB of etcd keys of 32 KB, in threes that differ only in their last byte. Then it sends one small Txn of 7,800 ranges.
+"""G18, G20: one client writes 0.2 GB of the longest etcd keys, in threes that differ only in their last byte. Then it sends one small Txn of 7,800 ranges.
 
-The stores' indexes for such keys do not fit in the cache, so each range reads megabytes of them, which no meter counts. A bystander must
+The stores' indexes for such keys do not fit in the cache, so each range reads a part of them, which no meter counts. A bystander must
 not wait for over 2 s. The node has little memory, to keep this small. With CONTROL=1 the keys differ early.
 """
 import os
 import time
 
-from lib import Cluster, must_withstand, need, wait_for
+from common import Cluster, need, wait_for
+from lib import must_withstand
 from lib.wire import TXN, field, nested, op_put, op_range, txn
 
-KEY_BYTES, TXNS, THREES_A_TXN, RANGES = 32_000, 75, 14, 7800
+KEY_BYTES, TXNS, THREES_A_TXN, RANGES = 4095, 195, 42, 7800
 REVISION = 4
 
 

@@ -1,0 +1,33 @@
+"""What the two scripts about restores share."""
+import datetime
+import os
+import time
+
+from .cluster import Cluster, Refused
+from .script import say
+
+
+def start_backup(cluster):
+    folder = f"{cluster.root}/backup"
+    os.mkdir(folder)
+    cluster.must("backup", "start", folder)
+    cluster.must("backup", "wait")
+    return folder
+
+
+def quiet_moment():
+    """A moment with a second before and after it in which the script does nothing."""
+    time.sleep(1)
+    moment = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    time.sleep(1)
+    return moment.replace("+00:00", "Z")
+
+
+def restore(cluster, folder, moment):
+    """A second cluster, as the first was at that moment, or None if the moment is refused."""
+    cluster.must("backup", "wait")
+    cluster.must("backup", "verify", folder)  # So a refusal is about the moment, and not the backup.
+    try:
+        return Cluster(second=True, command=("restore", folder, "--at", moment))
+    except Refused as refusal:
+        say("the restore was refused:", refusal)

@@ -22,7 +22,7 @@ pub mod log;
 mod quorum;
 mod set;
 
-pub use check::{Counterexample, Outcome, check};
+pub use check::{Counterexample, Outcome, check, check_for};
 
 /// Guards a step: `require(condition)?` means that the step cannot be taken otherwise.
 fn require(condition: bool) -> Option<()> {

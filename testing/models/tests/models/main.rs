@@ -20,10 +20,10 @@ macro_rules! cases {
             $(#[test]
             fn $test() {
                 let weakening = Some(Weakening::$weakening);
-                let outcome = stratum_models::check($model { bounds: $bounds, weakening });
+                let model = $model { bounds: $bounds, weakening };
+                let outcome = stratum_models::check_for(model, &[$($promise),+]);
                 println!("{outcome}");
-                let broken = outcome.counterexample.expect("the rule should be needed").promise;
-                assert!([$($promise),+].contains(&broken));
+                assert!(outcome.counterexample.is_some(), "the rule should be needed");
             })*
         })*
 
@@ -38,3 +38,4 @@ mod histories;
 mod lease;
 mod lives;
 mod log;
+mod shrinking;

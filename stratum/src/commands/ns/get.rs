@@ -24,7 +24,8 @@ impl Args {
         if stdout().is_terminal() && !output.ends_with(b"\n") {
             output.push(b'\n');
         }
-        Ok(stdout().write_all(&output)?)
+        stdout().write_all(&output)?;
+        Ok(stdout().flush()?)
     }
 }
 

@@ -7,11 +7,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use rustix::process::Signal;
-use tokio::signal::unix::{self, SignalKind};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use zookeeper_client::Error;
 
+use super::interrupts::Interrupts;
 use super::job::Job;
 use super::queue::Queue;
 use super::{at, retrying};
@@ -36,8 +35,8 @@ impl Claim<'_> {
         let (path, mut interrupts) = (self.queue.path, Interrupts::catch()?);
         let node = tokio::select! {
             signal = interrupts.next() => return Ok(exit_code(SIGNALLED + signal.as_raw())),
-            node = timeout(self.wait, self.queue.reach_front(self.name.as_bytes())) => {
-                node.map_err(|_| anyhow!("{path} is still held by another"))?.map_err(at(path))?
+            node = self.queue.reach_front(self.name.as_bytes(), self.wait) => {
+                node.map_err(at(path))?.with_context(|| format!("{path} is still held by another"))?
             }
         };
         let (token, certain_until) = self.check(&node).await?;
@@ -86,25 +85,4 @@ impl Claim<'_> {
 
 fn exit_code(status: i32) -> ExitCode {
     ExitCode::from(status as u8)
-}
-
-/// The signals that ask a program to end. They go to the command, which keeps the lock meanwhile.
-struct Interrupts([unix::Signal; 3]);
-
-impl Interrupts {
-    fn catch() -> std::io::Result<Self> {
-        let [int, term, hup] =
-            [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()]
-                .map(unix::signal);
-        Ok(Self([int?, term?, hup?]))
-    }
-
-    async fn next(&mut self) -> Signal {
-        let [int, term, hup] = &mut self.0;
-        tokio::select! {
-            _ = int.recv() => Signal::INT,
-            _ = term.recv() => Signal::TERM,
-            _ = hup.recv() => Signal::HUP,
-        }
-    }
 }

@@ -11,6 +11,7 @@ use super::queue::Queue;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// It is made if need be, with its parents, and stays afterwards
     #[arg(value_parser = parse_path)]
     path: String,
     /// Give up if the lock is not free within this long

@@ -3,6 +3,7 @@
 mod elect;
 mod get;
 mod holding;
+mod interrupts;
 mod job;
 mod lock;
 mod ls;

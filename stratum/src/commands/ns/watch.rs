@@ -29,15 +29,18 @@ impl Args {
         } else {
             AddWatchMode::Persistent
         };
-        let mut watch =
-            retrying(|| client.watch(&self.path, mode)).await.map_err(at(&self.path))?;
+        let add_watch =
+            async || retrying(|| client.watch(&self.path, mode)).await.map_err(at(&self.path));
+        let mut watch = add_watch().await?;
         let mut shown = Shown::new();
         self.show_all(client, &mut shown).await?;
         loop {
             let event = watch.changed().await;
             match (event.event_type, event.session_state) {
-                // A persistent watch says nothing of what happened between two connections.
+                // A persistent watch says nothing of what happened between two connections, and
+                // the library does not tell the new node of it.
                 (EventType::Session, SessionState::SyncConnected) => {
+                    watch = add_watch().await?;
                     self.show_all(client, &mut shown).await?;
                 }
                 (EventType::Session, state) if state.is_terminated() => {

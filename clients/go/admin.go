@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "stratum.example/stratum/tablepb"
 )
 
@@ -25,8 +27,8 @@ type Description struct {
 
 // CreateTable does nothing if the table is there already. With zero shards, the cluster chooses.
 func (c *Client) CreateTable(ctx context.Context, name string, shards uint32) (*Table, error) {
-	request := &pb.CreateTableRequest{Table: name, Shards: shards}
-	if _, err := ask(c.retry(ctx, changes, adminPatience), pb.TableStoreClient.CreateTable, request); err != nil {
+	request := &pb.CreateTableRequest{Table: name, Shards: shards, IfRevision: new(uint64)}
+	if err := changeTable(ctx, c, pb.TableStoreClient.CreateTable, request, request.IfRevision); err != nil {
 		return nil, err
 	}
 	return c.Table(name), nil
@@ -69,9 +71,8 @@ func (t *Table) Describe(ctx context.Context) (Description, error) {
 
 // CreateIndex starts to index a column, while writes go on. It does nothing if there is an index.
 func (t *Table) CreateIndex(ctx context.Context, column string) error {
-	request := &pb.CreateIndexRequest{Table: t.name, Column: column}
-	_, err := ask(t.client.retry(ctx, changes, adminPatience), pb.TableStoreClient.CreateIndex, request)
-	return err
+	request := &pb.CreateIndexRequest{Table: t.name, Column: column, IfRevision: new(uint64)}
+	return changeTable(ctx, t.client, pb.TableStoreClient.CreateIndex, request, request.IfRevision)
 }
 
 // AwaitIndex waits until a column's index is built, or ctx ends.
@@ -95,14 +96,31 @@ func (t *Table) AwaitIndex(ctx context.Context, column string) error {
 
 // DropIndex does nothing if there is none.
 func (t *Table) DropIndex(ctx context.Context, column string) error {
-	request := &pb.DropIndexRequest{Table: t.name, Column: column}
-	_, err := ask(t.client.retry(ctx, changes, adminPatience), pb.TableStoreClient.DropIndex, request)
-	return err
+	request := &pb.DropIndexRequest{Table: t.name, Column: column, IfRevision: new(uint64)}
+	return changeTable(ctx, t.client, pb.TableStoreClient.DropIndex, request, request.IfRevision)
 }
 
 // ConfigureFeed keeps each change for this long, so that the table can be watched. Zero stops that.
 func (t *Table) ConfigureFeed(ctx context.Context, retention time.Duration) error {
-	request := &pb.ConfigureFeedRequest{Table: t.name, RetentionMs: milliseconds(retention)}
-	_, err := ask(t.client.retry(ctx, changes, adminPatience), pb.TableStoreClient.ConfigureFeed, request)
-	return err
+	request := &pb.ConfigureFeedRequest{Table: t.name, RetentionMs: milliseconds(retention), IfRevision: new(uint64)}
+	return changeTable(ctx, t.client, pb.TableStoreClient.ConfigureFeed, request, request.IfRevision)
+}
+
+type revised interface{ GetOtherRevision() uint64 }
+
+// changeTable sends a request with the revision of its table, so that an attempt that arrives late
+// is void. ifRevision points into the request.
+func changeTable[Request proto.Message, Response revised](ctx context.Context, c *Client, method unary[Request, Response], request Request, ifRevision *uint64) error {
+	r := c.retry(ctx, changes, adminPatience)
+	defer r.end()
+	for {
+		response, err := askWith(&r, method, request)
+		if err != nil || response.GetOtherRevision() == 0 {
+			return err
+		}
+		if *ifRevision != 0 && r.mayHaveChanged() {
+			return fmt.Errorf("%w: an attempt got no answer, and the table has changed since", ErrOutcomeUnknown)
+		}
+		*ifRevision, r.unanswered = response.GetOtherRevision(), 0
+	}
 }

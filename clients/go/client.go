@@ -92,6 +92,11 @@ type unary[Request, Response any] func(pb.TableStoreClient, context.Context, Req
 // ask makes a call that no pipeline carries, of one node after another.
 func ask[Request proto.Message, Response any](r retry, method unary[Request, Response], request Request) (Response, error) {
 	defer r.end()
+	return askWith(&r, method, request)
+}
+
+// askWith is ask for a caller that goes on with r afterwards.
+func askWith[Request proto.Message, Response any](r *retry, method unary[Request, Response], request Request) (Response, error) {
 	var none Response
 	if err := r.check(); err != nil {
 		return none, err

@@ -410,10 +410,15 @@ func (x *Row) GetExpiresAtMs() uint64 {
 	return 0
 }
 
+// An attempt that was given up may still arrive, and undo what was done since. `if_revision` prevents
+// that. A table's name has a revision, which is never 0, and never returns to an earlier value. A
+// request that would change something, and names another revision, is only told the present one. So
+// send 0 first, and then each `other_revision` that you are told.
 type CreateTableRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // 0: the cluster chooses
+	IfRevision    *uint64                `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,9 +467,17 @@ func (x *CreateTableRequest) GetShards() uint32 {
 	return 0
 }
 
+func (x *CreateTableRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type CreateTableResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"` // false: it was there already
+	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`                                  // false: it was there already
+	OtherRevision uint64                 `protobuf:"varint,8,opt,name=other_revision,json=otherRevision,proto3" json:"other_revision,omitempty"` // not 0: `if_revision` did not hold, and this attempt changed nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +517,13 @@ func (x *CreateTableResponse) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *CreateTableResponse) GetOtherRevision() uint64 {
+	if x != nil {
+		return x.OtherRevision
+	}
+	return 0
 }
 
 type OpenSessionRequest struct {
@@ -2095,6 +2115,7 @@ type CreateIndexRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Column        string                 `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
+	IfRevision    *uint64                `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"` // as in CreateTableRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2143,9 +2164,17 @@ func (x *CreateIndexRequest) GetColumn() string {
 	return ""
 }
 
+func (x *CreateIndexRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type CreateIndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"` // false: it was there already
+	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`                                  // false: it was there already
+	OtherRevision uint64                 `protobuf:"varint,8,opt,name=other_revision,json=otherRevision,proto3" json:"other_revision,omitempty"` // not 0: `if_revision` did not hold, and this attempt changed nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2187,10 +2216,18 @@ func (x *CreateIndexResponse) GetCreated() bool {
 	return false
 }
 
+func (x *CreateIndexResponse) GetOtherRevision() uint64 {
+	if x != nil {
+		return x.OtherRevision
+	}
+	return 0
+}
+
 type DropIndexRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Column        string                 `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
+	IfRevision    *uint64                `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"` // as in CreateTableRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2239,9 +2276,17 @@ func (x *DropIndexRequest) GetColumn() string {
 	return ""
 }
 
+func (x *DropIndexRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type DropIndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dropped       bool                   `protobuf:"varint,1,opt,name=dropped,proto3" json:"dropped,omitempty"` // false: there was no such index
+	Dropped       bool                   `protobuf:"varint,1,opt,name=dropped,proto3" json:"dropped,omitempty"`                                  // false: there was no such index
+	OtherRevision uint64                 `protobuf:"varint,8,opt,name=other_revision,json=otherRevision,proto3" json:"other_revision,omitempty"` // not 0: `if_revision` did not hold, and this attempt changed nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,11 +2328,19 @@ func (x *DropIndexResponse) GetDropped() bool {
 	return false
 }
 
+func (x *DropIndexResponse) GetOtherRevision() uint64 {
+	if x != nil {
+		return x.OtherRevision
+	}
+	return 0
+}
+
 // A table has no change feed until it is given one, since each write then stores a second copy.
 type ConfigureFeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	RetentionMs   uint64                 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"` // how long a change is kept, at least; 0: no feed
+	RetentionMs   uint64                 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`    // how long a change is kept, at least; 0: no feed
+	IfRevision    *uint64                `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"` // as in CreateTableRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2336,8 +2389,16 @@ func (x *ConfigureFeedRequest) GetRetentionMs() uint64 {
 	return 0
 }
 
+func (x *ConfigureFeedRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type ConfigureFeedResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	OtherRevision uint64                 `protobuf:"varint,8,opt,name=other_revision,json=otherRevision,proto3" json:"other_revision,omitempty"` // not 0: `if_revision` did not hold, and this attempt changed nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,6 +2431,13 @@ func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConfigureFeedResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedResponse) Descriptor() ([]byte, []int) {
 	return file_stratum_table_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ConfigureFeedResponse) GetOtherRevision() uint64 {
+	if x != nil {
+		return x.OtherRevision
+	}
+	return 0
 }
 
 // Each get is linearizable by itself. They are not all from one instant.
@@ -3104,12 +3172,16 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x1aS\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.stratum.table.v1.ValueR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.stratum.table.v1.ValueR\x05value:\x028\x01\"x\n" +
 	"\x12CreateTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\"/\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"V\n" +
 	"\x13CreateTableResponse\x12\x18\n" +
-	"\acreated\x18\x01 \x01(\bR\acreated\"\x14\n" +
+	"\acreated\x18\x01 \x01(\bR\acreated\x12%\n" +
+	"\x0eother_revision\x18\b \x01(\x04R\rotherRevision\"\x14\n" +
 	"\x12OpenSessionRequest\"/\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\";\n" +
@@ -3226,21 +3298,33 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x05if_id\x18\x02 \x01(\rH\x00R\x04ifId\x88\x01\x01B\b\n" +
 	"\x06_if_id\"-\n" +
 	"\x11DropTableResponse\x12\x18\n" +
-	"\adropped\x18\x01 \x01(\bR\adropped\"B\n" +
+	"\adropped\x18\x01 \x01(\bR\adropped\"x\n" +
 	"\x12CreateIndexRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\tR\x06column\"/\n" +
+	"\x06column\x18\x02 \x01(\tR\x06column\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"V\n" +
 	"\x13CreateIndexResponse\x12\x18\n" +
-	"\acreated\x18\x01 \x01(\bR\acreated\"@\n" +
+	"\acreated\x18\x01 \x01(\bR\acreated\x12%\n" +
+	"\x0eother_revision\x18\b \x01(\x04R\rotherRevision\"v\n" +
 	"\x10DropIndexRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\tR\x06column\"-\n" +
+	"\x06column\x18\x02 \x01(\tR\x06column\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"T\n" +
 	"\x11DropIndexResponse\x12\x18\n" +
-	"\adropped\x18\x01 \x01(\bR\adropped\"O\n" +
+	"\adropped\x18\x01 \x01(\bR\adropped\x12%\n" +
+	"\x0eother_revision\x18\b \x01(\x04R\rotherRevision\"\x85\x01\n" +
 	"\x14ConfigureFeedRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\"\x17\n" +
-	"\x15ConfigureFeedResponse\"R\n" +
+	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\">\n" +
+	"\x15ConfigureFeedResponse\x12%\n" +
+	"\x0eother_revision\x18\b \x01(\x04R\rotherRevision\"R\n" +
 	"\x0fBatchGetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12)\n" +
 	"\x04keys\x18\x02 \x03(\v2\x15.stratum.table.v1.KeyR\x04keys\"K\n" +
@@ -3479,6 +3563,7 @@ func file_stratum_table_proto_init() {
 		(*Value_Real)(nil),
 		(*Value_Flag)(nil),
 	}
+	file_stratum_table_proto_msgTypes[3].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[13].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[18].OneofWrappers = []any{
 		(*Mutation_Put_)(nil),
@@ -3498,6 +3583,9 @@ func file_stratum_table_proto_init() {
 		(*Reply_Failure)(nil),
 	}
 	file_stratum_table_proto_msgTypes[29].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[31].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[33].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[35].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[41].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_table_api::pb;
+use stratum_table_api::{Stub, pb};
 
 use crate::retry::{Effect, Retry};
 use crate::row::milliseconds;
@@ -53,6 +53,31 @@ impl Client {
         });
         answer.await.map(|_| true)
     }
+
+    /// Sends a change with the revision of its table, so that an attempt that arrives late is void.
+    pub(crate) async fn change<T, Asking>(
+        &self,
+        deadline: Duration,
+        patience: Duration,
+        ask: impl Fn(Stub, Option<u64>) -> Asking,
+        other_revision: fn(&T) -> u64,
+    ) -> Result<T, Error>
+    where
+        Asking: Future<Output = Result<tonic::Response<T>, tonic::Status>>,
+    {
+        let (mut retry, mut revision) = (Retry::within(deadline, Effect::Changes), 0);
+        loop {
+            let answer = self.ask(&mut retry, patience, |stub| ask(stub, Some(revision))).await?;
+            match other_revision(&answer) {
+                0 => return Ok(answer),
+                _ if revision != 0 && retry.may_have_changed() => {
+                    let why = "an attempt got no answer, and the table has changed since";
+                    return Err(Error::OutcomeUnknown(why.into()));
+                }
+                other => (retry, revision) = (Retry::until(retry.deadline, Effect::Changes), other),
+            }
+        }
+    }
 }
 
 impl Table {
@@ -75,11 +100,12 @@ impl Table {
     /// Starts to build an index, while writes go on. Returns false if it was there already, which
     /// may be the work of an attempt whose answer was lost.
     pub async fn create_index(&self, column: &str) -> Result<bool, Error> {
-        let retry = Retry::within(self.deadline, Effect::Changes);
-        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
-            stub.create_index(pb::CreateIndexRequest { table: self.name(), column: column.into() })
-                .await
-        });
+        let change = |mut stub: Stub, if_revision| async move {
+            let request =
+                pb::CreateIndexRequest { table: self.name(), column: column.into(), if_revision };
+            stub.create_index(request).await
+        };
+        let answer = self.client.change(self.deadline, PATIENCE, change, |it| it.other_revision);
         Ok(answer.await?.created)
     }
 
@@ -98,11 +124,12 @@ impl Table {
 
     /// Returns false if there was none, which may be the work of an attempt whose answer was lost.
     pub async fn drop_index(&self, column: &str) -> Result<bool, Error> {
-        let retry = Retry::within(self.deadline, Effect::Changes);
-        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
-            stub.drop_index(pb::DropIndexRequest { table: self.name(), column: column.into() })
-                .await
-        });
+        let change = |mut stub: Stub, if_revision| async move {
+            let request =
+                pb::DropIndexRequest { table: self.name(), column: column.into(), if_revision };
+            stub.drop_index(request).await
+        };
+        let answer = self.client.change(self.deadline, PATIENCE, change, |it| it.other_revision);
         Ok(answer.await?.dropped)
     }
 
@@ -113,10 +140,12 @@ impl Table {
         retention: impl Into<Option<Duration>>,
     ) -> Result<(), Error> {
         let retention_ms = retention.into().map_or(0, milliseconds);
-        let retry = Retry::within(self.deadline, Effect::Changes);
-        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
-            stub.configure_feed(pb::ConfigureFeedRequest { table: self.name(), retention_ms }).await
-        });
+        let change = |mut stub: Stub, if_revision| async move {
+            let request =
+                pb::ConfigureFeedRequest { table: self.name(), retention_ms, if_revision };
+            stub.configure_feed(request).await
+        };
+        let answer = self.client.change(self.deadline, PATIENCE, change, |it| it.other_revision);
         answer.await.map(drop)
     }
 }

@@ -1,5 +1,6 @@
 //! A cluster, as a client holds it.
 
+use std::borrow::BorrowMut;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,12 +104,12 @@ impl Client {
     /// Creates a table on so many shards, or on as many as the cluster chooses. Returns false if
     /// it was there already, which may be the work of an attempt whose answer was lost.
     pub async fn create_table(&self, name: &str, shards: Option<u32>) -> Result<bool, Error> {
-        let retry = Retry::within(self.settings().deadline, Effect::Changes);
-        let answer = self.ask(retry, CREATE_PATIENCE, |mut stub| async move {
-            let request =
-                pb::CreateTableRequest { table: name.into(), shards: shards.unwrap_or(0) };
-            stub.create_table(request).await
-        });
+        let create = |mut stub: Stub, if_revision| async move {
+            let (table, shards) = (name.into(), shards.unwrap_or(0));
+            stub.create_table(pb::CreateTableRequest { table, shards, if_revision }).await
+        };
+        let deadline = self.settings().deadline;
+        let answer = self.change(deadline, CREATE_PATIENCE, create, |it| it.other_revision);
         Ok(answer.await?.created)
     }
 
@@ -162,13 +163,14 @@ impl Client {
     /// Makes a unary call, of one node after another.
     pub(crate) async fn ask<T, Asking>(
         &self,
-        mut retry: Retry,
+        mut retry: impl BorrowMut<Retry>,
         patience: Duration,
         ask: impl Fn(Stub) -> Asking,
     ) -> Result<T, Error>
     where
         Asking: Future<Output = Result<tonic::Response<T>, tonic::Status>>,
     {
+        let retry = retry.borrow_mut();
         loop {
             let node = self.nodes().any(&retry.tried);
             let asking = timeout_at(retry.attempt_deadline(patience), ask(node.stub.clone()));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use stratum_host::Host;
 use stratum_log::MetaError;
-use stratum_serving::{Directory, Hosts, Served};
+use stratum_serving::{Directory, Hosts, Served, check_revision};
 use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
@@ -20,7 +20,12 @@ const SHARDS_PER_NODE_MAX: usize = 16;
 
 #[async_trait]
 impl<D: Database> Directory<D> for Node {
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+    async fn create(
+        &self,
+        name: &str,
+        shards: u32,
+        if_revision: Option<u64>,
+    ) -> Result<bool, Failure> {
         Directory::<D>::refresh(self).await?;
         if Directory::<D>::find(self, name).is_some() {
             return Ok(false);
@@ -30,8 +35,16 @@ impl<D: Database> Directory<D> for Node {
             return Err(FailureKind::Invalid.because(why));
         }
         let shards = self.shards_for_dataset(shards)?;
-        let created = self.create_dataset(D::NAME, name, shards).await;
-        created.map_err(|why| FailureKind::OutcomeUnknown.because(format!("{why}; try again")))
+        // Before any shard is made for it.
+        check_revision(if_revision, Directory::<D>::revision(self, name).await?)?;
+        match self.create_dataset(D::NAME, name, shards, if_revision).await {
+            Ok(outcome) => outcome,
+            Err(why) => Err(FailureKind::OutcomeUnknown.because(format!("{why}; try again"))),
+        }
+    }
+
+    async fn revision(&self, name: &str) -> Result<u64, Failure> {
+        self.dataset_revision(D::NAME, name).await.map_err(unavailable)
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {

@@ -17,7 +17,7 @@ use stratum_stack::{
 use stratum_types::{LogId, wire};
 
 use crate::Served;
-use crate::datasets::no_such_dataset;
+use crate::datasets::{check_revision, no_such_dataset};
 use crate::fan_out::{Covered, OnSlice};
 use crate::job::Job;
 
@@ -108,6 +108,10 @@ impl<D: Configurable> Served<D> {
                     return Err(no_such_dataset::<D>(name));
                 }
                 let said = edit(&mut new)?;
+                if self.if_revision.is_some() && new != dataset.notes.configuration {
+                    // It is read after `dataset`, and the swap fails if that has changed since.
+                    check_revision(self.if_revision, self.revision(name).await?)?;
+                }
                 // After `stratum recover` the map may be behind its shards. Time gets it ahead.
                 new.revision = (new.revision + 1).max(self.host().wall_time().0);
                 has_swapped = true;
@@ -120,7 +124,7 @@ impl<D: Configurable> Served<D> {
         };
         let outcome = changing.await;
         outcome.map_err(|why| match why.kind {
-            FailureKind::NoSuchDataset => why,
+            FailureKind::NoSuchDataset | FailureKind::Superseded => why,
             _ if !has_swapped => why,
             _ => FailureKind::OutcomeUnknown
                 .because(format!("the change is not confirmed yet: {why}")),

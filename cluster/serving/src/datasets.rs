@@ -26,6 +26,18 @@ impl<D: Database> Served<D> {
         Ok(self.find(name).await?.ok_or_else(|| no_such_dataset::<D>(name))?.id)
     }
 
+    /// A number above 0 that is new after each creation, change and drop of a dataset of this name.
+    pub async fn revision(&self, name: &str) -> Result<u64, Failure> {
+        self.patiently(self.shared.directory.revision(name)).await
+    }
+
+    /// The same, for a call that may have been delayed. Unless the name still has this
+    /// [`revision`](Self::revision), a [`create`](Self::create) or a [`configure`](Self::configure)
+    /// that would change something fails as `Superseded`.
+    pub fn if_revision(&self, if_revision: Option<u64>) -> Self {
+        Self { if_revision, ..self.clone() }
+    }
+
     /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
     /// zero. Returns false, and changes nothing, if there already is one of this name.
     pub async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
@@ -41,7 +53,7 @@ impl<D: Database> Served<D> {
         }
         let patient = self.within(CREATE_WAIT_MAX);
         let _turn = patient.take_turn(&self.shared.costly_calls.changes_to_map).await?;
-        let creating = self.shared.directory.create(name, shards);
+        let creating = self.shared.directory.create(name, shards, self.if_revision);
         let late = |_| FailureKind::OutcomeUnknown.because("it is not confirmed yet; ask again");
         self.host().timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?
     }
@@ -80,6 +92,14 @@ impl<D: Database> Served<D> {
                 outcome => return outcome,
             }
         }
+    }
+}
+
+/// Fails if a revision was asked for, and the name has another.
+pub fn check_revision(if_revision: Option<u64>, revision: u64) -> Result<(), Failure> {
+    match if_revision.is_none_or(|asked| asked == revision) {
+        true => Ok(()),
+        false => Err(FailureKind::Superseded.because("it has changed since its revision was read")),
     }
 }
 

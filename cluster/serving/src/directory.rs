@@ -11,7 +11,16 @@ use stratum_types::{LogId, NodeId};
 pub trait Directory<D: Database>: Send + Sync {
     /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
     /// zero. Returns false, and changes nothing, if there already is one of this name.
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure>;
+    /// A free name is taken only while it passes [`check_revision`](crate::check_revision).
+    async fn create(
+        &self,
+        name: &str,
+        shards: u32,
+        if_revision: Option<u64>,
+    ) -> Result<bool, Failure>;
+
+    /// See [`Served::revision`](crate::Served::revision). It is no older than this call.
+    async fn revision(&self, name: &str) -> Result<u64, Failure>;
 
     /// Cheap, and possibly out of date.
     fn find(&self, name: &str) -> Option<Arc<Dataset>>;

@@ -52,6 +52,7 @@ mod watch;
 
 pub use backlog::{Backlog, Part, SortCalls};
 pub use calls::{Calls, Owed, Replies};
+pub use datasets::check_revision;
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
 pub use gateway::Gateway;

@@ -38,6 +38,8 @@ pub struct Served<D: Database> {
     pub(crate) patience: Duration,
     /// For the calls that name no place, if that is not the home shard.
     pub(crate) instance_shard: Option<LogId>,
+    /// See [`Self::if_revision`].
+    pub(crate) if_revision: Option<u64>,
 }
 
 /// What all of a node's calls to one database share.
@@ -90,7 +92,14 @@ impl<D: Database> Served<D> {
             budget,
         });
         let (account, client) = (Account::UNLIMITED, ClientId::default());
-        let served = Self { shared, account, client, patience: PATIENCE, instance_shard: None };
+        let served = Self {
+            shared,
+            account,
+            client,
+            patience: PATIENCE,
+            instance_shard: None,
+            if_revision: None,
+        };
         served.accept::<Write<D>>();
         served.accept::<OnSlice<Delivery>>();
         served

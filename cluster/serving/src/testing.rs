@@ -39,7 +39,11 @@ fn no_map<T>() -> Result<T, Failure> {
 
 #[async_trait]
 impl<D: Database> Directory<D> for HomeOnly<D> {
-    async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
+    async fn revision(&self, _: &str) -> Result<u64, Failure> {
+        no_map()
+    }
+
+    async fn create(&self, _: &str, _: u32, _: Option<u64>) -> Result<bool, Failure> {
         no_map()
     }
 

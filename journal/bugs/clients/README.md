@@ -16,3 +16,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`layer list` and `node list` answered without knowing](lists-that-nobody-gave.md)
 - [`layer list` took the word of a replica that was cut off](layer-list-from-a-cut-off-replica.md)
 - [A starved client's new calls waited behind replies that nobody awaited](replies-that-nobody-awaited.md)
+- [A late first try brought back a dropped table, or removed an index or a feed](late-retry-undid-a-tables-settings.md)
+- [`ns lock` made its ancestors containers, and data in them vanished](ns-lock-made-containers.md)
+- [Two held one lock when its counter wrapped](ns-lock-at-the-counters-wrap.md)
+- [`ns lock --wait 0` called a free lock held](ns-lock-called-a-free-lock-held.md)
+- [`ns lock` let a logout end a job that ran under `nohup`](ns-lock-defeated-nohup.md)
+- [`ns watch` fell silent after one reconnect](ns-watch-deaf-after-a-reconnect.md)
+- [`ns get` succeeded though its output was lost](ns-get-lost-its-output.md)

@@ -332,3 +332,30 @@ fn a_watch_does_not_go_on_from_the_cursor_of_another_cluster() {
     });
     assert_eq!(curl.ok(&watch.unwrap())["synced"], true);
 }
+
+#[test]
+fn a_change_of_a_table_that_arrives_again_undoes_nothing() {
+    let cluster = start(1, &[]);
+    let curl = Curl::new(&cluster, "root");
+    let other_revision = |request: &str| {
+        let (status, lines) = curl.send(request);
+        assert_eq!(status, 200, "{request}: {lines:?}");
+        lines[0]["other_revision"].as_str().map(String::from)
+    };
+    curl.send("PUT tables/t");
+    for (change, undoing, table) in [
+        ("PUT tables/gone?", "DELETE tables/gone", "gone"),
+        ("PUT tables/t/indexes/c?", "DELETE tables/t/indexes/c", "t"),
+        ("PUT tables/t/feed?retention_ms=5000&", "PUT tables/t/feed?retention_ms=9000", "t"),
+        ("DELETE tables/t/feed?", "PUT tables/t/feed?retention_ms=7000", "t"),
+    ] {
+        let revision = other_revision(&format!("{change}if_revision=0")).expect("0 is no revision");
+        let change = format!("{change}if_revision={revision}");
+        assert_eq!(other_revision(&change), None);
+        curl.send(undoing);
+        let describe = || curl.send(&format!("GET tables/{table}"));
+        let before = describe();
+        assert!(other_revision(&change).is_some_and(|other| other != revision));
+        assert_eq!(describe(), before);
+    }
+}

@@ -3,13 +3,14 @@
 from collections.abc import Iterable
 
 from . import table_pb2 as pb
+from ._changes import CHANGE_PATIENCE, change_table
 from ._errors import NoSuchTable
 from ._nodes import Nodes, Tls
 from ._retry import Retry
 from ._routes import Routes
 from ._rows import Duration, to_seconds
 from ._session import Writer
-from ._table import CHANGE_PATIENCE, Table
+from ._table import Table
 
 
 class Client:
@@ -35,7 +36,7 @@ class Client:
     def create_table(self, name: str, *, shards: int | None = None) -> Table:
         """Does nothing if it is there already."""
         request = pb.CreateTableRequest(table=name, shards=shards)
-        self._change().call(self._nodes, "CreateTable", request, pb.CreateTableResponse)
+        change_table(self._nodes, self._timeout, request)
         return self.table(name)
 
     def list_tables(self) -> list[str]:
@@ -49,7 +50,8 @@ class Client:
             request = pb.DropTableRequest(table=name, if_id=self.table(name).describe().id)
         except NoSuchTable:
             return
-        self._change().call(self._nodes, "DropTable", request, pb.DropTableResponse)
+        retry = Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)
+        retry.call(self._nodes, "DropTable", request, pb.DropTableResponse)
 
     def close(self) -> None:
         self._nodes.close()
@@ -59,6 +61,3 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
-
-    def _change(self) -> Retry:
-        return Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)

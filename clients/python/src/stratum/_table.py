@@ -10,6 +10,7 @@ from typing import Literal
 from google.protobuf.message import Message
 
 from . import table_pb2 as pb
+from ._changes import change_table
 from ._errors import Invalid, VersionDiffers
 from ._mutations import Add, Delete, Mutation, Put, Update, Written
 from ._nodes import Nodes
@@ -30,8 +31,6 @@ from ._rows import (
 from ._session import Writer
 from ._watch import Watch
 
-# A change to a table reaches every shard, and may start new ones.
-CHANGE_PATIENCE = 5.0
 _KEYS_MAX = 1000
 _INDEX_POLL = 0.1
 
@@ -170,18 +169,18 @@ class Table:
     def create_index(self, column: str, *, wait: bool = True) -> None:
         """Unless it is told not to, it waits for as long as the index takes to build."""
         request = pb.CreateIndexRequest(table=self.name, column=column)
-        self._change("CreateIndex", request, pb.CreateIndexResponse)
+        change_table(self._nodes, self._timeout, request)
         while wait and self.describe().indexes.get(column) is False:
             time.sleep(_INDEX_POLL)
 
     def drop_index(self, column: str) -> None:
         request = pb.DropIndexRequest(table=self.name, column=column)
-        self._change("DropIndex", request, pb.DropIndexResponse)
+        change_table(self._nodes, self._timeout, request)
 
     def configure_feed(self, keep: Duration | None) -> None:
         """Keeps each change for this long, so that the table can be watched. None stops that."""
         request = pb.ConfigureFeedRequest(table=self.name, retention_ms=to_ms(keep))
-        self._change("ConfigureFeed", request, pb.ConfigureFeedResponse)
+        change_table(self._nodes, self._timeout, request)
 
     def _read(
         self, method: str, request: Message, reply: type[Reply], partition: bytes = b""
@@ -189,21 +188,3 @@ class Table:
         readers = partial(self._routes.readers, partition) if partition else tuple
         retry = Retry(self._timeout, is_hasty=method == "Get")
         return retry.call(self._nodes, method, request, reply, readers)
-
-    def _change(self, method: str, request: Message, reply: type[Message]) -> None:
-        retry = Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)
-        retry.call(self._nodes, method, request, reply)
-
-    def _pages(
-        self, method: str, request: pb.ScanTableRequest | pb.QueryIndexRequest
-    ) -> Iterator[Row]:
-        while True:
-            page = self._read(method, request, pb.RowsPage)
-            yield from map(from_row, page.rows)
-            if not page.HasField("next"):
-                return
-            request.page = page.next
-
-
-def _found(result: pb.GetResponse) -> Row | None:
-    return from_row(result.row) if result.HasField("row") else None

@@ -7,7 +7,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
-use stratum_stack::{Dataset, DatasetId, WallTime};
+use stratum_serving::check_revision;
+use stratum_stack::{Dataset, DatasetId, Failure, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
@@ -20,6 +21,11 @@ use crate::split::SplitStep;
 const CHAINS_AT_ONCE: usize = 64;
 /// A node that takes longer to answer is given no new shard, unless that would be short without it.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+/// A name that was never used has a revision too, and 0 is none.
+fn revision_at(version: Version) -> u64 {
+    version.0 + 1
+}
 
 impl Node {
     /// Brings this node's records up to date with everything written before the call.
@@ -155,13 +161,23 @@ impl Node {
         nodes
     }
 
-    /// Returns false if there already is such a dataset.
+    pub(crate) async fn dataset_revision(
+        &self,
+        database: &str,
+        name: &str,
+    ) -> Result<u64, MetaError> {
+        let register = self.meta().read(&Key::Dataset { database, name }.to_string()).await?;
+        Ok(revision_at(register.version))
+    }
+
+    /// Returns false if there already is such a dataset, and refuses if `if_revision` does not hold.
     pub(crate) async fn create_dataset(
         &self,
         database: &str,
         name: &str,
         shard_count: u32,
-    ) -> Result<bool, MetaError> {
+        if_revision: Option<u64>,
+    ) -> Result<Result<bool, Failure>, MetaError> {
         let shards = self.shards_with_room(shard_count as usize).await?;
         let is_child = |shard: &LogId| self.map().ancestors(*shard).next().is_some();
         let children = Vec::from_iter(shards.iter().copied().filter(is_child));
@@ -171,6 +187,9 @@ impl Node {
         let mut is_created = false;
         // Each try takes a new ID, after it has seen the name free: see `Dataset::is_successor`.
         while !is_created && (register.version == Version::ZERO || register.value == to_json(&())) {
+            if let Err(refusal) = check_revision(if_revision, revision_at(register.version)) {
+                return Ok(Err(refusal));
+            }
             let mut id = 0;
             self.update(Key::LastDatasetId, |last| {
                 id = last.unwrap_or(0) + 1;
@@ -191,7 +210,7 @@ impl Node {
                 };
         }
         self.absorb([(key, register)]);
-        Ok(is_created)
+        Ok(Ok(is_created))
     }
 
     /// Frees a name, if the dataset with this ID still has it.

@@ -36,10 +36,11 @@ impl TableStore for Service {
         request: Request<pb::CreateTableRequest>,
     ) -> Answer<pb::CreateTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let pb::CreateTableRequest { table, shards } = request.get_ref();
+        let pb::CreateTableRequest { table, shards, if_revision } = request.get_ref();
         let tables = self.0.tables.by(permit_of(&request).account());
-        let created = tables.create_table(table, *shards).await?;
-        Ok(Response::new(pb::CreateTableResponse { created }))
+        let change = |tables: Tables| async move { tables.create_table(table, *shards).await };
+        let (created, other_revision) = tables.change_at(table, *if_revision, change).await?;
+        Ok(Response::new(pb::CreateTableResponse { created, other_revision }))
     }
 
     async fn open_session(
@@ -136,9 +137,11 @@ impl TableStore for Service {
         request: Request<pb::CreateIndexRequest>,
     ) -> Answer<pb::CreateIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let pb::CreateIndexRequest { table, column } = request.get_ref();
-        let created = self.tables_for(&request)?.create_index(table, column).await?;
-        Ok(Response::new(pb::CreateIndexResponse { created }))
+        let pb::CreateIndexRequest { table, column, if_revision } = request.get_ref();
+        let tables = self.tables_for(&request)?;
+        let change = |tables: Tables| async move { tables.create_index(table, column).await };
+        let (created, other_revision) = tables.change_at(table, *if_revision, change).await?;
+        Ok(Response::new(pb::CreateIndexResponse { created, other_revision }))
     }
 
     async fn drop_index(
@@ -146,9 +149,11 @@ impl TableStore for Service {
         request: Request<pb::DropIndexRequest>,
     ) -> Answer<pb::DropIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let pb::DropIndexRequest { table, column } = request.get_ref();
-        let dropped = self.tables_for(&request)?.drop_index(table, column).await?;
-        Ok(Response::new(pb::DropIndexResponse { dropped }))
+        let pb::DropIndexRequest { table, column, if_revision } = request.get_ref();
+        let tables = self.tables_for(&request)?;
+        let change = |tables: Tables| async move { tables.drop_index(table, column).await };
+        let (dropped, other_revision) = tables.change_at(table, *if_revision, change).await?;
+        Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }
 
     async fn configure_feed(
@@ -156,9 +161,12 @@ impl TableStore for Service {
         request: Request<pb::ConfigureFeedRequest>,
     ) -> Answer<pb::ConfigureFeedResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let pb::ConfigureFeedRequest { table, retention_ms } = request.get_ref();
-        self.tables_for(&request)?.configure_feed(table, *retention_ms).await?;
-        Ok(Response::new(pb::ConfigureFeedResponse {}))
+        let pb::ConfigureFeedRequest { table, retention_ms, if_revision } = request.get_ref();
+        let tables = self.tables_for(&request)?;
+        let change =
+            |tables: Tables| async move { tables.configure_feed(table, *retention_ms).await };
+        let ((), other_revision) = tables.change_at(table, *if_revision, change).await?;
+        Ok(Response::new(pb::ConfigureFeedResponse { other_revision }))
     }
 
     async fn batch_get(

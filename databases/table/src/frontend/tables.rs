@@ -30,6 +30,22 @@ impl Tables {
         Self(self.0.by(account))
     }
 
+    /// Makes a change unless `if_revision` forbids it. Returns what it said and 0, or else the
+    /// revision that the name has.
+    pub(super) async fn change_at<T: Default, Changing: Future<Output = Result<T, Failure>>>(
+        &self,
+        name: &str,
+        if_revision: Option<u64>,
+        change: impl FnOnce(Self) -> Changing,
+    ) -> Result<(T, u64), Failure> {
+        match change(Self(self.0.if_revision(if_revision))).await {
+            Err(why) if why.code() == Code::Fenced => {}
+            said => return Ok((said?, 0)),
+        }
+        let revision = self.0.revision(name).await.map_err(failed)?;
+        Ok((T::default(), revision))
+    }
+
     pub async fn create_table(&self, name: &str, shards: u32) -> Result<bool, Failure> {
         checks::table_name(name)?;
         self.0.create(name, shards).await.map_err(failed)

@@ -82,7 +82,11 @@ struct StaleDirectory {
 
 #[tonic::async_trait]
 impl Directory<Table> for StaleDirectory {
-    async fn create(&self, name: &str, _: u32) -> Result<bool, Failure> {
+    async fn revision(&self, name: &str) -> Result<u64, Failure> {
+        Ok(1 + self.map.tables.lock().get(name).map_or(0, |it| it.notes.configuration.revision))
+    }
+
+    async fn create(&self, name: &str, _: u32, _: Option<u64>) -> Result<bool, Failure> {
         let mut tables = self.map.tables.lock();
         let (id, is_new) =
             (DatasetId(self.map.last_id.fetch_add(1, Relaxed)), !tables.contains_key(name));

@@ -258,7 +258,11 @@ async fn an_answer_in_json_is_charged_before_its_connection_has_taken_it() {
 async fn watches_leave_a_connection_streams_for_other_calls() {
     let cluster = Cluster::start().await;
     let (mut stub, mut watches) = (cluster.stub(1).await, Vec::new());
-    let feed = pb::ConfigureFeedRequest { table: TABLE.into(), retention_ms: 3_600_000 };
+    let feed = pb::ConfigureFeedRequest {
+        table: TABLE.into(),
+        retention_ms: 3_600_000,
+        if_revision: None,
+    };
     stub.configure_feed(feed).await.unwrap();
     let watch =
         pb::WatchRequest { table: TABLE.into(), partition: "p".into(), ..Default::default() };

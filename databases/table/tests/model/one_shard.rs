@@ -33,7 +33,11 @@ pub fn open(shard: &TestShard, node: u32) -> Tables {
 
 #[tonic::async_trait]
 impl Directory<Table> for OneShard {
-    async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
+    async fn revision(&self, name: &str) -> Result<u64, Failure> {
+        Ok(1 + self.find(name).map_or(0, |it| it.notes.configuration.revision))
+    }
+
+    async fn create(&self, _: &str, _: u32, _: Option<u64>) -> Result<bool, Failure> {
         Ok(false)
     }
 

@@ -2258,7 +2258,7 @@ pub fn two_recoveries_that_miss_each_other_give_out_other_table_ids(
         for (through, absent) in [(MEMBERS[0], &MEMBERS[3..]), (MEMBERS[3], &MEMBERS[..2])] {
             scene.go_on_without(through, absent).await;
             let node = scene.node(through);
-            Directory::<Table>::create(&node, "new", 0).await.expect("three run");
+            Directory::<Table>::create(&node, "new", 0, None).await.expect("three run");
             ids.push(Directory::<Table>::find(&node, "new").expect("it was made").id);
         }
         assert_ne!(ids[0], ids[1]);

@@ -83,8 +83,17 @@ impl<D: Database> Directory<D> for LaggingMap {
         self.map::<D>().refresh().await.map(|()| self.copies.lock().clear())
     }
 
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
-        self.map::<D>().create(name, shards).await
+    async fn revision(&self, name: &str) -> Result<u64, Failure> {
+        self.map::<D>().revision(name).await
+    }
+
+    async fn create(
+        &self,
+        name: &str,
+        shards: u32,
+        if_revision: Option<u64>,
+    ) -> Result<bool, Failure> {
+        self.map::<D>().create(name, shards, if_revision).await
     }
 
     async fn annotate(

@@ -126,7 +126,7 @@ impl Stage {
             under_way.push(host.spawn(async move {
                 let creating = async {
                     if let Some(name) = new_table {
-                        let _may_fail = Directory::<D>::create(&node, &name, width).await;
+                        let _may_fail = Directory::<D>::create(&node, &name, width, None).await;
                     }
                 };
                 if futures::join!(node.split_shard(shard), creating).0.is_ok() {

@@ -53,7 +53,7 @@ pub fn an_idle_shard_serves_with_no_entry(sim: &Sim) -> Result<(), String> {
 pub fn a_table_is_refused_before_a_split_could_not_list_them_all(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, GROUP, async |scene| {
         let node = scene.node(scene.servers[0]);
-        let create = async |name| Directory::<Table>::create(&node, name, 1).await;
+        let create = async |name| Directory::<Table>::create(&node, name, 1, None).await;
         create("model").await.expect("there is room");
         let records = node.meta().list("map/").await.expect("it is up");
         let (key, model) = records.iter().find(|(key, _)| key.ends_with("/model")).expect("made");
@@ -118,7 +118,7 @@ pub fn recover_revives_an_idle_shard_that_lost_its_majority(sim: &Sim) -> Result
         assert!(scene.write().await);
         scene.expect_return().await;
         // The lost disks may have given out further IDs, whose rows are still in the shards.
-        Directory::<Table>::create(&node, "new", 1).await.expect("all is well again");
+        Directory::<Table>::create(&node, "new", 1, None).await.expect("all is well again");
         assert!(Directory::<Table>::find(&node, "new").expect("it was made").id.0 > 100_000);
     })
 }
@@ -202,7 +202,7 @@ pub fn verify_tells_a_move_from_a_loss_and_from_divergence(sim: &Sim) -> Result<
 pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, GROUP, async |scene| {
         let (node, archive) = (scene.node(NodeId(1)), Arc::new(MemoryArchive::default()));
-        Directory::<Table>::create(&node, table::NAME, 1).await.expect("nothing has failed");
+        Directory::<Table>::create(&node, table::NAME, 1, None).await.expect("nothing has failed");
         let shard = Directory::<Table>::find(&node, table::NAME).expect("it was made").shard_of(0);
         let backups = |node: Node, delay| {
             let slow = Arc::new(SlowArchive(archive.clone(), node.host().clone(), delay));

@@ -103,6 +103,6 @@ fn a_new_shard_need_not_have_a_layer_that_is_to_be_off() {
         let version = node.meta().read(key).await.unwrap().version;
         node.meta().swap(key, version, off.into()).await.unwrap();
         let shards = system.stage.shards.len() as u32 + 1;
-        assert_eq!(Directory::<Table>::create(&node, "later", shards).await, Ok(true));
+        assert_eq!(Directory::<Table>::create(&node, "later", shards, None).await, Ok(true));
     });
 }

@@ -113,7 +113,7 @@ impl Stage {
     pub async fn create<D: Database>(&self, name: &str) -> Arc<Dataset> {
         let node = self.node(self.any_node()).or(self.node(self.ids[0]));
         let node = node.expect("the first node runs, if the others have not joined yet");
-        Directory::<D>::create(&node, name, 0).await.expect("nothing is wrong yet");
+        Directory::<D>::create(&node, name, 0, None).await.expect("nothing is wrong yet");
         Directory::<D>::find(&node, name).expect("it was just created")
     }
 

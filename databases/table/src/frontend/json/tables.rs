@@ -12,8 +12,10 @@ pub(super) async fn list(call: Call) -> Answer {
 
 pub(super) async fn create(mut call: Call) -> Answer {
     let shards = call.number("shards")?.unwrap_or(0);
-    let request = call.request(pb::CreateTableRequest { table: call.table.clone(), shards })?;
-    reply(json!({ "created": call.service.create_table(request).await?.get_ref().created }))
+    let (table, if_revision) = (call.table.clone(), call.number("if_revision")?);
+    let request = call.request(pb::CreateTableRequest { table, shards, if_revision })?;
+    let done = call.service.create_table(request).await?.into_inner();
+    reply_unless(done.other_revision, json!({ "created": done.created }))
 }
 
 pub(super) async fn describe(call: Call) -> Answer {
@@ -45,14 +47,18 @@ pub(super) async fn routes(call: Call) -> Answer {
     reply(json!({ "routes": Vec::from_iter(routes) }))
 }
 
-pub(super) async fn create_index(call: Call, column: String) -> Answer {
-    let request = call.request(pb::CreateIndexRequest { table: call.table.clone(), column })?;
-    reply(json!({ "created": call.service.create_index(request).await?.get_ref().created }))
+pub(super) async fn create_index(mut call: Call, column: String) -> Answer {
+    let (table, if_revision) = (call.table.clone(), call.number("if_revision")?);
+    let request = call.request(pb::CreateIndexRequest { table, column, if_revision })?;
+    let done = call.service.create_index(request).await?.into_inner();
+    reply_unless(done.other_revision, json!({ "created": done.created }))
 }
 
-pub(super) async fn drop_index(call: Call, column: String) -> Answer {
-    let request = call.request(pb::DropIndexRequest { table: call.table.clone(), column })?;
-    reply(json!({ "dropped": call.service.drop_index(request).await?.get_ref().dropped }))
+pub(super) async fn drop_index(mut call: Call, column: String) -> Answer {
+    let (table, if_revision) = (call.table.clone(), call.number("if_revision")?);
+    let request = call.request(pb::DropIndexRequest { table, column, if_revision })?;
+    let done = call.service.drop_index(request).await?.into_inner();
+    reply_unless(done.other_revision, json!({ "dropped": done.dropped }))
 }
 
 pub(super) async fn keep_feed(mut call: Call) -> Answer {
@@ -61,8 +67,17 @@ pub(super) async fn keep_feed(mut call: Call) -> Answer {
     configure_feed(call, retention_ms).await
 }
 
-pub(super) async fn configure_feed(call: Call, retention_ms: u64) -> Answer {
-    let feed = pb::ConfigureFeedRequest { table: call.table.clone(), retention_ms };
-    call.service.configure_feed(call.request(feed)?).await?;
-    reply(json!({ "feed_retention_ms": retention_ms }))
+pub(super) async fn configure_feed(mut call: Call, retention_ms: u64) -> Answer {
+    let (table, if_revision) = (call.table.clone(), call.number("if_revision")?);
+    let request = call.request(pb::ConfigureFeedRequest { table, retention_ms, if_revision })?;
+    let done = call.service.configure_feed(request).await?.into_inner();
+    reply_unless(done.other_revision, json!({ "feed_retention_ms": retention_ms }))
+}
+
+/// A revision is text, since many readers of JSON would round it.
+fn reply_unless(other_revision: u64, done: serde_json::Value) -> Answer {
+    match other_revision {
+        0 => reply(done),
+        revision => reply(json!({ "other_revision": revision.to_string() })),
+    }
 }

@@ -59,7 +59,7 @@ impl Scene {
     async fn create_on_every_shard(&self) -> DatasetId {
         let node = self.node(MEMBERS[0]);
         let old = Directory::<Table>::find(&node, table::NAME).expect("it was made");
-        let creating = Directory::<Table>::create(&node, "new", old.ranges.len() as u32);
+        let creating = Directory::<Table>::create(&node, "new", old.ranges.len() as u32, None);
         creating.await.expect("all is well");
         let new = Directory::<Table>::find(&node, "new").expect("it was made");
         assert!(!new.made_on_children.is_empty(), "{new:?}");

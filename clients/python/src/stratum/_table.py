@@ -188,3 +188,17 @@ class Table:
         readers = partial(self._routes.readers, partition) if partition else tuple
         retry = Retry(self._timeout, is_hasty=method == "Get")
         return retry.call(self._nodes, method, request, reply, readers)
+
+    def _pages(
+        self, method: str, request: pb.ScanTableRequest | pb.QueryIndexRequest
+    ) -> Iterator[Row]:
+        while True:
+            page = self._read(method, request, pb.RowsPage)
+            yield from map(from_row, page.rows)
+            if not page.HasField("next"):
+                return
+            request.page = page.next
+
+
+def _found(result: pb.GetResponse) -> Row | None:
+    return from_row(result.row) if result.HasField("row") else None

@@ -31,15 +31,14 @@ pub enum Format {
     First,
     Second,
     Third,
-    Fourth,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::Fourth;
+    pub const NEWEST: Self = Self::Third;
     /// That of the oldest release that this one runs beside. A shard in an earlier format is raised
     /// to it by its next entry, so only code that applies entries has to know the earlier ones.
-    pub const PREVIOUS: Self = Self::Third;
-    pub const ALL: [Self; 4] = [Self::First, Self::Second, Self::Third, Self::Fourth];
+    pub const PREVIOUS: Self = Self::Second;
+    pub const ALL: [Self; 3] = [Self::First, Self::Second, Self::Third];
 
     pub(crate) fn number(self) -> u32 {
         self as u32 + 1

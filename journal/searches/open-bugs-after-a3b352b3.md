@@ -25,16 +25,16 @@ Seen: 6 of 20 clients still failed at their third try of 10 s, in 1 run of 1; th
 
 ## `late_order_returns_log_to_drained`
 HANGS A paused node obeys an old move order when it wakes and seals a log back onto three drained nodes; if they are switched off just then, the log is down and its acknowledged entry cannot be read.
-Promises: F7, F5. It reproduces the BUGS.md lead "A late order puts a log back on old or fewer servers".
+Promises: F7, F5. It reproduces the customer's lead "A late order puts a log back on old or fewer servers".
 Cause: cluster/cluster/src/admin/orders.rs:142. `delegate` passes on to the next node while the first still has the order, and `obey` runs Task::Reconfigure with no check that the move is current.
 The controller repairs the stray log in about 100 ms, so the script times its kill. Loss of entries acknowledged in that window is by reading only.
-Seen: the late seal in 2 of 2 runs; the outage in 1 of 1. CONTROL=1 was NOT run (deadline).
+Seen: the late seal in 2 of 2 runs; the outage in 1 of 1. CONTROL=1 was NOT run.
 
 ## `late_order_switches_leases_on`
 PROMISES A paused node obeys an old order when it wakes, and switches leases on after a later disable was acknowledged.
 Promise: G7. The earlier enable had returned 503. Status shows a leaseholder; no stale read was staged.
 Cause: cluster/cluster/src/admin/orders.rs:143. Task::Switch has no version or expiry, and replica/stack/src/replica/switches.rs applies whichever comes last.
-Seen: 1 of 1 runs (and late_order_undoes_layer_switch, of the same cause, 1 of 1). CONTROL=1 was NOT run (deadline).
+Seen: 1 of 1 runs (and late_order_undoes_layer_switch, of the same cause, 1 of 1). CONTROL=1 was NOT run.
 
 ## `late_order_switches_log_back`
 LOST A paused node obeys a stale order and puts a log back on an etcd that the operator then retires, with 20 of 20 acknowledged entries.
@@ -46,7 +46,7 @@ Showed in 1 of 1 runs with n2 paused; an earlier draft that paused n1 passed. NO
 PROMISES A paused node obeys an old order when it wakes, and switches fencing off after a later enable was acknowledged, so fenced writes get 400.
 Promises: F16, R2 (an acknowledged switch is undone). The node was no longer a replica of the shard.
 Cause: cluster/cluster/src/admin/orders.rs:143, as in late_order_switches_leases_on.
-Seen: 1 of 1 runs. CONTROL=1 was NOT run (deadline).
+Seen: 1 of 1 runs. CONTROL=1 was NOT run.
 
 ## `recover_forgets_backup`
 PROMISES `recover` silently turns the backup off if the surviving members missed `backup start`; status says healthy.
@@ -64,7 +64,7 @@ log/loglets/src/etcd/handle.rs:258 keeps the lost entries in the chain. Showed i
 PROMISES With no fault, a different write under a used session and request ID takes effect if its partition is on another shard.
 Promise: G24 (docs/guarantees.md:56 makes no exception). It takes a client's mistake.
 Cause: replica/layers/src/sessions/mod.rs, `recall`: each shard knows only the IDs that it has applied.
-Seen: 1 of 1 runs (2 further writes, on 3 shards). NOT repeated, and CONTROL=1 was NOT run (deadline).
+Seen: 1 of 1 runs (2 further writes, on 3 shards). NOT repeated, and CONTROL=1 was NOT run.
 
 ## `restore_needs_its_builder`
 HANGS If one node of five dies in a whole restore, every repeat fails while it stays dead, and rows cannot be read.

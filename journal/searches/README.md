@@ -24,3 +24,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [A review of instances, jobs, queues and placement](instances-jobs-and-queues.md)
 - [Thirty rows that a scene of `recover` missed](thirty-missing-rows.md)
 - [Bugs that were found after a3b352b3](open-bugs-after-a3b352b3.md)
+- [Fixes that are written, and are not in the tree](unfinished-fixes.md)

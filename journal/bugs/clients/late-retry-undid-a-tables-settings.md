@@ -28,3 +28,6 @@ One more round trip for each such change. A caller that sends no revision, such 
 
 ## Tests
 The script, and `a_change_of_a_table_that_arrives_again_undoes_nothing`.
+
+## What went wrong
+The first edit of the Python client also cut off the end of `_table.py`. The script uses Go, and passed. The clients' suite showed it.

@@ -18,3 +18,4 @@ Both are in `check.rs`, so they hold for every model. One thread would also have
 
 ## Test
 `a_counterexample_has_only_offered_steps_and_breaks_the_promise_that_was_asked_for`.
+With the fix, `all_but_one` passed 300 runs of 300.

@@ -9,7 +9,7 @@ use stratum_types::{LogId, NodeId};
 use super::ControllerSettings;
 use super::growth::{LastSplit, shards_to_split};
 use crate::map::{Move, Reason};
-use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union, without};
+use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union};
 
 /// A move has one node read a whole store and another write it, each beside its usual work.
 const MOVES_PER_NODE_MAX: usize = 2;

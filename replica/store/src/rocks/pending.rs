@@ -5,7 +5,6 @@
 //! database has been opened again. Either outcome is sound, since a file is one whole write.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::Path;
 
 use rocksdb::{DB, IngestExternalFileOptions, Options};

@@ -70,8 +70,9 @@ pub trait Rows {
 
     fn unstage(&mut self, record: RecordOf<Self>) -> Result<(), Fault>;
 
-    /// Every later zxid or revision must be above `token`, and above the database's own so far.
-    fn go_on_after(&mut self, token: u64);
+    /// Every later zxid or revision must be above `token`, and above the database's own so far. So many
+    /// `records` were staged.
+    fn go_on_after(&mut self, token: u64, records: u64) -> Result<(), Fault>;
 }
 
 pub type RecordOf<R> = <<R as Rows>::Database as Importable>::Record;

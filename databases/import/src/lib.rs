@@ -38,6 +38,11 @@ pub trait Importable: Database + Clone + Default {
     /// Says why the database could not hold this record, in words that follow its name.
     fn check(record: &Self::Record) -> Result<(), &'static str>;
 
+    /// The same, before the record is sent. No replica runs this, so any release may tighten it.
+    fn check_in_importer(record: &Self::Record) -> Result<(), &'static str> {
+        Self::check(record)
+    }
+
     /// The highest zxid or revision in a record.
     fn token_of(record: &Self::Record) -> u64;
 

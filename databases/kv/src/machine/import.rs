@@ -141,7 +141,12 @@ impl Rows for Edit<'_> {
                 }
                 let version = Version {
                     created: create_revision,
-                    modified: Stamp::imported(mod_revision, serial, &self.totals, self.txn.format()),
+                    modified: Stamp::imported(
+                        mod_revision,
+                        serial,
+                        &self.totals,
+                        self.txn.format(),
+                    ),
                     number: version,
                     lease,
                     value_bytes: value.len(),

@@ -12,7 +12,7 @@ use stratum_stack::{Abort, Addressed, Fault, Format, Read, Txn, WallTime};
 
 use super::roots::{SYSTEM, is_root};
 use super::{Command, Edit, Namespace};
-use crate::model::acl::{Acl, Credentials};
+use crate::model::acl::{Acl, Credentials, Grant};
 use crate::model::path::{self, ROOT};
 use crate::model::{Code, Data, Password, SessionId, Zxid};
 use crate::tree::{Lifetime, Node, Session, Staged, Totals, children, ephemerals};
@@ -89,6 +89,16 @@ impl Importable for Namespace {
         } else {
             Ok(())
         }
+    }
+
+    fn check_in_importer(record: &Record) -> Result<(), &'static str> {
+        if let Record::Node(NodeRecord { acl: Acl::Listed(grants), .. }) = record
+            && grants.iter().any(Grant::has_foreign_digest)
+        {
+            return Err("has an ACL with a digest of another digestAlg than SHA1, which no login \
+                        would match here; change that ACL in ZooKeeper first");
+        }
+        Self::check(record)
     }
 
     fn token_of(record: &Record) -> u64 {

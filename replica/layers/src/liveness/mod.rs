@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Read, Roles, Rule, Tag,
-    View,
+    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Read, Roles,
+    Rule, Tag, View,
 };
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;

@@ -87,7 +87,7 @@ fn summarize<D: Importable>(scratch: &Scratch) -> anyhow::Result<Summary> {
     let (mut summary, bar) = (Summary::default(), progress_bar("checking", None));
     for record in scratch.values::<D::Record>(&[RECORDS]) {
         let record = record?;
-        D::check(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
+        D::check_in_importer(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
         ensure!(wire::size(&record) <= RECORD_BYTES_MAX, "{} has over 4 MiB", D::name_of(&record));
         summary.add(&record);
         bar.inc(1);

@@ -169,11 +169,6 @@ impl SimMachine {
         self.drive().files.saved_since(time)
     }
 
-    /// The same for one file, if the disk itself has it.
-    pub fn saved(&self, path: impl AsRef<Path>) -> Option<Vec<u8>> {
-        self.drive().files.saved(path.as_ref())
-    }
-
     /// Flips a bit of the byte at `offset`, on the disk and in the cache.
     pub fn flip_bit(&self, path: impl AsRef<Path>, offset: u64) {
         let flipped = self.drive().files.flip_bit(path.as_ref(), offset);

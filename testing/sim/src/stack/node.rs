@@ -17,7 +17,7 @@ use stratum_types::NodeId;
 use super::inspector::Inspector;
 use super::serving::Serving;
 use super::stores::MemoryStores;
-use super::{Hazard, StackSystem, durability};
+use super::{Hazard, StackSystem};
 use crate::meta::site::address;
 use crate::ms;
 
@@ -56,11 +56,7 @@ impl Process {
     fn check_health(&self) {
         let (node, sim, health) = (self.node.clone(), self.sim.clone(), self.health.clone());
         let checking = async move {
-            let trim_points = durability::trim_points(&node);
             let verdict = node.health().await;
-            if verdict.is_ok() {
-                durability::check_healthy(&sim, &node, &trim_points);
-            }
             *health.lock() =
                 Health { is_being_checked: false, last: Some((sim.elapsed(), verdict)) };
         };

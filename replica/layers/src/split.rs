@@ -100,6 +100,7 @@ impl Split {
 
     /// Lets a child shard have a part of a new dataset, whose ID must have been drawn after the fork.
     pub async fn admit(&self, dataset: DatasetId) -> Result<(), Failure> {
+        self.context.until_ready().await;
         self.context.propose(&Header::Admit(dataset)).await.map(drop)
     }
 

@@ -126,7 +126,7 @@ impl Rig {
     fn assign(&self, node: u32) {
         let replica = self.shard.replica(node);
         let time = replica.layer::<Time>().unwrap();
-        let (vault, clock) = (self.vault.clone(), Arc::new(move || time.stamp()));
+        let (vault, clock) = (self.vault.clone(), Arc::new(move || futures::FutureExt::boxed(time.clone().stamp())));
         let time = replica.layer::<Time>().unwrap();
         let latest_before = Arc::new(move |position| time.latest_before(position));
         let job = Job { shard: SHARD, vault, schedule: self.schedule, clock, latest_before };

@@ -105,7 +105,7 @@ impl Backups {
 /// Backups tell time as the log does, which one wrong wall clock cannot move.
 fn clock_of(replica: &Replica) -> Option<Clock> {
     let time = replica.layer::<Time>()?;
-    Some(Arc::new(move || time.stamp()))
+    Some(Arc::new(move || Box::pin(time.clone().stamp())))
 }
 
 impl From<BackupError> for AdminError {

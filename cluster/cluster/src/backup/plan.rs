@@ -52,7 +52,7 @@ pub struct BackupStatus {
     pub map: Option<WallTime>,
     /// Up to when each shard is.
     pub shards: BTreeMap<LogId, Option<WallTime>>,
-    /// By the clock of the node that answered, before it looked.
+    /// By a shard of the node that answered, or else by its wall clock, before it looked.
     pub now: WallTime,
 }
 
@@ -86,7 +86,7 @@ impl Backups {
     /// As the archive shows it, so that it is no node's mere belief. Given a `restorable` moment,
     /// it also lists the archive, and fails unless all that the moment needs is there.
     pub async fn status(&self, restorable: Option<WallTime>) -> Result<BackupStatus, AdminError> {
-        let now = self.node.host().logical_time();
+        let now = self.node.log_time().await;
         self.node.refresh_own_map().await?;
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
         let Some((vault, plan)) = self.vault_of(PlanRecord::decode(&register)?)? else {

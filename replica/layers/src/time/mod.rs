@@ -1,6 +1,7 @@
 //! Gives every replica the same [`Txn::now`], and [timers](Timer) that fire in the log.
 
 mod clock;
+mod poll;
 mod queue;
 
 use std::sync::Arc;
@@ -15,9 +16,10 @@ use stratum_stack::{
     Roles, Rule, Tag, View, WallTime,
 };
 use stratum_types::wire;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
-use self::clock::{Clock, ReadRunningClock, ReadWallClock};
+use self::clock::{Clock, Local};
+use self::poll::{Polled, ReadRunningClock, ReadWallClock};
 use self::queue::Queue;
 
 const NOW: &[u8] = b"now";
@@ -37,8 +39,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
 /// A timer may be set for any time at all, and a sleep may not.
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
-/// How often a node reads the wall clocks while it proposes anything.
-const POLL_PAUSE: Duration = Duration::from_secs(10);
+const NO_TIME: &str = "too few nodes answer to tell this replica the time, or their wall clocks disagree";
 
 /// What a database may [ask](Txn::ask). Each database has keys of its own.
 #[derive(Clone, Debug)]
@@ -58,8 +59,8 @@ pub enum Timer {
 #[derive(Serialize, Deserialize)]
 pub enum Header {
     Stamp(WallTime),
-    /// One wall clock's word, from a node that knows no better. It counts only in a log with no
-    /// time.
+    /// One wall clock's word, which only nodes before format 4 give. It counts only in a log with
+    /// no time.
     Guess(WallTime),
     /// A stamp that also fires the timers that are due.
     Tick(WallTime),
@@ -70,7 +71,9 @@ pub struct Time {
     state: Mutex<State>,
     /// The first timer may be due sooner than was thought.
     rescheduled: Notify,
-    stamped: Notify,
+    poll_wanted: Notify,
+    /// The number of the last poll that has ended, and whether this node was cut off in it.
+    polled: watch::Sender<(u64, bool)>,
 }
 
 #[derive(Default)]
@@ -82,6 +85,9 @@ struct State {
     timers: Queue,
     /// This node's own, and no part of the replicated state.
     clock: Clock,
+    polls_begun: u64,
+    /// Whether this apply batch has had a stamp.
+    is_stamped: bool,
 }
 
 impl Time {
@@ -96,14 +102,15 @@ impl Time {
             context,
             state: Mutex::default(),
             rescheduled: Notify::new(),
-            stamped: Notify::new(),
+            poll_wanted: Notify::new(),
+ polled: watch::Sender::default(),
         }
     }
 
-    /// The time that this node would give a command now. After a start it has none until it has
-    /// read the wall clocks, since the log's own time has missed any outage.
-    pub fn stamp(&self) -> Option<WallTime> {
-        self.best_known().filter(|_| self.state.lock().clock.is_set())
+    /// The time that this node would give a command now. It has none while it cannot read the wall
+    /// clocks, since the log's own time misses any outage.
+    pub async fn stamp(self: Arc<Self>) -> Option<WallTime> {
+        self.refresh(false).await.ok().map(|()| self.best_known())
     }
 
     /// No entry before `position` has a later time than this. This replica must have applied them.
@@ -117,14 +124,30 @@ impl Time {
         view.get_value(NOW)
     }
 
-    fn best_known(&self) -> Option<WallTime> {
-        self.stamped.notify_one();
-        self.state.lock().clock.read(self.context.host().now())
+    fn best_known(&self) -> WallTime {
+        let (state, now) = (self.state.lock(), Local::read(self.context.host()));
+        if state.clock.is_poll_due(now) {
+            self.poll_wanted.notify_one();
+        }
+        state.clock.read(now).unwrap_or_default().max(state.now)
     }
 
-    fn follow_log(&self, state: &mut State) {
-        state.clock.follow_log(state.now, self.context.host().now());
-        self.context.host().advance_logical_time(state.now);
+    /// A lifetime takes a poll that begins after this call. Nothing else shows that this node was
+    /// frozen with both of its clocks.
+    async fn refresh(&self, starts_lifetime: bool) -> Result<(), String> {
+        let begun = {
+            let state = self.state.lock();
+            if !starts_lifetime && state.clock.is_fresh(Local::read(self.context.host())) {
+                return Ok(());
+            }
+            state.polls_begun
+        };
+        self.poll_wanted.notify_one();
+        let mut polled = self.polled.subscribe();
+        let was_heard = polled.wait_for(|it| it.0 > begun).await.is_ok_and(|it| !it.1);
+        let clock = &self.state.lock().clock;
+        let is_known = if starts_lifetime { clock.is_sure() } else { clock.is_set() };
+        if was_heard && is_known { Ok(()) } else { Err(NO_TIME.into()) }
     }
 
     /// Each database has a turn, so none waits for another's timers. One that has a backlog also fires the
@@ -182,7 +205,7 @@ impl Time {
     fn until_tick(&self) -> Option<Duration> {
         let leads = self.leads();
         let state = self.state.lock();
-        let (due, now) = (state.timers.first()?.0, state.clock.read(self.context.host().now())?);
+        let (due, now) = (state.timers.first()?.0, state.clock.estimate(self.context.host().now())?);
         // Waking when it is due shows whether this node has come to lead meanwhile.
         let on_time = due + LEADER_DELAY > now;
         Some(due + if leads || on_time { LEADER_DELAY } else { FALLBACK_DELAY } - now)
@@ -194,7 +217,14 @@ impl Time {
             match self.until_tick() {
                 None => self.rescheduled.notified().await,
                 Some(Duration::ZERO) => {
-                    let tick = Header::Tick(self.best_known().unwrap_or_default());
+                    if self.refresh(false).await.is_err() {
+                        host.sleep(RETRY_PAUSE).await;
+                        continue;
+                    }
+                    if self.until_tick() != Some(Duration::ZERO) {
+                        continue;
+                    }
+                    let tick = Header::Tick(self.best_known());
                     if self.context.propose(&tick).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                     }
@@ -209,23 +239,24 @@ impl Time {
     async fn keep_reading_wall_clocks(&self) {
         let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
         loop {
-            let replicas = self.context.log().members().replicas;
-            let is_set = self.state.lock().clock.is_set();
-            if let Some(readings) = clock::poll(self.context.peers(), &replicas, is_set).await {
-                self.state.lock().clock.follow_wall_clocks(&readings, host.now());
-                self.rescheduled.notify_one();
-                pause = POLL_PAUSE;
-                host.sleep(pause).await;
-                self.stamped.notified().await;
+            let (members, began) = (self.context.log().members(), host.now());
+            self.state.lock().polls_begun += 1;
+            let polled = poll::poll(self.context.peers(), &members).await;
+            let (number, is_set) = {
+                let state = &mut *self.state.lock();
+                let is_alone = members.replicas.len().max(members.servers.len()) == 1;
+                state.clock.follow_poll(polled, (began, Local::read(host)), state.now, is_alone);
+                (state.polls_begun, state.clock.is_set())
+            };
+            self.polled.send_replace((number, matches!(polled, Polled::CutOff)));
+            self.rescheduled.notify_one();
+            if is_set {
+                self.poll_wanted.notified().await;
             } else {
-                if is_set {
-                    host.sleep(pause).await;
-                } else {
-                    // Commands that wait for it cut the pause short.
-                    host.sleep(HASTY_PAUSE).await;
-                    let _ = host.timeout(pause, self.stamped.notified()).await;
-                }
-                pause = pause.max((pause * 2).min(FALLBACK_DELAY));
+                // Commands that wait for it cut the pause short.
+                host.sleep(HASTY_PAUSE).await;
+                let _ = host.timeout(pause, self.poll_wanted.notified()).await;
+                pause = (pause * 2).min(FALLBACK_DELAY);
             }
         }
     }
@@ -242,8 +273,7 @@ impl Layer for Time {
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
-        let guess = || Header::Guess(self.context.host().wall_time());
-        let header = self.best_known().map_or_else(guess, Header::Stamp);
+        let header = Header::Stamp(self.best_known());
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
     }
 
@@ -254,6 +284,7 @@ impl Layer for Time {
             Header::Guess(time) if state.now == WallTime::default() => time,
             Header::Guess(_) => state.now,
         };
+        state.is_stamped = true;
         txn.set_now(state.now);
         drop(state);
         if let Header::Tick(_) = header {
@@ -273,7 +304,7 @@ impl Layer for Time {
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
         state.loaded = (view.position(), now);
-        self.follow_log(&mut state);
+        self.context.host().advance_logical_time(now);
         self.rescheduled.notify_one();
         Ok(())
     }
@@ -283,21 +314,27 @@ impl Layer for Time {
         if state.saved != state.now {
             txn.put_value(NOW, &state.now);
             state.saved = state.now;
-            self.follow_log(state);
+            self.context.host().advance_logical_time(state.now);
+        }
+        if std::mem::take(&mut state.is_stamped) && state.clock.follow_stamp(state.now, self.context.host().now()) {
+            self.poll_wanted.notify_one();
         }
     }
 
     fn roles(roles: &mut Roles<Self>) {
         roles.delays_start(Self::check_ready).takes_asks(Self::serve_asks).runs(Self::run);
+ roles.reads_time(|time, starts_lifetime| async move { time.refresh(starts_lifetime).await });
     }
 }
 
 /// Its roles.
 impl Time {
     fn check_ready(&self) -> Result<(), String> {
-        let why = "this replica has just started, and too few others answer to tell it the time, \
-                   or their wall clocks disagree";
-        self.stamp().map(drop).ok_or_else(|| why.into())
+        if self.state.lock().clock.is_set() {
+            return Ok(());
+        }
+        self.poll_wanted.notify_one();
+        Err(format!("this replica has just started, and {NO_TIME}"))
     }
 
     fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {

@@ -82,12 +82,16 @@ impl Backup {
 
     async fn ship_base(&self, job: &Job, progress: &Progress) -> Result<Base, BackupError> {
         job.vault.check().await?;
+        let _a_bucket_may_refuse_deletes = self.delete_unfinished(job).await;
         let span = progress.shipped.borrow().span;
         let (base, view) = self.audited_view(job, span).await?;
+        *self.unfinished.lock() = Some(base);
         let parts = self.ship_rows(job, base, view).await?;
         // A later leader goes on from the archive's end, and must skip no entry.
         let is_reached = |until: &Point| until.position() >= base.point.position();
         let _ = progress.shipped.subscribe().wait_for(is_reached).await;
+        // A write that fails may still land.
+        *self.unfinished.lock() = None;
         job.vault.put(&base.name(job.shard), &parts).await?;
         check_listing(job, base, progress).await?;
         self.context.host().mark("backup.base_shipped");
@@ -133,6 +137,17 @@ impl Backup {
             host.sleep_until(began + PART_TIME_MIN).await;
         }
         Ok(parts)
+    }
+
+    /// Its parts could otherwise leave no room for the next. Another replica's may yet be finished.
+    async fn delete_unfinished(&self, job: &Job) -> Result<(), BackupError> {
+        let Some(unfinished) = *self.unfinished.lock() else { return Ok(()) };
+        for (base, part) in Base::list_parts(&job.vault, job.shard).await? {
+            if base == unfinished {
+                job.vault.delete(&base.part_name(job.shard, part)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A bucket may refuse deletes on purpose, and that harms no restore.

@@ -81,8 +81,12 @@ impl Catalog {
 
     /// Fails if the latest that was shipped is no longer all there.
     pub fn check_end(&self) -> Result<(), BackupError> {
+        let is_new = matches!(self.bases[..], [base] if self.last_reach() <= base.time)
+            && self.head_copy.is_none();
         let missing = match (&self.head, self.bases.last().map(|&base| self.run(base))) {
             (Err(BackupError::Incomplete(_)), None) => return Ok(()),
+            // The first head is written in the round after the first base.
+            (Err(BackupError::Incomplete(_)), Some(_)) if is_new => return Ok(()),
             (Err(why), _) => return Err(why.clone()),
             (Ok(_), None) => format!("every snapshot of {}", self.shard),
             (Ok(head), Some(run)) if run.end() < head.point() => self.hole_after(&run),

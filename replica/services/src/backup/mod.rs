@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
@@ -53,7 +54,7 @@ pub struct Schedule {
 }
 
 /// The time that an entry would be given now, once that is known.
-pub type Clock = Arc<dyn Fn() -> Option<WallTime> + Send + Sync>;
+pub type Clock = Arc<dyn Fn() -> BoxFuture<'static, Option<WallTime>> + Send + Sync>;
 
 /// A time that no entry before that position is later than.
 pub type LatestBefore = Arc<dyn Fn(Position) -> WallTime + Send + Sync>;
@@ -86,13 +87,15 @@ pub struct Backup {
     due: Mutex<Option<Instant>>,
     /// Since when each other part that a restore needs has been failing.
     held_up: Mutex<BTreeMap<&'static str, Instant>>,
+    /// The base that this replica last began, until it may be whole.
+    unfinished: Mutex<Option<objects::Base>>,
 }
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, held_up) = Default::default();
+        let (due, held_up, unfinished) = Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
-        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up }
+        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up, unfinished }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -174,7 +177,7 @@ impl Backup {
 
     async fn now(&self, job: &Job) -> WallTime {
         loop {
-            match (job.clock)() {
+            match (job.clock)().await {
                 Some(now) => return now,
                 None => self.context.host().sleep(TICK).await,
             }

@@ -68,6 +68,15 @@ impl Levels {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
     }
 
+    pub async fn read_time(&self, starts_lifetime: bool) -> Result<(), String> {
+        for (level, read) in &self.hooks.read_time {
+            if self[*level].is_on() {
+                read(starts_lifetime).await?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn check_ready(&self) -> Result<(), String> {
         self.switched_on(&self.hooks.check_ready).try_for_each(|check| check())
     }

@@ -51,7 +51,8 @@ impl Replica {
                 leader_check_due = now + LEADER_CHECK;
             }
             match inbox.next_step(now) {
-                Step::Send(Batch { class, commands }) => {
+                Step::Send(Batch { class, mut commands }) => {
+ self.read_time_for(&mut commands).await;
                     self.send_down(commands, self.levels.len(), class);
                     stratum_host::yield_now().await;
                 }
@@ -82,6 +83,28 @@ impl Replica {
                 waiting_since = None;
             }
             let _ = host.timeout(READY_CHECK, inbox.stirred.notified()).await;
+        }
+    }
+
+    /// Refuses those of `commands` for which the time is not known well enough.
+    async fn read_time_for(&self, commands: &mut Vec<Proposal>) {
+        let host = self.shared.peers.host();
+        let (began, starts_lifetime) = (host.now(), commands.iter().any(Proposal::starts_lifetime));
+        let mut suits_others = false;
+        while let Err(why) = self.levels.read_time(starts_lifetime).await {
+            let why = FailureKind::Unavailable.because(why);
+            let has_time = starts_lifetime && self.levels.read_time(false).await.is_ok();
+            // The first failure may have been the end of an outage.
+            if std::mem::replace(&mut suits_others, has_time) && has_time {
+                let refused = commands.extract_if(.., |it| it.starts_lifetime());
+                return refused.for_each(|it| it.into_reply_to().send(Err(why.clone())));
+            }
+            let is_late = host.now() - began >= READY_WAIT_MAX;
+            if let Some(why) = self.check_writable().err().or(is_late.then_some(why)) {
+                commands.drain(..).for_each(|it| it.into_reply_to().send(Err(why.clone())));
+                return self.shared.inbox.refuse_commands(&why);
+            }
+            host.sleep(READY_CHECK).await;
         }
     }
 

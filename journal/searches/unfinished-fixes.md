@@ -16,7 +16,7 @@ Together they fail 19 tests of the workspace:
 - Thirteen simulations. Those that were read fail by `NoFalseAlarm`. We think that a simulated store whose file a fault has damaged now marks `stack.damaged`, where it
   passed for empty. If so, the check must learn which files a fault has touched, and that needs a second reader.
 - `a_replica_that_plays_no_faster_than_the_others_catches_up_while_the_flood_lasts` ends 591 ms behind. It was not traced.
-- `a_replica_that_is_moved_away_and_straight_back_copies_once` no longer fails as expected, though nothing mends it. ec261224 has its mend, in `snapshot/transfer.rs`.
+- `a_replica_that_is_moved_away_and_straight_back_copies_once` did not fail as expected with its one seed, and now has sixteen. ec261224 has its mend, in `snapshot/transfer.rs`.
 - Two new tests of kv imports publish in format 3, which the new service refuses.
 - `a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it`, which was not traced.
 - A link in `testing/PROMISES.md`, which `make docs` should mend.

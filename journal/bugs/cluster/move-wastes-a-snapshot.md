@@ -33,3 +33,8 @@ The random simulation was not changed: its waits excuse no copy in vain, so abou
 ## Half mended
 *2027-01-08.* A donor that is moved away now stays for its receivers, and that test passes. A receiver stays for 10 s, in case the shard comes back.
 Its test passed too, and failed again at 91d6ee70, where the copy starts over about 10 s after the move. We infer that the wait ran out. It is listed as open again.
+
+## The test passed by chance
+*2027-01-09.* CI found that the expected failure no longer failed, though nothing had mended the bug. A table's creation had gained a read of the MetaStore, which we take to have shifted the timing
+of the test's one seed. It now runs that seed and fifteen more, so it demands all that it did. No second reader has checked this change.
+ec261224 has a mend that is still to be taken over: rounds go on until the log reaches back to them.

@@ -22,8 +22,8 @@ async fn move_off(through: &Node, left_out: NodeId) {
 
 /// Empties a node, which then begins a slow copy. `moves` gets a node to command, the emptied one,
 /// and the donor. The copy must not start over.
-fn move_during_a_copy(moves: impl AsyncFn(&Node, &Node, NodeId)) {
-    let sim = &Sim::new(0);
+fn move_during_a_copy(seed: u64, moves: impl AsyncFn(&Node, &Node, NodeId)) {
+    let sim = &Sim::new(seed);
     sim.run(async {
         let mut system = StackSystem::draw_on(Site::draw(sim).grown_to(SPARE.0));
         system.stage.shards = [SHARD].into();
@@ -63,23 +63,25 @@ fn move_during_a_copy(moves: impl AsyncFn(&Node, &Node, NodeId)) {
 
 #[test]
 fn a_replica_whose_donor_is_moved_away_copies_once() {
-    move_during_a_copy(async |node, _, donor| node.drain(donor).await.unwrap());
+    move_during_a_copy(0, async |node, _, donor| node.drain(donor).await.unwrap());
 }
 
 #[test]
 #[should_panic = "the copy started over"] // known issue
 fn a_replica_that_is_moved_away_and_straight_back_copies_once() {
-    move_during_a_copy(async |node, receiver, _| {
+    let moves = async |node: &Node, receiver: &Node, _| {
         move_off(node, RECEIVER).await;
         // If it heard of both moves at once, it would never know that it had been away.
         while receiver.replica(SHARD).is_some() {
             receiver.host().sleep(ms(1)).await;
         }
         move_off(node, SPARE).await;
-    });
+    };
+    // Whether the log is trimmed while the replica is away depends on the timing.
+    (0..16).for_each(|seed| move_during_a_copy(seed, moves));
 }
 
 #[test]
 fn a_replica_whose_shard_stays_where_it_is_copies_once() {
-    move_during_a_copy(async |_, _, _| {});
+    move_during_a_copy(0, async |_, _, _| {});
 }

@@ -1,15 +1,15 @@
 #!/usr/bin/env -S python3 -B
 """O14: nodes can be upgraded one at a time from the last release.
 
-Under load, all five go from OLD (the program of a142a9c6) to this build. Each is restarted once the last passes `/healthz`. No write may
-be lost, the shards must end with leases off, and the cluster must then outlive a kill of all.
+Under load, all five go from OLD (the program of a3b352b3) to this build. Each is restarted once the last passes `/healthz`. No write may
+be lost, no replica may diverge, the shards must end with leases off, and the cluster must then outlive a kill of all.
 """
 import os
 import time
 
 from common import SMALL, STRATUM, Cluster, Load, clusters, fail, need, restart, say, verdict, wait_for
 
-OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a3b352b3"))
 cluster = Cluster(shards=2, tune=SMALL)
 cluster.ok("PUT", "/v1/tables/t")
 load = Load(cluster, pause=0.05)
@@ -22,7 +22,8 @@ for node in cluster.nodes:
     time.sleep(1)
     if not wait_for(lambda before=before: load.count() > before + 30, 10):
         fail(f"no writes are taken after {node}'s upgrade: {load.errors[-1:]}")
-time.sleep(12)  # Longer than a shard waits before it raises its format, and is sealed.
+time.sleep(12)  # The load goes on in the new format.
+differs, comparison = cluster.cli("shard", "verify")
 leases_are_off = wait_for(lambda: "lease" in cluster.must("layer", "list", "--shard", "s2"), 30)
 cluster.kill(*cluster.nodes)
 cluster.start(*cluster.nodes)
@@ -30,4 +31,5 @@ if not wait_for(lambda: not cluster.unhealthy(), 60):
     fail(f"after a kill of all, {cluster.unhealthy()} do not serve")
 lost = load.lost()
 wait_for(lambda: not cluster.ailments(), 30)
-verdict([lost, not leases_are_off and "leases are still on", cluster.ailments()], f"{load.count()} writes are there after the upgrade")
+verdict([lost, differs and comparison,
+         not leases_are_off and "leases are still on", cluster.ailments()], f"{load.count()} writes are there after the upgrade")

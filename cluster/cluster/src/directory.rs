@@ -111,7 +111,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn common_format(&self) -> Format {
-        self.map().common_format()
+        self.format()
     }
 
     fn last_recovery(&self) -> u64 {

@@ -25,6 +25,7 @@ mod bare;
 mod controller;
 mod directory;
 mod fleet;
+mod format;
 mod instances;
 mod logical_time;
 mod map;

@@ -13,7 +13,7 @@ use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Affiliation, Identity, Peers};
-use stratum_stack::{CostlyPace, DiskBudget, Parts, Stack};
+use stratum_stack::{CostlyPace, DiskBudget, Format, Parts, Stack};
 use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
@@ -71,6 +71,8 @@ struct Inner {
     /// Why the cluster will not have it, if it will not.
     refusal: watch::Sender<Option<String>>,
     map: RwLock<Map>,
+    /// The map's, for those who must not wait for its lock.
+    format: Mutex<Format>,
     /// The changes to records, chains and grants that have been heard, and are not yet on the map.
     unread: [PrefixWatch; 3],
     map_changes: watch::Sender<()>,
@@ -131,6 +133,7 @@ impl Node {
             storage,
             stalls: Arc::default(),
             map: RwLock::default(),
+            format: Mutex::default(),
             map_changes: watch::Sender::new(()),
             saved_gist: Arc::default(),
             hosted: watch::Sender::default(),
@@ -155,6 +158,7 @@ impl Node {
             self.host_shards(),
             self.watch_for_stalls(),
             self.discard_old_stores(),
+            self.drop_records_left_behind(),
             self.keep_erasing_dropped_shards(),
             self.control_while_leading()
         );
@@ -192,6 +196,7 @@ impl Node {
                 self.loglets().audit(id, chain);
             }
         }
+        *self.0.format.lock() = self.format().max(map.format);
         self.host().advance_logical_time(map.logical_time);
         self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
         drop(map);
@@ -266,6 +271,11 @@ impl Node {
 
     pub(crate) fn map(&self) -> RwLockReadGuard<'_, Map> {
         self.0.map.read()
+    }
+
+    /// The cluster's, as far as this node has heard. It only rises.
+    pub(crate) fn format(&self) -> Format {
+        *self.0.format.lock()
     }
 
     pub(crate) fn refusal(&self) -> &watch::Sender<Option<String>> {

@@ -53,6 +53,10 @@ impl Node {
         if refusal.is_some() {
             return drop(self.refusal().send_replace(refusal));
         }
+        // This may be the last node of an upgrade. If it fails here, the controller does it.
+        if !self.map().shards.is_empty() {
+            let _ = self.raise_format().await;
+        }
         while changes.changed().await.is_ok() {
             self.write_own_record().await;
         }

@@ -15,7 +15,7 @@ const SEQUENCER_PAUSE: Duration = Duration::from_secs(1);
 const OTHERS_PAUSE: Duration = Duration::from_secs(10);
 
 fn allows_salts(map: &Map) -> bool {
-    map.common_format() >= Format::Third
+    map.format >= Format::Third
 }
 
 impl Node {
@@ -31,11 +31,7 @@ impl Node {
             let is_sequencer = log.chain().live().config.sequencer == Some(self.id());
             let pause = if is_sequencer { SEQUENCER_PAUSE } else { OTHERS_PAUSE };
             self.host().sleep(self.host().jitter(pause)).await;
-            // A map that is still being loaded may lack the nodes that have an earlier build.
-            if log.chain().is_salted() || self.refresh_map().await.is_err() {
-                continue;
-            }
-            if allows_salts(&self.map()) && !log.chain().is_doubted() {
+            if !log.chain().is_salted() && !log.chain().is_doubted() {
                 let change = Change { salted: true, ..Change::because("every node was upgraded") };
                 if let Err(why) = log.reconfigure(change).await {
                     tracing::debug!("cannot open a salted segment of {} yet: {why}", log.id());

@@ -20,22 +20,27 @@ impl Node {
     /// Returns once every node that answers goes by the change. One that takes anything away fails,
     /// though it is saved, unless every node does.
     pub async fn change_users(&self, change: Change) -> Result<(), ChangeError> {
+        let takes_away = self.save_users(change).await?;
+        let confirmed = self.confirm_users().await;
+        if takes_away { confirmed } else { Ok(()) }
+    }
+
+    /// Waits for no node to hear of the change. Returns whether it takes anything away.
+    pub async fn save_users(&self, change: Change) -> Result<bool, ChangeError> {
         self.refresh_own_map().await.map_err(unavailable)?;
-        if self.map().common_format() < Format::Third {
+        if self.format() < Format::Third {
             return Err(unavailable("some nodes would ignore users; upgrade every node first"));
         }
         let mut register = self.meta().read(USERS).await.map_err(unavailable)?;
-        let takes_away = loop {
+        loop {
             let mut users = parse(&register)?;
             let takes_away = users.apply(change.clone())?;
             let swapping = self.meta().swap(USERS, register.version, to_json(&users));
             match swapping.await.map_err(unavailable)? {
-                Swap::Done(_) => break takes_away,
+                Swap::Done(_) => return Ok(takes_away),
                 Swap::Lost(newer) => register = newer,
             }
-        };
-        let confirmed = self.confirm_users().await;
-        if takes_away { confirmed } else { Ok(()) }
+        }
     }
 
     /// As [`confirm_grants`](Self::confirm_grants).

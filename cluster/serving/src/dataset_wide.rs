@@ -7,7 +7,9 @@
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Database, DatasetId, DatasetWide, Failure, Format, Handle, Priority};
+use stratum_stack::{
+    Database, DatasetId, DatasetWide, Failure, FailureKind, Format, Handle, Priority,
+};
 use stratum_types::wire;
 
 use crate::Served;
@@ -54,6 +56,11 @@ impl<D: Database> Served<D> {
     /// Writes that wait for the same attachment share one round. Set a deadline.
     pub(crate) async fn deliver_dataset_wide(&self, write: &Write<D>) -> Result<(), Failure> {
         for key in self.undelivered(write) {
+            if self.common_format() < Format::Third {
+                let why =
+                    "some node runs a build that cannot fence a whole table; upgrade it first";
+                return Err(FailureKind::Unavailable.because(why));
+            }
             let (id, attachment, _) = key.clone();
             let delivery = Delivery { attachment, priority: D::priority_of(&write.command) };
             let delivering =
@@ -74,11 +81,7 @@ impl<D: Database> Served<D> {
             Some((dataset, it.clone(), self.shared.directory.last_recovery()))
         };
         let keys = write.attachments.dataset_wide().iter().filter_map(key);
-        // During an upgrade, some nodes would not know the job.
-        let is_due = |key: &Key| {
-            self.shared.delivered.0.get(key).is_none() && self.common_format() >= Format::Third
-        };
-        keys.filter(is_due).collect()
+        keys.filter(|key| self.shared.delivered.0.get(key).is_none()).collect()
     }
 }
 

@@ -59,7 +59,7 @@ pub trait Directory<D: Database>: Send + Sync {
     /// Where a node has said that clients reach this database.
     fn frontend_of(&self, node: NodeId) -> Option<String>;
 
-    /// The newest format that every node's build has, as far as this node has heard.
+    /// The cluster's format, as far as this node has heard. It only rises.
     fn common_format(&self) -> Format {
         Format::NEWEST
     }

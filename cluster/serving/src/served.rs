@@ -134,8 +134,8 @@ impl<D: Database> Served<D> {
         &self.account
     }
 
-    /// The newest format that every node's build has. It decides what to give clients, who may take
-    /// it to any node. It is only a hint, since a node that was lost may return with an older build.
+    /// The cluster's format, which only rises. Every node has it, but for those that are lost or
+    /// drained. It decides what to send to other nodes, and what to give clients.
     pub fn common_format(&self) -> Format {
         self.shared.directory.common_format()
     }

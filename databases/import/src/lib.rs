@@ -38,6 +38,11 @@ pub trait Importable: Database + Clone + Default {
     /// Says why the database could not hold this record, in words that follow its name.
     fn check(record: &Self::Record) -> Result<(), &'static str>;
 
+    /// The same, before the record is sent. No replica runs this, so any release may tighten it.
+    fn check_in_importer(record: &Self::Record) -> Result<(), &'static str> {
+        Self::check(record)
+    }
+
     /// The highest zxid or revision in a record.
     fn token_of(record: &Self::Record) -> u64;
 
@@ -70,8 +75,9 @@ pub trait Rows {
 
     fn unstage(&mut self, record: RecordOf<Self>) -> Result<(), Fault>;
 
-    /// Every later zxid or revision must be above `token`, and above the database's own so far.
-    fn go_on_after(&mut self, token: u64);
+    /// Every later zxid or revision must be above `token`, and above the database's own so far. So many
+    /// `records` were staged.
+    fn go_on_after(&mut self, token: u64, records: u64) -> Result<(), Fault>;
 }
 
 pub type RecordOf<R> = <<R as Rows>::Database as Importable>::Record;

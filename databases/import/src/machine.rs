@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
-use stratum_stack::{Abort, Addressed, Fault, Priority, Read, Txn, WallTime};
+use stratum_stack::{Abort, Addressed, Fault, Format, Priority, Read, Txn, WallTime};
 use stratum_types::wire;
 
 use crate::{Importable, RecordOf, Rows, Summary};
@@ -54,7 +54,7 @@ impl<Record> Step<Record> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     Staging,
-    /// It is published, and what was [`Deferred`] is being started. That may already expire.
+    /// It is published, and what was [`Deferred`] is being started.
     Opening,
     Discarding,
 }
@@ -75,10 +75,14 @@ pub struct Progress {
     pub staged: u64,
     /// Why the last step could not be taken.
     pub problem: Option<String>,
-    highest_token: u64,
+    /// Of the staged records. Once they are published, every later token is above it.
+    pub highest_token: u64,
     /// Where opening or discarding goes on.
     next_deferred: u32,
     next_record: Bytes,
+    /// It began in format 4 or later. Before that, it could share rows with an earlier import.
+    #[serde(default)]
+    pub(crate) has_own_rows: bool,
 }
 
 impl Progress {
@@ -117,7 +121,9 @@ pub fn apply<R: Rows>(rows: &mut R, step: Step<RecordOf<R>>) -> Result<(), Fault
 
 fn begin<R: Rows>(rows: &mut R, source: Summary) -> Result<(), Fault> {
     if R::Database::obstacle(rows.txn())?.is_none() {
-        let mut import = Import { rows, progress: Progress { source, ..Default::default() } };
+        let has_own_rows = rows.txn().format() >= Format::Fourth;
+        let progress = Progress { source, has_own_rows, ..Default::default() };
+        let mut import = Import { rows, progress };
         import.enter(Some(Phase::Staging))?;
         import.save();
     }
@@ -131,6 +137,14 @@ struct Import<'a, R> {
 
 impl<R: Rows> Import<'_, R> {
     fn enter(&mut self, phase: Option<Phase>) -> Result<(), Fault> {
+        let txn = self.rows.txn();
+        // No client can renew anything until the database is open.
+        match (self.progress.phase, phase) {
+            _ if txn.format() < Format::Fourth => {}
+            (_, Some(Phase::Opening)) => txn.ask(KeepAlive::SuspendAll),
+            (Some(Phase::Opening), _) => txn.ask(KeepAlive::RestartAll),
+            _ => {}
+        }
         (self.progress.phase, self.progress.problem) = (phase, None);
         self.rows.enter(phase)
     }
@@ -181,7 +195,10 @@ impl<R: Rows> Import<'_, R> {
             self.save();
             return Ok(());
         }
-        self.rows.go_on_after(token);
+        if self.rows.txn().format() >= Format::Fourth {
+            self.progress.highest_token = token;
+        }
+        self.rows.go_on_after(token, self.progress.staged)?;
         self.enter(Some(Phase::Opening))?;
         self.go_on()
     }

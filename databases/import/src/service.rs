@@ -39,26 +39,40 @@ impl<D: Importable> Importer<D> {
     }
 
     pub async fn status(&self) -> Result<Status, Failure> {
-        self.check_format()?;
+        self.check_format(Format::Third)?;
         self.0.read(ReadStatus(PhantomData)).await
     }
 
     /// Returns the status after the step.
     pub async fn take(&self, step: Step<D::Record>) -> Result<Status, Failure> {
-        self.check_format()?;
+        match step {
+            Step::Begin(_) => self.check_format(Format::Fourth)?,
+            Step::Publish { .. } => self.check_has_own_rows().await?,
+            _ => self.check_format(Format::Third)?,
+        }
         let _never_rejected = self.0.propose(D::command_for(step)).await?;
         self.status().await
     }
 
     /// The empty cursor gives the first page. It is empty unless an import is staging.
     pub async fn read_back(&self, from: Bytes) -> Result<Page, Failure> {
-        self.check_format()?;
+        self.check_format(Format::Third)?;
         self.0.read(ReadBack(from, PhantomData)).await
     }
 
+    async fn check_has_own_rows(&self) -> Result<(), Failure> {
+        let staging = self.status().await?.progress.filter(|it| it.phase == Some(Phase::Staging));
+        if staging.is_some_and(|it| !it.has_own_rows) {
+            let why = "it began before the upgrade was over, so it could lose values; discard it, \
+                       and import again";
+            return Err(FailureKind::Invalid.because(why));
+        }
+        Ok(())
+    }
+
     /// A replica stops at the first command that it cannot read.
-    fn check_format(&self) -> Result<(), Failure> {
-        if self.0.common_format() < Format::Third {
+    fn check_format(&self, needed: Format) -> Result<(), Failure> {
+        if self.0.common_format() < needed {
             let why = "some node runs a build that cannot import; upgrade every node first";
             return Err(FailureKind::Invalid.because(why));
         }

@@ -13,6 +13,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A move that was stuck for an hour shunned sound spares](stuck-move-shuns-spares.md)
 - [A move made a replica fetch its snapshot twice](move-wastes-a-snapshot.md)
 - [An upgrade from e51ed8b cannot be taken back (open)](upgrade-cannot-be-taken-back.md)
+- [The cluster's format fell when an old node returned](format-fell.md)
+- [`access remove` hid that it had not deleted the user](removal-hid-its-failure.md)
 - [A shard was repaired onto a node that cannot read it](repair-onto-an-old-build.md)
 - [`shard split` failed while the split went on](split-fails-while-it-goes-on.md)
 - [One request to a new database stopped every replica that lacked it](new-database-stopped-old-replicas.md)

@@ -242,6 +242,8 @@ impl Chain {
     /// This chain with the live segment ended at `end`, and a new one after it.
     pub fn extended(&self, end: Offset, config: LogletConfig, reason: &str, salt: Salt) -> Self {
         let (ended, end) = (self.live(), end + self.gap.unwrap_or(0));
+        // Disks that have lost entries may end before the trim point, and no position is used twice there.
+        let end = end.max(ended.offset(self.trimmed));
         let step = if self.is_doubted() { SEGMENTS_SKIPPED } else { 1 };
         let mut segments = self.segments.clone();
         // An empty segment's servers may have the only copies left of earlier segments, so it is

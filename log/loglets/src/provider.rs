@@ -16,7 +16,7 @@ use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::copies::{Copies, Holding, TrimDeferral};
-use crate::storage::{Loss, Storage, Summary};
+use crate::storage::{Loss, Storage, Summary, Write};
 use crate::{etcd, local, native};
 
 #[derive(Clone, Debug)]
@@ -77,6 +77,20 @@ impl Loglets {
     /// open is audited anyway, so this is for those that have left the node while it was away.
     pub fn audit(&self, log: LogId, chain: &Chain) {
         let _ = self.copies.audit(log, chain);
+    }
+
+    /// Whether this node still has records of segments that `chain` has trimmed away.
+    pub fn holds_trimmed_segments(&self, log: LogId, chain: &Chain) -> bool {
+        let held = self.summaries(log, self.first_kept(log));
+        held.first().is_some_and(|&(segment, _)| segment < chain.first().number)
+    }
+
+    /// Drops those, unless the log is quarantined. A log that is open here does so itself.
+    pub fn drop_trimmed_segments(&self, log: LogId, chain: &Chain) {
+        if self.copies.audit(log, chain).is_ok() {
+            let loglet = LogletId { log, segment: chain.first().number };
+            self.copies.storage.write(Write::Trim { loglet, before: Offset::ZERO }, |_| {});
+        }
     }
 
     /// Deletes this node's records of a log that is closed here, and refuses its records for good.

@@ -3,7 +3,7 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::Command::{Set, Start, StartLarge, Stop};
+use common::Command::{RestartAll, Set, Start, StartLarge, Stop, SuspendAll};
 use common::{Bells, assert_replicas_agree, rings, send};
 use futures::future::join_all;
 use stratum_host::sim::Sim;
@@ -65,6 +65,16 @@ async fn assert_it_lives_only_while_it_pings(sim: &Sim, shard: &TestShard, node:
     assert_eq!(expiries(shard, node), 0);
     sim.sleep(AMPLY - TIMEOUT).await;
     assert_eq!(expiries(shard, node), 1);
+}
+
+#[test]
+fn a_watch_that_was_suspended_has_its_whole_timeout_from_the_restart() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, SuspendAll).await;
+        sim.sleep(3 * TIMEOUT).await;
+        send(&shard, 3, RestartAll).await;
+        assert_it_lives_only_while_it_pings(sim, &shard, 2).await;
+    });
 }
 
 #[test]

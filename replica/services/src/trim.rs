@@ -10,15 +10,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
 use stratum_stack::{Context, Position, Priority, ReplicaState, Rule, Service};
 use stratum_types::NodeId;
+use tokio::sync::watch;
 
 use crate::snapshot::Snapshot;
 
+const PLAY_CHECK: Duration = Duration::from_millis(100);
 const REPORT_WAIT: Duration = Duration::from_millis(500);
 /// A transfer may take this many times `catch_up_max`. Without an end, one that trickles would
 /// have the log fill the healthy replicas' disks.
@@ -113,7 +114,9 @@ struct Sample {
 pub struct Trim {
     context: Context<Self>,
     settings: Settings,
-    flushed: Mutex<Flushed>,
+    flushed: watch::Sender<Flushed>,
+    /// Someone waits until the store has flushed this far.
+    awaited: watch::Sender<Position>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -126,19 +129,56 @@ struct Flushed {
     released_at: Option<Position>,
 }
 
+impl Flushed {
+    fn has_reached(&self, goal: Position) -> bool {
+        self.position.unwrap_or_default() >= goal
+    }
+}
+
 impl Trim {
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
-        move |context| Self { context, settings, flushed: Mutex::default() }
+        move |context| Self {
+            context,
+            settings,
+            flushed: Default::default(),
+            awaited: Default::default(),
+        }
+    }
+
+    /// Waits until the store durably has all entries below `goal`. It is flushed as soon as it has
+    /// played them.
+    pub async fn until_flushed(&self, goal: Position) {
+        self.awaited.send_if_modified(|it| std::mem::replace(it, goal.max(*it)) < goal);
+        let _ = self.flushed.subscribe().wait_for(|it| it.has_reached(goal)).await;
+    }
+
+    async fn until_flush_is_awaited(&self) {
+        let mut awaited = self.awaited.subscribe();
+        loop {
+            let goal = *awaited.borrow_and_update();
+            let mut flushed = self.flushed.subscribe();
+            if flushed.borrow().has_reached(goal) {
+                tokio::select! {
+                    biased;
+                    _ = awaited.changed() => {}
+                    _ = flushed.changed() => {}
+                }
+            } else if self.context.view().is_ok_and(|view| view.position() >= goal) {
+                return;
+            } else {
+                self.context.host().sleep(PLAY_CHECK).await;
+            }
+        }
     }
 
     /// Does what the entry that releases a child shard does, for as long as this replica stands at
     /// `position`. A log may be down for want of a trim, and then takes no such entry.
     pub fn release_child_at(&self, position: Position) {
-        self.flushed.lock().released_at = Some(position);
+        self.flushed.send_modify(|it| it.released_at = Some(position));
     }
 
     fn progress(&self) -> Progress {
-        let Flushed { loaded_at, position, released_at, .. } = *self.flushed.lock();
+        let Flushed { loaded_at, position, released_at, .. } = *self.flushed.borrow();
         // This store may have come as a snapshot, and so stand for no copy of a split's other half.
         let counts = self.context.view().is_ok_and(|view| {
             !view.ownership().has_dependant || released_at == Some(view.position())
@@ -161,28 +201,32 @@ impl Trim {
         let (mut played_at_flush, mut played_at_look, mut delays) = (0, 0, DELAYS_MAX);
         loop {
             // Replicas flush at different moments, so that they are never all slow at once.
-            host.sleep(self.settings.flush_every / 2 + host.jitter(self.settings.flush_every / 2))
-                .await;
+            let pause = self.settings.flush_every / 2 + host.jitter(self.settings.flush_every / 2);
+            let is_awaited = host.timeout(pause, self.until_flush_is_awaited()).await.is_ok();
             let played = self.context.bytes_played();
             let is_busy = played - std::mem::replace(&mut played_at_look, played) >= BUSY_BYTES;
-            let may_wait = is_busy && !self.context.quota().is_any_short();
+            let may_wait = is_busy && !is_awaited && !self.context.quota().is_any_short();
             if may_wait && played - played_at_flush < FLUSH_BYTES_WANTED && delays < DELAYS_MAX {
                 delays += 1;
                 continue;
             }
             (played_at_flush, delays) = (played, 0);
-            let before = *self.flushed.lock();
+            let before = *self.flushed.borrow();
             let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
             if before.position == Some(applied) {
                 continue;
             }
             let store = self.context.store();
             let result = host.unblock(move || store.flush()).await;
-            let mut flushed = self.flushed.lock();
+            if self.flushed.borrow().store != before.store {
+                continue;
+            }
             match result {
-                _ if flushed.store != before.store => {}
-                Ok(()) => flushed.position = Some(applied),
-                Err(error) => self.context.report(error.into()),
+                Ok(()) => self.flushed.send_modify(|it| it.position = Some(applied)),
+                Err(error) => {
+                    self.context.report(error.into());
+                    host.sleep(PLAY_CHECK).await;
+                }
             }
         }
     }
@@ -314,8 +358,9 @@ impl Service for Trim {
     )];
 
     fn loaded(&self, position: Position) {
-        let mut flushed = self.flushed.lock();
-        *flushed = Flushed { store: flushed.store + 1, loaded_at: position, ..Flushed::default() };
+        self.flushed.send_modify(|it| {
+            *it = Flushed { store: it.store + 1, loaded_at: position, ..Flushed::default() };
+        });
     }
 
     async fn run(self: Arc<Self>) {

@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_types::{Entries, Mark, NodeId, Position};
 
-use crate::{Failure, Skip};
+use crate::{Failure, Format, Skip};
 
 #[async_trait]
 pub trait Log: Send + Sync {
@@ -77,6 +77,11 @@ pub trait Log: Send + Sync {
     /// If `skips` are all that there are, rules out any other before `until`, in one atomic step.
     /// If not, returns false, and [`skips`](Self::skips) then has the rest.
     async fn confirm(&self, until: Position, skips: &[Skip]) -> Result<bool, Failure>;
+
+    /// The format that the next entry may raise the shard to. It never falls.
+    fn cluster_format(&self) -> Format {
+        Format::NEWEST
+    }
 
     /// Whether the cluster has stopped waiting for a node to come back. It is a hint.
     fn is_given_up(&self, _node: NodeId) -> bool {

@@ -8,7 +8,7 @@ use stratum_store::Store;
 use stratum_types::LogId;
 
 use crate::configuration::Configurations;
-use crate::replica::{AsService, Formats, Levels, Machine, Served, Shared, Switches};
+use crate::replica::{AsService, Levels, Machine, Served, Shared, Switches};
 use crate::rules::{self, Declared, Kind};
 use crate::testing::Observer;
 use crate::{
@@ -106,7 +106,7 @@ impl Stack {
 
     /// For tests: the replica acts as a build that has no later format.
     pub fn newest_format(self, format: Format) -> Self {
-        self.shared.iter().for_each(|shared| *shared.formats.lock() = Formats::up_to(format));
+        self.shared.iter().for_each(|shared| *shared.newest_format.lock() = format);
         self
     }
 

@@ -146,7 +146,9 @@ async fn start_old(sim: &Sim) -> (TestShard, Arc<Mutex<BTreeSet<u32>>>) {
         let newest = if is_new { Format::NEWEST } else { Format::PREVIOUS };
         Stack::over(parts).newest_format(newest).serve(Counters)
     };
-    (TestShard::start(sim, 3, build).await, upgraded)
+    let shard = TestShard::start(sim, 3, build).await;
+    shard.log.set_cluster_format(Format::PREVIOUS);
+    (shard, upgraded)
 }
 
 /// The format that a command through this node leaves its shard in.
@@ -166,16 +168,20 @@ fn a_new_shard_applies_its_first_command_in_the_newest_format() {
 }
 
 #[test]
-fn a_shard_keeps_its_format_until_its_last_replica_is_upgraded() {
+fn a_shard_keeps_its_format_until_the_cluster_has_a_newer_one() {
     let sim = Sim::new(1);
     sim.run(async {
         let (mut shard, upgraded) = start_old(&sim).await;
-        for (node, expected) in [(1, Format::PREVIOUS), (2, Format::PREVIOUS), (3, Format::NEWEST)]
-        {
+        for node in 1..=3 {
             upgraded.lock().insert(node);
             shard.restart(node).await;
             sim.host().sleep(Duration::from_secs(60)).await;
-            assert_eq!(format_after_a_command(&shard, 1).await, expected);
+            assert_eq!(format_after_a_command(&shard, 1).await, Format::PREVIOUS);
+            shard.assert_same_contents(1, 3).await;
+        }
+        for format in [Format::Third, Format::NEWEST] {
+            shard.log.set_cluster_format(format);
+            assert_eq!(format_after_a_command(&shard, 1).await, format);
             shard.assert_same_contents(1, 3).await;
         }
     });
@@ -189,6 +195,7 @@ fn a_shard_of_the_first_format_leaves_it_with_its_next_command_though_a_replica_
         let build = newest.clone();
         let build = move |parts| Stack::over(parts).newest_format(*build.lock()).serve(Counters);
         let mut shard = TestShard::start(&sim, 3, build).await;
+        shard.log.set_cluster_format(Format::First);
         assert_eq!(format_after_a_command(&shard, 2).await, Format::First);
         shard.isolate(1);
         *newest.lock() = Format::NEWEST;
@@ -210,7 +217,7 @@ fn a_silent_replica_does_not_keep_the_old_format_and_stops_if_it_returns_with_th
             shard.restart(node).await;
         }
         assert_eq!(format_after_a_command(&shard, 2).await, Format::PREVIOUS);
-        sim.host().sleep(Duration::from_secs(20)).await;
+        shard.log.set_cluster_format(Format::NEWEST);
         assert_eq!(format_after_a_command(&shard, 2).await, Format::NEWEST);
         shard.heal();
         assert!(why_halted(&shard).await.contains("upgrade this node"));

@@ -35,7 +35,7 @@ pub fn is_bad_sector(message: &str) -> bool {
     message.contains("While pread") && message.ends_with("Input/output error")
 }
 
-/// One bad read must not pass for damage, so a store is given up only if it fails three times.
+/// One bad read should not cost a snapshot, so a store is unreadable only if it fails three times.
 pub(crate) fn retry_if_damaged<T>(
     open: impl Fn() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {

@@ -17,6 +17,7 @@ mod relay;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 mod row_sum;
+mod unreadable;
 
 pub use buffered::{BufferPool, Buffered};
 pub use contract::{

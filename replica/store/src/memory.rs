@@ -14,6 +14,7 @@ use stratum_types::wire::{self, Wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::contract::{Changes, no_increment, retry_if_damaged};
+use crate::unreadable::Unreadable;
 use crate::{
     Change, Checkpoint, CheckpointFile, ColdRows, Direction, Footprint, Incoming, Lookup, Rows,
     Snapshot, Store, StoreError,
@@ -28,23 +29,26 @@ pub struct MemoryStore {
     disk: Arc<dyn Disk>,
     file: PathBuf,
     rows: Arc<Mutex<Map>>,
+    /// Why the file could not be read, until it is replaced.
+    damage: Arc<Mutex<Option<StoreError>>>,
     is_cold: Arc<AtomicBool>,
     sought: Arc<OnceLock<Sought>>,
 }
 
 impl MemoryStore {
-    /// A damaged file counts as an empty store. *Slow.*
+    /// A damaged file stays, and all use of it fails, until the store is given other contents. *Slow.*
     pub fn open(disk: Arc<dyn Disk>, file: impl Into<PathBuf>) -> Result<Self, StoreError> {
         let file = file.into();
         let read = || disk.read_whole(&file)?.map(|image| from_image(&image)).transpose();
-        let rows = match retry_if_damaged(read) {
-            Err(StoreError::Damaged(_)) => None,
-            read => read?,
+        let (rows, damage) = match retry_if_damaged(read) {
+            Err(damage @ StoreError::Damaged(_)) => (None, Some(damage)),
+            read => (read?, None),
         };
         Ok(Self {
             disk,
             file,
             rows: Arc::new(Mutex::new(rows.unwrap_or_default())),
+            damage: Arc::new(Mutex::new(damage)),
             is_cold: Arc::default(),
             sought: Arc::default(),
         })
@@ -75,7 +79,12 @@ impl MemoryStore {
     fn replace(&self, rows: Map) -> Result<(), StoreError> {
         self.disk.replace_whole(&self.file, &to_image(&rows))?;
         *self.rows.lock() = rows;
+        *self.damage.lock() = None;
         Ok(())
+    }
+
+    fn check_readable(&self) -> Result<(), StoreError> {
+        self.damage.lock().clone().map_or(Ok(()), Err)
     }
 }
 
@@ -103,6 +112,9 @@ fn checked<T: Wire>(file: &[u8]) -> Result<T, StoreError> {
 
 impl Store for MemoryStore {
     fn snapshot(&self) -> Arc<dyn Snapshot> {
+        if let Err(damage) = self.check_readable() {
+            return Arc::new(Unreadable(damage));
+        }
         Arc::new(Frozen {
             rows: self.rows.lock().clone(),
             is_cold: self.is_cold.load(Relaxed),
@@ -111,6 +123,7 @@ impl Store for MemoryStore {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        self.check_readable()?;
         let mut rows = self.rows.lock();
         for (key, value) in changes {
             match value {
@@ -124,6 +137,7 @@ impl Store for MemoryStore {
     }
 
     fn flush(&self) -> Result<(), StoreError> {
+        self.check_readable()?;
         Ok(self.disk.replace_whole(&self.file, &to_image(&self.rows.lock()))?)
     }
 
@@ -132,6 +146,7 @@ impl Store for MemoryStore {
     }
 
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        self.check_readable()?;
         let (rows, latest) = (self.rows.lock().clone(), Arc::downgrade(&self.rows));
         Ok(Box::new(Image { file: to_image(&rows).into(), rows, latest }))
     }

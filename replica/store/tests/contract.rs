@@ -171,13 +171,46 @@ fn a_rocks_store_that_has_had_other_contents_gives_no_increment() {
 }
 
 #[test]
-fn a_rocks_store_that_cannot_be_opened_is_set_aside() {
+fn a_rocks_store_that_cannot_be_opened_stays_until_it_is_replaced() {
     let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
     let root = folder.path().join("s1");
     write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some("1"))]);
     fs::write(root.join("generation-1/CURRENT"), "nonsense").unwrap();
-    assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "");
-    assert!(folder.path().join("s1.damaged/generation-1").exists());
+    let store = RocksStore::open(&engine, &root).unwrap();
+    assert_unreadable(&store);
+    drop(store.receive().unwrap());
+    assert!(root.join("generation-1").exists());
+
+    let donor = RocksStore::open(&engine, &folder.path().join("s2")).unwrap();
+    write(&donor, &[("b", Some("2"))]);
+    store.fork_from(&donor, &mut std::iter::empty()).unwrap();
+    assert!(!root.join("generation-1").exists());
+    drop(store);
+    assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "b2");
+}
+
+fn assert_unreadable(store: &RocksStore) {
+    assert!(matches!(store.snapshot().get(b"a"), Err(StoreError::Damaged(_))));
+    assert!(store.write(&mut [(&b"a"[..], None)].into_iter()).is_err());
+    assert!(store.flush().is_err() && store.checkpoint().is_err());
+}
+
+#[test]
+fn a_pending_file_stands_in_only_for_itself() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
+    let [own, other] = [("s1", "1"), ("s2", "2")].map(|(name, value)| {
+        let root = folder.path().join(name);
+        write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some(value))]);
+        let files = fs::read_dir(root.join("generation-1")).unwrap().map(|it| it.unwrap().path());
+        let file = files.into_iter().find(|it| it.extension().is_some_and(|it| it == "sst"));
+        fs::rename(file.unwrap(), root.with_extension("taken")).unwrap();
+        root.with_extension("taken")
+    });
+    let root = folder.path().join("s1");
+    fs::rename(other, root.join("generation-1/pending")).unwrap();
+    assert_unreadable(&RocksStore::open(&engine, &root).unwrap());
+    fs::rename(own, root.join("generation-1/pending")).unwrap();
+    assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "a1");
 }
 
 #[test]
@@ -397,26 +430,20 @@ fn a_range_that_must_not_wait_gives_up_at_many_tombstones() {
 }
 
 #[test]
-fn nothing_that_was_set_aside_is_ever_deleted() {
+fn a_store_that_cannot_be_opened_is_whole_once_the_cause_has_passed() {
     let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
     let root = folder.path().join("s1");
-    for value in ["1", "2"] {
-        write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some(value))]);
-        fs::write(root.join("current"), "?").unwrap();
-        drop(RocksStore::open(&engine, &root).unwrap());
-        // As if the making of the empty store had been cut short.
-        fs::remove_file(root.join("current")).unwrap();
-    }
-    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 3);
-    for (aside, rows) in [("s1.damaged", "a1"), ("s1.2.damaged", "a2")] {
-        let aside = folder.path().join(aside);
-        fs::write(aside.join("current"), "1").unwrap();
-        assert_eq!(all(&RocksStore::open(&engine, &aside).unwrap()), rows);
-    }
+    write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some("1"))]);
+    fs::write(root.join("current"), "?").unwrap();
+    assert_unreadable(&RocksStore::open(&engine, &root).unwrap());
+    fs::remove_file(root.join("current")).unwrap();
+    assert_unreadable(&RocksStore::open(&engine, &root).unwrap());
+    fs::write(root.join("current"), "1").unwrap();
+    assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "a1");
 }
 
 #[test]
-fn a_store_that_is_misread_twice_as_it_opens_is_not_set_aside() {
+fn a_store_that_is_misread_twice_as_it_opens_is_readable() {
     let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
     let root = folder.path().join("s1");
     write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some("1"))]);

@@ -85,6 +85,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let admin = AdminClient::of(&self.target)?;
         let list = || admin.get::<BTreeMap<String, Vec<Grant>>>(PATH);
+        let users = || admin.get::<BTreeMap<String, Vec<String>>>(USERS);
         let of = |client| Amendment { client, revoke_all: false, revoke: vec![], grant: vec![] };
         let amendment = match self.command {
             Command::Grant(words) => {
@@ -112,13 +113,20 @@ impl Args {
             }
             Command::List => {
                 list()?.iter().for_each(|(client, grants)| print(client, grants));
-                for (user, roles) in admin.get::<BTreeMap<String, Vec<String>>>(USERS)? {
-                    println!("{} is a user, with the roles {roles:?}", user.escape_debug());
-                }
+                users()?.iter().for_each(|(user, roles)| print_user(user, roles));
                 return Ok(());
             }
         };
-        print(&amendment.client, &admin.post::<Vec<Grant>>(PATH, &amendment)?);
+        // Asked first, since callers may take away their own right to ask.
+        let client = &amendment.client;
+        let roles = if amendment.revoke_all { None } else { users()?.remove(client) };
+        let grants = admin.post::<Vec<Grant>>(PATH, &amendment)?;
+        print(client, &grants);
+        match roles {
+            Some(roles) if !roles.is_empty() => print_user(client, &roles),
+            _ if grants.is_empty() => println!("{client} has no rights"),
+            _ => {}
+        }
         Ok(())
     }
 }
@@ -138,9 +146,10 @@ fn read_password() -> anyhow::Result<String> {
     Ok(line)
 }
 
+fn print_user(user: &str, roles: &[String]) {
+    println!("{} is a user, with the roles {roles:?}", user.escape_debug());
+}
+
 fn print(client: &str, grants: &[Grant]) {
-    if grants.is_empty() {
-        println!("{client} has no rights");
-    }
     grants.iter().for_each(|grant| println!("{client} {grant}"));
 }

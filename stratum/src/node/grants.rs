@@ -54,16 +54,12 @@ async fn set_password(State(node): State<Node>, Json(new): Json<NewPassword>) ->
     node.change_users(Change::SetPassword { user, password }).await.map(Json).map_err(refusal)
 }
 
-/// Deletes the client's user if it has one and is being removed. Then has nodes confirm the users.
-async fn settle_user(node: &Node, client: &str, is_removed: bool) -> Result<(), ChangeError> {
-    let users = node.users().await?;
-    if is_removed && users.users.contains_key(client) {
-        node.change_users(Change::DeleteUser { user: client.into() }).await
-    } else if users.is_unused() {
-        Ok(())
-    } else {
-        node.confirm_users().await
+/// Deletes the client's user, if it has one.
+async fn delete_user(node: &Node, client: &str) -> Result<(), ChangeError> {
+    if node.users().await?.users.contains_key(client) {
+        node.save_users(Change::DeleteUser { user: client.into() }).await?;
     }
+    Ok(())
 }
 
 fn refusal(error: ChangeError) -> Refusal {
@@ -91,10 +87,14 @@ async fn amend(State(node): State<Node>, Json(amendment): Json<Amendment>) -> Re
         grants.extend(grant.iter().cloned());
     });
     let grants = amending.await.map_err(Refusal)?;
+    // All is saved before any node is asked, since a failure to confirm says that it is.
+    if revoke_all {
+        delete_user(&node, &client).await.map_err(refusal)?;
+    }
     let only_gives = !revoke_all && revoke.is_empty() && !grant.is_empty();
     if !only_gives {
         let (of_grants, of_user) =
-            futures::join!(node.confirm_grants(&client), settle_user(&node, &client, revoke_all));
+            futures::join!(node.confirm_grants(&client), node.confirm_users());
         of_grants.map_err(Refusal)?;
         of_user.map_err(refusal)?;
     }

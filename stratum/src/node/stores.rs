@@ -64,7 +64,7 @@ impl Stores for RocksStores {
 
     fn remove(&self, shard: LogId) -> Result<(), StoreError> {
         let (path, removing) = (self.path(shard), self.removal.write());
-        // RocksDB's own lock is what knows whether anything still holds it.
+        // The store's own locks are what know whether anything still holds it.
         drop(RocksStore::open(&self.engine, &path)?);
         let discarded = path.with_extension(DISCARDED);
         let _ = fs::remove_dir_all(&discarded);

@@ -116,3 +116,42 @@ fn records_that_span_lines_and_chunks_are_kept_whole_and_resumed_with_the_same_o
     let rows = rows(&cluster, "long.csv");
     assert!(rows.len() == 101 && rows.iter().all(|row| row["columns"]["note"] == note));
 }
+
+#[test]
+fn tabs_are_read_with_the_escapes_that_are_named_and_stop_where_those_are_unknown() {
+    let cluster = start(1, &[]);
+    let expected = json!([
+        ["r", "1", {"note": "\"spare"}],
+        ["r", "2", {"note": "C:\\new\r"}],
+        ["r", "3", {"note": "19\""}],
+        ["r", "4", {}],
+    ]);
+    for (name, [first, second, third, null], options) in [
+        ("psql.tsv", ["\"spare", r"C:\\new\r", "19\"", r"\N"], "backslashes"),
+        ("mysql.tsv", ["\"spare", "C:\\\\new\r", "19\"", "NULL"], "backslashes --null NULL"),
+        ("sqlite.tsv", ["\"spare", "C:\\new\r", "19\"", ""], "none"),
+        ("sheet.tsv", ["\"\"\"spare\"", "\"C:\\new\r\"", "\"19\"\"\"", ""], "quotes"),
+    ] {
+        let text =
+            format!("rack\tid\tnote\nr\t1\t{first}\nr\t2\t{second}\nr\t3\t{third}\nr\t4\t{null}\n");
+        for (text, line) in [(text.clone(), "line 2"), (text.replace(first, "plain"), "line 3")] {
+            let why = import(complaint, &cluster, (name, text), &format!("{KEYS} --restart"));
+            assert!(why.contains(line) && why.contains("--escapes"), "{name}: {why}");
+        }
+        import(printed, &cluster, (name, text), &format!("{KEYS} --restart --escapes {options}"));
+        assert_eq!(contents(&cluster, name), expected, "{name}");
+    }
+}
+
+#[test]
+fn an_export_that_is_cut_where_its_format_shows_that_is_refused() {
+    let cluster = start(1, &[]);
+    let array = "[{\"id\":1},\n{\"id\":2}]";
+    for end in 1..array.len() {
+        let why = import(complaint, &cluster, ("cut", &array[..end]), "--partition id --restart");
+        assert!(why.contains("cut short") || why.contains("EOF"), "{end}: {why}");
+    }
+    let options = "--partition id --escapes backslashes";
+    let why = import(complaint, &cluster, ("cut.tsv", "id\tn\na\t12"), options);
+    assert!(why.contains("line 2: the line has no end"), "{why}");
+}

@@ -61,7 +61,8 @@ impl Node {
             }
             _ => unavailable(error),
         })?;
-        self.until_joined(nodes).await
+        self.until_joined(nodes).await?;
+        self.retry_for(JOIN_WAIT, || self.raise_format()).await.map_err(unavailable)
     }
 
     async fn until_joined(&self, nodes: usize) -> Result<(), AdminError> {

@@ -1,8 +1,9 @@
-//! Whether this node is caught up and serving.
+//! Whether this node is caught up and serving, and its disk durably holds all that others count on.
 
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use stratum_log::LogletProvider;
 use stratum_types::LogId;
 
 use crate::Node;
@@ -33,14 +34,25 @@ impl Node {
         let mut shards = self.wanted_shards();
         shards.retain(|shard, _| self.map().shards.get(shard).is_some_and(|it| it.stage.is_open()));
         try_join_all(shards.into_iter().map(|(shard, replicas)| async move {
-            let checked = match self.hosted_shard(shard).and_then(|hosted| hosted.outage()) {
-                Some(why) => Err(why),
-                None => self.check_shard(shard, replicas.contains(&self.id())).await,
-            };
+            let checked = self.shard_health(shard, replicas.contains(&self.id())).await;
             checked.map_err(|why| format!("{shard}: {why}"))
         }))
         .await
         .map(drop)
+    }
+
+    async fn shard_health(&self, shard: LogId, is_replica: bool) -> Result<(), String> {
+        let hosted = self.hosted_shard(shard).ok_or("its log is being opened")?;
+        // A former server answers for its copies, and not for a log that others serve.
+        if !is_replica && !hosted.log.chain().home().config.servers.contains(&self.id()) {
+            return self.loglets().backlog(shard).map_or(Ok(()), Err);
+        }
+        hosted.outage().map_or(Ok(()), Err)?;
+        self.check_shard(shard, is_replica).await?;
+        if is_replica && !self.has_flushed(shard, hosted.log.trimmed()).await {
+            return Err("its store has not yet flushed what the log has trimmed".into());
+        }
+        Ok(())
     }
 
     pub(super) async fn check_shard(&self, shard: LogId, is_replica: bool) -> Result<(), String> {

@@ -50,7 +50,7 @@ pub struct Member {
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {
     Active,
-    /// It has been down for so long that others take its place.
+    /// Others take its place, since it has long been down, or lacks the cluster's format.
     Lost,
     Draining,
     /// It holds nothing, and may be switched off.
@@ -79,7 +79,7 @@ impl Node {
     /// Puts a node on the map, under an ID that no running node has.
     pub async fn admit(&self, applicant: Applicant) -> Result<Admission, AdminError> {
         self.refresh_own_map().await?;
-        self.check_knows_instances(&applicant.record)?;
+        self.check_has_format(&applicant.record)?;
         let cannot_grow =
             |why| AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()));
         self.meta().prepare_to_grow().await.map_err(cannot_grow)?;
@@ -183,7 +183,7 @@ impl Node {
     }
 }
 
-pub(super) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
+pub(crate) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
     let mut replicas = BTreeMap::<_, Vec<_>>::new();
     for (&shard, record) in &map.shards {
         let keepers = map.chains.get(&shard).map_or(&[][..], |it| &it.home().config.servers);
@@ -247,43 +247,6 @@ fn check_drain(
         Some((what, copies, _)) => Err(AdminError::Invalid(format!(
             "{what} needs {copies} nodes, and without {node} there would be {left}; add a node first"
         ))),
-        None => check_builds_left(map, roll, node),
-    }
-}
-
-/// Such a drain would wait for an upgrade, and nothing would say so.
-fn check_builds_left(map: &Map, roll: &Roll, node: NodeId) -> Result<(), AdminError> {
-    for (shard, record) in map.shards.iter().filter(|(_, it)| it.replicas.contains(&node)) {
-        let too_old = map.nodes_too_old_for(record);
-        let staying = map.nodes.keys().filter(|&&other| !roll.is_leaving(other));
-        let (old, able): (Vec<&NodeId>, Vec<_>) = staying.partition(|it| too_old.contains(it));
-        if let Some(old) = old.first().filter(|_| able.len() < record.destination().replicas.len())
-        {
-            return Err(AdminError::Invalid(format!(
-                "without {node}, too few nodes have a build that can read {shard}; upgrade {old} first"
-            )));
-        }
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Purpose;
-    use crate::map::{ShardRecord, from_json};
-
-    #[test]
-    fn a_drain_is_refused_while_no_spare_can_read_a_shard() {
-        let old: NodeRecord = from_json(br#"{"peer_address":"a:1","frontends":{}}"#).unwrap();
-        let (new, five) = (old.clone().of_this_build(), Vec::from_iter((1..=5).map(NodeId)));
-        let mut map = Map::default();
-        map.nodes.extend(five.iter().map(|&node| (node, new.clone())).chain([(NodeId(6), old)]));
-        map.shards.insert(LogId(1), ShardRecord::new(Purpose::HOME, five.clone()));
-        let roll = Roll { draining: [NodeId(5)].into(), ..Roll::default() };
-        let refusal = check_drain(&map, &roll, NodeId(5), &five).unwrap_err();
-        assert!(refusal.to_string().contains("upgrade n6 first"), "{refusal}");
-        map.nodes.insert(NodeId(6), new);
-        check_drain(&map, &roll, NodeId(5), &five).unwrap();
+        None => Ok(()),
     }
 }

@@ -24,6 +24,7 @@ use stratum_net::Handler;
 pub use self::founding::Founding;
 pub use self::inspection::{LevelFigures, ReplicaFigures};
 pub(crate) use self::membership::AreYouThere;
+pub(crate) use self::membership::members_of;
 pub use self::membership::{Admission, Applicant, Member, MemberState};
 pub(crate) use self::orders::{Done, Order, Task};
 pub use self::resume::Resumed;

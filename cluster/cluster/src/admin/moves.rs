@@ -160,11 +160,13 @@ fn check_move(
     servers: Vec<NodeId>,
 ) -> Result<Placement, AdminError> {
     let (layout, now) = (map.filled_layout(|_| false), record.placement());
-    let (copies, too_old) = (now.servers.len(), map.nodes_too_old_for(record));
+    let copies = now.servers.len();
     let why = if let Some(node) = servers.iter().find(|node| !map.nodes.contains_key(node)) {
         format!("{node} has not joined the cluster")
     } else if let Some(node) = servers.iter().find(|node| map.roll.draining.contains(node)) {
         format!("{node} is drained; name another, or run `stratum node drain {node} --cancel`")
+    } else if let Some(node) = map.outdated_nodes().find(|node| servers.contains(node)) {
+        format!("{node} runs a build that cannot read {shard}; upgrade it first, or name another")
     } else if let Some(node) = servers.iter().find(|node| map.roll.lost.contains(node)) {
         format!("{node} has been down too long to be given anything; name another")
     } else if servers.len() < copies {
@@ -174,11 +176,7 @@ fn check_move(
         format!("one zone or rack would hold more of {shard} than it need; see `stratum node list`")
     } else {
         let wanted = map.replicas_wanted(record).map(|it| it.max(majority(servers.len())));
-        let is_unfit = |node| map.roll.is_leaving(node) || too_old.contains(&node);
-        let to = layout.with_replicas(servers, &now, wanted, &is_unfit);
-        let new_replicas = without(&to.replicas, &now.replicas);
-        let Some(node) = new_replicas.iter().find(|it| too_old.contains(it)) else { return Ok(to) };
-        format!("{node} runs a build that cannot read {shard}; upgrade it first, or name another")
+        return Ok(layout.with_replicas(servers, &now, wanted, &|node| map.roll.is_leaving(node)));
     };
     Err(AdminError::Invalid(why))
 }

@@ -31,6 +31,9 @@ pub struct Overview {
     pub meta_store_down: Option<String>,
     /// Why the node that was asked could not tell a wrong data folder from its own.
     pub unprotected: Option<String>,
+    /// The number of the cluster's format.
+    #[serde(default)]
+    pub format: u32,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
     /// These two are as the node that was asked has them.
@@ -69,6 +72,9 @@ pub struct NodeStatus {
     pub disk: DiskHealth,
     #[serde(default)]
     pub frontends: FrontendHealth,
+    /// The number of the newest format that its build has.
+    #[serde(default)]
+    pub format: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,6 +172,7 @@ impl Node {
         let (controller, leader_zone) =
             (self.settings().controller, self.settings().leader_zone.clone());
         Overview {
+            format: self.format().number(),
             nodes,
             meta_store,
             meta_store_down,
@@ -204,6 +211,7 @@ impl Node {
             let refusal = self.peers().refusal_by(member.id);
             let frontends = census.frontends_of(member.id).cloned().unwrap_or_default();
             NodeStatus {
+                format: map.nodes[&member.id].format().number(),
                 member,
                 frontends,
                 answers: disk.is_some(),

@@ -29,7 +29,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stratum_host::{Instant, Task};
 use stratum_log::MetaStore;
-use stratum_stack::{Format, Headroom};
+use stratum_stack::Headroom;
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
@@ -150,6 +150,10 @@ impl Controller {
         self.tally.renew(&self.node).await;
         let now = self.node.host().now();
         self.call_roll(now).await;
+        // Until there is a shard, nodes are still joining, and the founder awaits them.
+        if !self.node.map().shards.is_empty() {
+            let _ = self.node.raise_format().await;
+        }
 
         let silence_max = NEWCOMER_SILENCE_MAX.min(self.settings.replace_after);
         let failed = self.absences.down_for(now, silence_max).chain(self.shunned.keys().copied());
@@ -200,21 +204,24 @@ impl Controller {
         }
     }
 
-    /// Puts the nodes that stay dead on the map as lost, and takes off those that return.
+    /// Puts the nodes that stay dead or are outdated on the map as lost, and takes off the rest.
     async fn call_roll(&mut self, now: Instant) {
         let (nodes, roll) = {
             let map = self.node.map();
             (map.nodes.len(), map.roll.clone())
         };
         self.absences.observe(now, &self.tally.down, nodes, &roll);
-        let lost = self.absences.lost(now, self.settings.replace_after, &roll);
+        let mut lost = self.absences.lost(now, self.settings.replace_after, &roll);
+        lost.extend(self.node.map().outdated_nodes());
         let staying = nodes.saturating_sub(roll.draining.union(&lost).count());
         if staying != self.calm.0 || self.absences.is_outage() {
             self.calm = (staying, now);
         }
         if lost != roll.lost {
             for node in lost.difference(&roll.lost) {
-                tracing::warn!("{node} has stayed down, so others will take its place");
+                tracing::warn!(
+                    "{node} has stayed down or is outdated, so others will take its place"
+                );
                 self.node.host().mark("controller.node_lost");
             }
             let record =
@@ -225,8 +232,6 @@ impl Controller {
 
     fn survey(&self, broken: &[(LogId, NodeId)]) -> (Layout, Vec<Shard>) {
         let map = self.node.map();
-        // Only during an upgrade is it worth looking at every node for every shard.
-        let is_upgrading = map.common_format() < Format::NEWEST;
         let datasets = map.dataset_counts();
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
@@ -247,7 +252,6 @@ impl Controller {
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),
-            too_old: if is_upgrading { map.nodes_too_old_for(record) } else { BTreeSet::new() },
         };
         let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));

@@ -9,7 +9,7 @@ use stratum_types::{LogId, NodeId};
 use super::ControllerSettings;
 use super::growth::{LastSplit, shards_to_split};
 use crate::map::{Move, Reason};
-use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union, without};
+use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union};
 
 /// A move has one node read a whole store and another write it, each beside its usual work.
 const MOVES_PER_NODE_MAX: usize = 2;
@@ -46,8 +46,6 @@ pub(super) struct Shard {
     pub is_down: bool,
     /// The nodes that have long been unable to open their stores of it.
     pub broken: Vec<NodeId>,
-    /// The nodes whose build cannot read its stores.
-    pub too_old: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,29 +85,6 @@ impl Shard {
         self.placement.contains(node)
             || self.destination().contains(node)
             || layout.fits(node, self.disk_bytes, priority)
-    }
-
-    /// The new replicas of `to` that would only stop. Any build can serve the log.
-    fn unable_to_read(&self, to: &Placement) -> Vec<NodeId> {
-        let new = without(&to.replicas, &self.placement.replicas);
-        new.into_iter().filter(|node| self.too_old.contains(node)).collect()
-    }
-
-    /// `now` without the nodes that `must_go`. Those that are too old must go as well, unless there
-    /// are enough others for the replicas.
-    fn mended(
-        &self,
-        now: &Placement,
-        layout: &Layout,
-        must_go: &impl Fn(NodeId) -> bool,
-    ) -> Placement {
-        let is_unfit = |node| must_go(node) || self.too_old.contains(&node);
-        let servers = layout.mend_group(&now.servers, must_go);
-        let to = layout.with_replicas(servers, now, self.replicas_wanted, &is_unfit);
-        if self.unable_to_read(&to).is_empty() {
-            return to;
-        }
-        layout.mend(now, self.replicas_wanted, &is_unfit)
     }
 }
 
@@ -159,10 +134,8 @@ impl<'a> Planner<'a> {
         for shard in self.shards {
             let Some(Move { from, to, reason, .. }) = &shard.moving else { continue };
             let (layout, newcomers) = (&self.layout, to.newcomers(from));
-            let unable = shard.unable_to_read(to);
             let must_go = |node| {
                 layout.presence(node).is_leaving
-                    || unable.contains(&node)
                     || shard.broken.contains(&node)
                     || (newcomers.contains(&node) && failed.contains(&node))
                     || !shard.fits_on(node, layout, Reason::Repair)
@@ -170,7 +143,7 @@ impl<'a> Planner<'a> {
             if !to.nodes().into_iter().any(must_go) {
                 continue;
             }
-            let other = shard.mended(to, layout, &must_go);
+            let other = layout.mend(to, shard.replicas_wanted, &must_go);
             let is_doomed = |to: &Placement| to.newcomers(from).into_iter().any(must_go);
             let should_undo = is_doomed(&other) || (is_doomed(to) && *reason != Reason::Repair);
             if should_undo && layout.has_majority_up(&from.servers) {
@@ -208,7 +181,7 @@ impl<'a> Planner<'a> {
                 return;
             }
             let is_unfit = |node| must_go(node) || !shard.fits_on(node, layout, Reason::Repair);
-            let to = shard.mended(now, layout, &is_unfit);
+            let to = layout.mend(now, shard.replicas_wanted, &is_unfit);
             if to != *now || shard.has_strayed {
                 self.is_mending = true;
                 self.begin(shard, to, Reason::Repair);
@@ -250,7 +223,6 @@ impl<'a> Planner<'a> {
             }
             self.layout.remove(&shard.placement, shard.weight());
             let idle = lightest_first.iter().copied().filter(|node| !self.moves.contains_key(node));
-            let idle = idle.filter(|node| !shard.too_old.contains(node));
             let idle = idle.filter(|&node| shard.fits_on(node, &self.layout, Reason::Balance));
             let servers = self.layout.relieve(heavy, (&shard.placement, shard.weight()), idle);
             self.layout.add(&shard.placement, shard.weight());
@@ -281,8 +253,7 @@ impl<'a> Planner<'a> {
         let rivals = if reason == Reason::Repair { &self.repairs } else { &self.moves };
         let is_busy = |node: &NodeId| rivals.get(node) >= Some(&MOVES_PER_NODE_MAX);
         let fits = to.nodes().into_iter().all(|node| shard.fits_on(node, &self.layout, reason));
-        let is_readable = shard.unable_to_read(&to).is_empty();
-        if fits && is_readable && !self.parties(shard, &to).iter().any(is_busy) {
+        if fits && !self.parties(shard, &to).iter().any(is_busy) {
             self.engage(shard, &to, reason);
             self.commit(shard, to, reason);
         }

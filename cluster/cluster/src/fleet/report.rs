@@ -102,7 +102,7 @@ impl Node {
         let used_percent =
             space.map(|it| (100.0 - 100.0 * it.free_bytes as f64 / it.size_bytes as f64) as u8);
         // A build of an earlier format drops the connection over a field that it does not know.
-        let is_understood = self.map().common_format() >= Format::Third;
+        let is_understood = self.format() >= Format::Third;
         Reports {
             frontends: if is_understood {
                 let port_failure = self.ports().failure();

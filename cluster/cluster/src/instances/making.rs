@@ -15,7 +15,7 @@ use stratum_types::{LogId, Position};
 use super::{InstanceChange, describe};
 use crate::admin::unavailable;
 use crate::map::{Key, ShardRecord, Stage};
-use crate::{AdminError, Instance, MemberState, Node, NodeRecord, Purpose};
+use crate::{AdminError, Instance, MemberState, Node, Purpose};
 
 /// Each costs every node a port, and five nodes a store.
 const INSTANCES_MAX: usize = 256;
@@ -90,15 +90,6 @@ impl Node {
             "instances need this release on every node; upgrade or drain {} first",
             old.join(", ")
         )))
-    }
-
-    /// For a node that asks to join.
-    pub(crate) fn check_knows_instances(&self, record: &NodeRecord) -> Result<(), AdminError> {
-        if record.format() >= FORMAT_NEEDED || self.map().instances().next().is_none() {
-            return Ok(());
-        }
-        let why = "this cluster has instances, which that release lacks; join with a newer one";
-        Err(AdminError::Invalid(why.into()))
     }
 
     /// What is left of an earlier attempt at the very same instance is no obstacle.

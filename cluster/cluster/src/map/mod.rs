@@ -45,6 +45,8 @@ pub(crate) struct Map {
     pub cluster: Option<ClusterRecord>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     pub roll: Roll,
+    /// The cluster's. It only rises.
+    pub format: Format,
     /// An instance's shard leaves this when it is dropped, at any moment. Its chain stays.
     pub shards: BTreeMap<LogId, ShardRecord>,
     pub dropped_shards: BTreeSet<LogId>,
@@ -61,7 +63,7 @@ pub(crate) struct Map {
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset or a grant, and every instance that is dropped.
+    /// Grows with every change to a dataset, a grant or the format, and every instance that is dropped.
     catalog_changes: u64,
     /// What all of the above was read from, and the grants, which are here only to be saved.
     registers: BTreeMap<String, Versioned>,
@@ -113,8 +115,17 @@ impl Map {
                     self.history.note_shard(id, &before, &self.shards[&id]);
                 }
             }
+            Some(Key::Format) => {
+                self.format = self.format.max(Format::at_most(from_json(value)?));
+                self.catalog_changes += 1;
+            }
             Some(Key::Chain(id)) => {
-                if let Some(before) = self.chains.insert(id, Chain::decode(value)?) {
+                let chain = Chain::decode(value)?;
+                // The third format had no register, and a salt is what shows that it began.
+                if chain.is_salted() {
+                    self.format = self.format.max(Format::Third);
+                }
+                if let Some(before) = self.chains.insert(id, chain) {
                     self.history.note_chain(id, &before, &self.chains[&id]);
                 }
             }
@@ -169,12 +180,6 @@ impl Map {
         self.datasets.iter().map(|(database, all)| (database.clone(), ids(all))).collect()
     }
 
-    /// The newest that the builds of all nodes have. One that is lost must not hold the others back.
-    pub fn common_format(&self) -> Format {
-        let present = self.nodes.iter().filter(|(node, _)| !self.roll.lost.contains(node));
-        present.map(|(_, record)| record.format()).min().unwrap_or(Format::NEWEST)
-    }
-
     pub fn sequencer(&self, shard: LogId) -> Option<NodeId> {
         self.chains.get(&shard)?.live().config.sequencer
     }
@@ -192,36 +197,5 @@ impl Map {
     /// The shard whose purpose this is.
     pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
         self.shards.iter().find(|(_, record)| record.purpose == *purpose).map(|(&id, _)| id)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_node_of_an_earlier_build_holds_the_common_format_back_until_it_is_lost() {
-        let old: NodeRecord = from_json(br#"{"peer_address":"a:1","frontends":{}}"#).unwrap();
-        let new = old.clone().of_this_build();
-        let mut map = Map { nodes: [(NodeId(1), new), (NodeId(2), old)].into(), ..Map::default() };
-        assert_eq!(map.common_format(), Format::First);
-        map.roll.lost.insert(NodeId(2));
-        assert_eq!(map.common_format(), Format::NEWEST);
-    }
-
-    #[test]
-    fn a_node_of_an_earlier_build_is_too_old_for_a_shard_that_has_no_other_such_replica() {
-        let old: NodeRecord = from_json(br#"{"peer_address":"a:1","frontends":{}}"#).unwrap();
-        let new = old.clone().of_this_build();
-        let nodes = (1..).map(NodeId).zip([new.clone(), old.clone(), old, new]);
-        let mut map = Map { nodes: nodes.collect(), ..Map::default() };
-        let on_three = |purpose| ShardRecord::new(purpose, [1, 2, 4].map(NodeId).into());
-        assert_eq!(map.nodes_too_old_for(&on_three(Purpose::HOME)), [].into());
-        map.roll.lost.insert(NodeId(2));
-        assert_eq!(map.nodes_too_old_for(&on_three(Purpose::HOME)), [2, 3].map(NodeId).into());
-        assert_eq!(map.nodes_too_old_for(&on_three(Purpose::Bare("log".into()))), [].into());
-        // Only a majority raises the format.
-        let on_two = ShardRecord::new(Purpose::HOME, vec![NodeId(1), NodeId(2)]);
-        assert_eq!(map.nodes_too_old_for(&on_two), [].into());
     }
 }

@@ -62,8 +62,7 @@ impl Map {
     }
 
     fn shards_for_datasets(&self) -> Vec<LogId> {
-        let (first, can_admit) =
-            (self.first_dataset_shard(), self.common_format() >= Format::Third);
+        let (first, can_admit) = (self.first_dataset_shard(), self.format >= Format::Third);
         let is_eligible = |&(&id, record): &(&LogId, &ShardRecord)| {
             matches!(record.purpose, Purpose::Databases(index) if index >= first)
                 && (record.lineage.parent.is_none() || can_admit && self.split_making(id).is_none())

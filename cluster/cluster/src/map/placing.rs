@@ -137,20 +137,6 @@ impl Map {
         self.nodes.keys().copied().filter(is_free)
     }
 
-    /// The nodes on which a new replica of this shard would only stop. A shard raises its format once
-    /// all its replicas have the newer build, and does not wait for a minority that is lost.
-    pub fn nodes_too_old_for(&self, record: &ShardRecord) -> BTreeSet<NodeId> {
-        let present = |node: &&NodeId| !self.roll.lost.contains(node);
-        let format_of = |node: &NodeId| Some(self.nodes.get(node)?.format());
-        let replicas = record.placement().replicas;
-        let raised = replicas.iter().filter(present).filter_map(format_of).min();
-        let having_it = replicas.iter().filter(|node| format_of(node) >= raised).count();
-        let has_format = record.purpose.runs_stack();
-        let raised = raised.filter(|_| has_format && having_it >= majority(replicas.len()));
-        let too_old = self.nodes.iter().filter(|(_, it)| Some(it.format()) < raised);
-        too_old.map(|(&node, _)| node).collect()
-    }
-
     /// The index of the first shard that a new dataset may get.
     pub fn first_dataset_shard(&self) -> u32 {
         (self.size() >= HOME_APART_FROM_NODES).into()

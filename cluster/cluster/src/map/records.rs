@@ -174,6 +174,8 @@ pub(crate) type Switches = BTreeMap<String, bool>;
 pub(crate) enum Key<'a> {
     Cluster,
     Roll,
+    /// The number of the cluster's format.
+    Format,
     Node(NodeId),
     Shard(LogId),
     Chain(LogId),
@@ -202,6 +204,7 @@ impl<'a> Key<'a> {
         }
         match key.strip_prefix(RECORDS)?.splitn(3, '/').collect::<Vec<_>>()[..] {
             ["cluster"] => Some(Self::Cluster),
+            ["format"] => Some(Self::Format),
             ["roll"] => Some(Self::Roll),
             ["node", id] => id.parse().ok().map(Self::Node),
             ["shard", id] => id.parse().ok().map(Self::Shard),
@@ -222,6 +225,7 @@ impl fmt::Display for Key<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Cluster => write!(f, "{RECORDS}cluster"),
+            Self::Format => write!(f, "{RECORDS}format"),
             Self::Roll => write!(f, "{RECORDS}roll"),
             Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
             Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),

@@ -180,6 +180,7 @@ impl Node {
             progress.given_up.note_survey(absent);
             progress.given_up.check(survey::absent_holders(&self.map(), &survey, &down))?;
             self.record_choices(&progress.consent.from, &survey).await?;
+            self.raise_format().await.map_err(unavailable)?;
             let salt = self.new_salt();
             let mut plan = Plan::new(&self.map(), &survey, &down, &played, salt);
             plan.refusals.iter().for_each(|(&shard, why)| progress.fail(shard, unavailable(why)));

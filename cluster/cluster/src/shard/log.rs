@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_log::{AppendError, Chain, Unavailable, VirtualLog};
 use stratum_net::{Health, Peers};
 use stratum_stack::{
-    DiskQuota, Failure, FailureKind, Log, Members, QuotaGroups, Skip, Trimmed, Urgency,
+    DiskQuota, Failure, FailureKind, Format, Log, Members, QuotaGroups, Skip, Trimmed, Urgency,
 };
 use stratum_types::{Entries, LogId, Mark, NodeId, Position};
 use tokio::sync::watch;
@@ -117,6 +117,10 @@ impl Log for ShardLog {
     async fn confirm(&self, until: Position, skips: &[Skip]) -> Result<bool, Failure> {
         let confirmed = self.node.confirm_applied(self.shard, until, skips).await;
         confirmed.map_err(|why| FailureKind::Unavailable.because(why.to_string()))
+    }
+
+    fn cluster_format(&self) -> Format {
+        self.node.format()
     }
 
     fn is_given_up(&self, node: NodeId) -> bool {

@@ -42,7 +42,7 @@ impl Node {
         let mut planned = record.clone();
         planned.lineage.children.push(child);
         planned.lineage.split = Some(plan.clone());
-        let is_understood = self.map().common_format() >= Format::Third;
+        let is_understood = self.format() >= Format::Third;
         planned.lineage.last_split_at = is_understood.then(|| rooms.bulk_of(shard));
         // Every split changes the record, so if it is the same the ranges are too.
         let begin = |now: Option<ShardRecord>| (now? == record).then(|| planned.clone());

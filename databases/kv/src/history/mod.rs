@@ -34,7 +34,7 @@ pub use self::deletion::Deletion;
 pub use self::lease::{Lease, LeaseId};
 pub use self::scan::{in_order, rows_scanned, scan, stamps_in};
 pub use self::span::Span;
-pub use self::staged::{FIRST_IMPORTED_INDEX, Staged};
+pub use self::staged::Staged;
 use crate::pb;
 
 /// A store keeps the first key of each of its blocks in memory. etcd has no such limit.
@@ -79,6 +79,8 @@ pub struct Totals {
     pub leaps_known_from: Option<Revision>,
     /// Clients are refused while there is one.
     pub import: Option<Phase>,
+    /// By all imports that were published in format 4 or later.
+    pub records_imported: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -123,6 +125,7 @@ impl Totals {
             leapt_to,
             leaps_known_from,
             import: None,
+            records_imported: 0,
         };
         Ok(state.get_value(TOTALS)?.unwrap_or(empty))
     }

@@ -1,14 +1,32 @@
 //! The rows of imported keys. They have no changes, since the history begins after them.
 
 use bytes::Bytes;
-use stratum_stack::{Direction, Fault, Read, Txn};
+use stratum_stack::{Direction, Fault, Format, Read, Txn};
 use stratum_types::wire;
 
 use super::lease::LEASE;
-use super::{CURRENT, Lease, LeaseId, Totals, VALUE, Version, current_row};
+use super::{CURRENT, Lease, LeaseId, Revision, Stamp, Totals, VALUE, Version, current_row};
 
-/// No command makes so many changes, so a stamp from here on is no earlier version's.
-pub const FIRST_IMPORTED_INDEX: u32 = 1 << 31;
+/// No command makes so many changes. Before format 4, every import counted its indexes from here.
+const FIRST_SHARED_INDEX: u32 = 2 << 30;
+/// The indexes from here on are a ring, in which each import goes on from the last. An import
+/// compacts the history, so a version is swept long before its index comes round.
+const FIRST_OWN_INDEX: u32 = 3 << 30;
+
+impl Stamp {
+    /// It names the value's row, so it must differ from that of every version that is not yet swept.
+    pub fn imported(revision: Revision, serial: u32, totals: &Totals, format: Format) -> Self {
+        let index = match format >= Format::Fourth {
+            true => FIRST_OWN_INDEX | (totals.records_imported as u32).wrapping_add(serial),
+            false => FIRST_SHARED_INDEX + serial,
+        };
+        Self { revision, index }
+    }
+
+    pub fn may_be_shared(self) -> bool {
+        (FIRST_SHARED_INDEX..FIRST_OWN_INDEX).contains(&self.index)
+    }
+}
 
 pub enum Staged {
     Key(Bytes, Version),

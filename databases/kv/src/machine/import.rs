@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_import::{Deferred, Importable, Phase, Rows, Step};
-use stratum_stack::{Abort, Addressed, Fault, Read, Txn};
+use stratum_stack::{Abort, Addressed, Fault, Format, Read, Txn};
 
 use super::{Command, Edit, Event, Kv};
 use crate::Refusal;
-use crate::history::{Change, Deletion, FIRST_IMPORTED_INDEX, Lease, Staged, Stamp};
+use crate::history::{Change, Deletion, Lease, Staged, Stamp};
 use crate::history::{KEY_BYTES_MAX, TTL_SECONDS_MAX, Totals, Version};
 
 /// Leaves room to count on.
@@ -141,10 +141,12 @@ impl Rows for Edit<'_> {
                 }
                 let version = Version {
                     created: create_revision,
-                    modified: Stamp {
-                        revision: mod_revision,
-                        index: FIRST_IMPORTED_INDEX + serial,
-                    },
+                    modified: Stamp::imported(
+                        mod_revision,
+                        serial,
+                        &self.totals,
+                        self.txn.format(),
+                    ),
                     number: version,
                     lease,
                     value_bytes: value.len(),
@@ -168,6 +170,9 @@ impl Rows for Edit<'_> {
             Record::Key { key, .. } => {
                 if let Some(version) = Version::stored(self.txn, &key)? {
                     version.unstage(self.txn, &mut self.totals, &key);
+                    if version.modified.may_be_shared() && self.txn.format() >= Format::Fourth {
+                        self.give_up_imported_history();
+                    }
                 }
             }
             Record::Lease { id, .. } => Lease::erase(self.txn, id),
@@ -178,7 +183,10 @@ impl Rows for Edit<'_> {
     /// The import is a revision with no changes, and all before it are compacted. A watcher that was
     /// up to date at the source goes on from that revision. One that had seen this store empty waits
     /// for an earlier one, so it is told to list again.
-    fn go_on_after(&mut self, token: u64) {
+    fn go_on_after(&mut self, token: u64, records: u64) -> Result<(), Fault> {
+        if self.txn.format() >= Format::Fourth {
+            self.totals.records_imported += records;
+        }
         let awaited = self.totals.revision + 1;
         self.totals.revision = token.cast_signed().max(awaited) + 1;
         self.compact_up_to(self.totals.revision);
@@ -186,6 +194,16 @@ impl Rows for Edit<'_> {
             let stamp = Stamp::first_of(revision);
             let change = Change { stamp, key: Bytes::new(), before: None, after: None };
             self.events.push(Arc::new(Event { change, value: None }));
+        }
+        Ok(())
+    }
+}
+
+impl Edit<'_> {
+    /// For when the values of an earlier import may be gone. A store that was never compacted had none.
+    fn give_up_imported_history(&mut self) {
+        if (0..self.totals.revision).contains(&self.totals.compacted) {
+            self.compact_up_to(self.totals.revision);
         }
     }
 }

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use stratum_import::{Importer, Phase, Step, Summary};
 use stratum_kv::Kv;
-use stratum_kv::machine::Record;
+use stratum_kv::machine::{Command, Record};
 use stratum_kv::pb::{self, watch_request::Request};
 use stratum_serving::testing::serve_alone;
-use stratum_stack::Read;
+use stratum_stack::{Format, Read};
 use tonic::Code::Unavailable;
 
 use crate::watches::{next, revisions, watch};
-use crate::{Rig, ZERO, delete_everything, everything, put, simulate};
+use crate::{Rig, ZERO, delete_everything, everything, put, simulate, simulate_in};
 
 const LAST_REVISION: i64 = 700;
 const TTL: Duration = Duration::from_secs(20);
@@ -166,5 +166,58 @@ fn a_discarded_import_leaves_no_row_behind() {
         source.phase_after(source.publication()).await;
         rig.sim.sleep(Duration::from_secs(3)).await;
         assert_eq!(rows().await, before);
+    });
+}
+
+/// As any release would. Returns a revision at which the keys were there, once they have expired.
+async fn import_and_outlive(rig: &Rig) -> i64 {
+    let source = Source::new(rig);
+    source.stage().await;
+    let publish = Command::Import(source.publication());
+    let published = rig.shard.database::<Kv>(1).propose(&publish).await.unwrap().unwrap();
+    rig.sim.sleep(TTL / 2).await;
+    assert_has_values(rig, 0).await;
+    rig.sim.sleep(3 * TTL).await;
+    assert_eq!(count(rig).await, 0);
+    published.revision
+}
+
+async fn assert_has_values(rig: &Rig, revision: i64) {
+    let keys = rig.frontend.range(pb::RangeRequest { revision, ..everything() }).await.unwrap().kvs;
+    assert_eq!(keys.iter().filter(|it| it.value == "v").count() as i64, LEASES);
+}
+
+#[test]
+fn an_import_shares_no_value_with_an_earlier_one_of_this_format_or_the_last() {
+    simulate_in(Format::Third, async |mut rig| {
+        let mut past = import_and_outlive(&rig).await;
+        rig.upgrade().await;
+        rig.sim.sleep(TTL).await;
+        for _ in 0..2 {
+            let source = Source::new(&rig);
+            source.stage().await;
+            source.phase_after(Step::Discard(source.summary)).await;
+            rig.sim.sleep(Duration::from_secs(3)).await;
+            assert_has_values(&rig, past).await;
+            past = import_and_outlive(&rig).await;
+        }
+    });
+}
+
+#[test]
+fn a_second_import_that_format_3_left_unfinished_can_only_be_discarded_with_the_history() {
+    simulate_in(Format::Third, async |mut rig| {
+        let revision = import_and_outlive(&rig).await;
+        Source::new(&rig).stage().await;
+        rig.upgrade().await;
+        rig.sim.sleep(TTL).await;
+        let source = Source::new(&rig);
+        let why = source.importer.take(source.publication()).await.unwrap_err().message;
+        assert!(why.contains("discard it"), "{why}");
+        source.phase_after(Step::Discard(source.summary)).await;
+        rig.sim.sleep(Duration::from_secs(3)).await;
+        let past = rig.frontend.range(pb::RangeRequest { revision, ..everything() }).await;
+        assert!(past.unwrap_err().message().contains("compacted"));
+        import_and_outlive(&rig).await;
     });
 }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_import::{Deferred, Importable, Phase, Rows, Step};
-use stratum_stack::{Abort, Addressed, Fault, Read, Txn, WallTime};
+use stratum_stack::{Abort, Addressed, Fault, Format, Read, Txn, WallTime};
 
 use super::roots::{SYSTEM, is_root};
 use super::{Command, Edit, Namespace};
-use crate::model::acl::{Acl, Credentials};
+use crate::model::acl::{Acl, Credentials, Grant};
 use crate::model::path::{self, ROOT};
 use crate::model::{Code, Data, Password, SessionId, Zxid};
 use crate::tree::{Lifetime, Node, Session, Staged, Totals, children, ephemerals};
@@ -89,6 +89,16 @@ impl Importable for Namespace {
         } else {
             Ok(())
         }
+    }
+
+    fn check_in_importer(record: &Record) -> Result<(), &'static str> {
+        if let Record::Node(NodeRecord { acl: Acl::Listed(grants), .. }) = record
+            && grants.iter().any(Grant::has_foreign_digest)
+        {
+            return Err("has an ACL with a digest of another digestAlg than SHA1, which no login \
+                        would match here; change that ACL in ZooKeeper first");
+        }
+        Self::check(record)
     }
 
     fn token_of(record: &Record) -> u64 {
@@ -223,8 +233,12 @@ impl Rows for Edit<'_> {
         Ok(())
     }
 
-    fn go_on_after(&mut self, token: u64) {
+    fn go_on_after(&mut self, token: u64, _: u64) -> Result<(), Fault> {
         self.zxid = self.zxid.max(Zxid(token.cast_signed() + 1));
+        if self.txn.format() >= Format::Fourth {
+            Totals::fill_leaps_up_to(self.txn, Zxid(token.cast_signed()))?;
+        }
+        Ok(())
     }
 }
 

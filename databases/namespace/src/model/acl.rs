@@ -62,6 +62,13 @@ impl Grant {
         Self { permissions, scheme: "world".into(), id: "anyone".into() }
     }
 
+    /// Whether its hash is as long as one of MD5, SHA-2 or SHA-3.
+    pub(crate) fn has_foreign_digest(&self) -> bool {
+        let hash = self.id.split_once(':').filter(|_| self.scheme == "digest");
+        let hash = hash.and_then(|(_, hash)| BASE64_STANDARD.decode(hash).ok());
+        hash.is_some_and(|it| matches!(it.len(), 16 | 28 | 32 | 48 | 64))
+    }
+
     fn is_valid(&self) -> bool {
         match &*self.scheme {
             "world" => self.id == "anyone",

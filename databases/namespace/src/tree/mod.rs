@@ -85,6 +85,15 @@ impl Totals {
         }
     }
 
+    /// Makes every zxid up to `last` a part of this history, as those of an imported source are.
+    pub fn fill_leaps_up_to(txn: &mut Txn, last: Zxid) -> Result<(), Fault> {
+        let leaps: Result<Vec<_>, _> = txn.range(b"g", Some(b"h"), Direction::Forward).collect();
+        for (leap, from) in leaps? {
+            txn.put_value(&leap, &last.max(wire::decode(&from)?));
+        }
+        Ok(())
+    }
+
     /// Whether this history has come as far as `zxid`, and did not leap over it.
     pub fn has_passed(store: &impl Read, zxid: Zxid) -> Result<bool, Fault> {
         let after = key(&[b"g", &zxid.0.max(0).saturating_add(1).to_be_bytes()]);

@@ -147,6 +147,13 @@ impl Shared {
             false => loglet.seal(change.without.as_ref()),
         };
         let end = sealing.await?;
+        let (tail, trimmed) = (sealed.position(end), view.chain.trimmed());
+        if tail < trimmed && !change.accept_loss && !view.chain.is_doubted() {
+            return Err(Unavailable(format!(
+                "its servers' disks have gone back to position {tail}, and it had reached at least \
+                 {trimmed}; bring their newest disks back, or accept the loss with `stratum recover`"
+            )));
+        }
         self.update_chain(|chain| {
             let still_live = chain.live().number == sealed.number;
             let next = still_live.then(|| successor.after(chain, end, reason))?;

@@ -35,6 +35,9 @@ enum Stock {
     Lacking(String),
     /// All that is kept by the chain that has this live segment was here, and durable.
     Complete(SegmentNumber),
+    /// The log left this node after this segment. All that is kept up to there is durable here, or on
+    /// most of the log's new servers.
+    HandedOver(SegmentNumber),
 }
 
 impl Keeper {
@@ -46,6 +49,13 @@ impl Keeper {
         self.new_chain.notify_one();
     }
 
+    /// Returns whether nothing is missing.
+    fn note_stock(&self, checked: Result<Stock, Unavailable>) -> bool {
+        let is_whole = checked.is_ok();
+        *self.stock.lock() = checked.unwrap_or_else(|why| Stock::Lacking(why.0));
+        is_whole
+    }
+
     /// Whether this node is to keep the log, and has all that came before `segment`.
     pub fn has_all_before(&self, segment: SegmentNumber) -> bool {
         matches!(*self.stock.lock(), Stock::Complete(live) if live >= segment)
@@ -53,14 +63,16 @@ impl Keeper {
 }
 
 impl Copies {
-    /// What this node lacks of a log that it is to keep.
+    /// What this node lacks of a log that it is to keep, or has yet to hand over.
     pub fn backlog(&self, log: LogId) -> Option<String> {
-        let chain = self.chain(log).filter(|chain| self.is_keeper(chain))?;
+        let chain = self.chain(log)?;
+        let last_served = self.last_served(&chain)?;
         if let Some(failure) = &*self.storage.failure().borrow() {
             return Some(format!("on {}, {failure}", self.peers.me()));
         }
         match self.keeper(log)?.stock.lock().clone() {
             Stock::Complete(live) if live == chain.live().number => None,
+            Stock::HandedOver(last) if last >= last_served => None,
             Stock::Lacking(what) => Some(format!("{} is backfilling: {what}", self.peers.me())),
             _ => Some(format!("{} is checking its copies", self.peers.me())),
         }
@@ -68,6 +80,11 @@ impl Copies {
 
     pub(super) fn is_keeper(&self, chain: &Chain) -> bool {
         chain.home().config.servers.contains(&self.peers.me())
+    }
+
+    fn last_served(&self, chain: &Chain) -> Option<SegmentNumber> {
+        let me = self.peers.me();
+        chain.segments().iter().rfind(|it| it.config.servers.contains(&me)).map(|it| it.number)
     }
 
     pub(super) async fn keep(self: Arc<Self>, log: LogId, keeper: Arc<Keeper>) {
@@ -86,10 +103,11 @@ impl Copies {
         while let Some(chain) = self.chain(log) {
             let keeping = self.is_keeper(&chain);
             let done = if keeping {
-                self.backfill(log, &chain, keeper).await
+                let live = chain.live().number;
+                let filled = self.backfill(log, &chain, live, keeper).await;
+                keeper.note_stock(filled.map(|()| Stock::Complete(live)))
             } else {
-                *keeper.stock.lock() = Stock::Unchecked;
-                self.release(log, &chain, keeper).await
+                self.hand_over(log, &chain, keeper).await && self.release(log, &chain, keeper).await
             };
             tokio::select! {
                 biased;
@@ -101,26 +119,51 @@ impl Copies {
         }
     }
 
-    /// Goes over the chain once, newest first, since that is what readers want. Returns whether
-    /// nothing is missing now.
-    async fn backfill(&self, log: LogId, chain: &Chain, keeper: &Keeper) -> bool {
-        let mut stock = Stock::Complete(chain.live().number);
-        for segment in chain.segments().iter().rev().filter(|it| !it.config.servers.is_empty()) {
+    /// A log moves before its new servers hold anything. So until most of them have it, a former
+    /// server goes on keeping its part. Returns whether it lacks nothing that it owes.
+    async fn hand_over(&self, log: LogId, chain: &Chain, keeper: &Keeper) -> bool {
+        let last_served = self.last_served(chain);
+        if matches!(*keeper.stock.lock(), Stock::HandedOver(last) if Some(last) >= last_served) {
+            return true;
+        }
+        *keeper.stock.lock() = Stock::Unchecked;
+        let Some(last) = last_served else { return true };
+        let most_have_it =
+            async || self.count_stocked(log, chain).await > chain.home().config.servers.len() / 2;
+        let until_most_have_it = async {
+            while !most_have_it().await {
+                self.host().sleep(RETRY_PAUSE).await;
+            }
+        };
+        let kept = tokio::select! {
+            biased;
+            () = async {}, if self.storage.has_forgotten(LogletId { log, segment: last }) => Ok(()),
+            filled = self.backfill(log, chain, last, keeper) => filled,
+            () = until_most_have_it => Ok(()),
+        };
+        let kept = if kept.is_err() && most_have_it().await { Ok(()) } else { kept };
+        keeper.note_stock(kept.map(|()| Stock::HandedOver(last)))
+    }
+
+    /// Goes over the chain once, from the segment `last` back, since readers want the newest first.
+    async fn backfill(
+        &self,
+        log: LogId,
+        chain: &Chain,
+        last: SegmentNumber,
+        keeper: &Keeper,
+    ) -> Result<(), Unavailable> {
+        let mut filled = Ok(());
+        let segments = chain.segments().iter().rev().skip_while(|it| it.number > last);
+        for segment in segments.filter(|it| !it.config.servers.is_empty()) {
             let loglet = LogletId { log, segment: segment.number };
             let mut kept = chain.kept(segment);
             if segment.number == chain.live().number {
                 kept.end = self.of(loglet).committed().max(kept.start);
             }
-            if let Err(why) = self.fill(loglet, segment, kept, keeper).await {
-                stock = Stock::Lacking(why.0);
-            }
+            filled = self.fill(loglet, segment, kept, keeper).await.and(filled);
         }
-        if let Err(why) = self.until_durable(LogletId { log, segment: chain.live().number }).await {
-            stock = Stock::Lacking(why.0);
-        }
-        let done = matches!(stock, Stock::Complete(_));
-        *keeper.stock.lock() = stock;
-        done
+        self.until_durable(LogletId { log, segment: last }).await.and(filled)
     }
 
     /// Storage counts a record as held from when it is queued. But other servers free their copies

@@ -66,6 +66,13 @@ impl Copies {
         })
     }
 
+    /// How many of the log's servers say that they hold all that came before their segment.
+    pub(super) async fn count_stocked(&self, log: LogId, chain: &Chain) -> usize {
+        let (servers, before) = (&chain.home().config.servers, chain.home().number);
+        let check = |&server| self.peers.call(server, &CheckStock { log, before }, CHECK_TIME_MAX);
+        join_all(servers.iter().map(check)).await.iter().filter(|it| **it == Ok(true)).count()
+    }
+
     /// Returns whether nothing is left to free.
     pub(super) async fn release(&self, log: LogId, chain: &Chain, keeper: &Keeper) -> bool {
         let home = chain.home();
@@ -77,9 +84,7 @@ impl Copies {
         if !chain.segments().iter().filter(|it| it.number < before).any(holds_some) {
             return true;
         }
-        let check = |&server| self.peers.call(server, &CheckStock { log, before }, CHECK_TIME_MAX);
-        let answers = join_all(home.config.servers.iter().map(check)).await;
-        if answers.iter().any(|answer| *answer != Ok(true)) {
+        if self.count_stocked(log, chain).await < home.config.servers.len() {
             return false;
         }
         // Those servers have only what is kept, and the trimmed records here would go too.

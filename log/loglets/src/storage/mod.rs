@@ -252,10 +252,14 @@ impl Storage {
 
     /// Whether a record was dropped on purpose: trimmed, or freed when its log moved away.
     pub fn has_freed(&self, loglet: LogletId, offset: Offset) -> bool {
-        let forgotten_before = self.shared.state.lock().loglet_states.forgotten_before(loglet);
-        let is_forgotten = forgotten_before != Default::default()
-            && self.first_missing(loglet, offset..offset + 1).is_some();
+        let is_forgotten =
+            self.has_forgotten(loglet) && self.first_missing(loglet, offset..offset + 1).is_some();
         is_forgotten || offset < self.summary(loglet).trimmed
+    }
+
+    /// Whether a [`Write::Forget`] has freed records of this loglet.
+    pub fn has_forgotten(&self, loglet: LogletId) -> bool {
+        self.shared.state.lock().loglet_states.forgotten_before(loglet) != Default::default()
     }
 
     /// Counts the times since `open` that records failed their checksum and became missing.

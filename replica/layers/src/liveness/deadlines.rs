@@ -5,6 +5,7 @@ use std::mem::replace;
 use std::time::Duration;
 
 use stratum_host::Instant;
+use stratum_stack::Tag;
 
 use super::Key;
 use super::clock::{Clock, Delay, Reading, TICK_MAX};
@@ -65,6 +66,13 @@ impl Deadlines {
             let deadline = (self.clock.read(now) + watched.timeout).saturating_sub(age);
             (watched.renewed, watched.restarts) = (watched.renewed + later_by, 0);
             watched.deadline = watched.deadline.max(deadline);
+        }
+    }
+
+    pub fn renew_all_of(&mut self, asker: Tag, now: Instant) {
+        let watches = self.watched.range((asker, 0)..=(asker, u64::MAX));
+        for key in Vec::from_iter(watches.map(|(&key, _)| key)) {
+            self.renew(key, Duration::ZERO, now);
         }
     }
 

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Position, Read, Roles, Rule, Tag,
-    View,
+    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Read, Roles,
+    Rule, Tag, View,
 };
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
@@ -31,6 +31,9 @@ use crate::time::Time;
 const TERM: &[u8] = b"term";
 /// Followed by a [`Key`]. The value is a [`Row`].
 const WATCH: u8 = b'w';
+/// Followed by an asker. The value is where all its watches were last started, or none if they are
+/// suspended.
+const ALL_STARTED: u8 = b'a';
 
 /// What a database may [ask](Txn::ask). Each database has IDs of its own.
 #[derive(Clone, Debug)]
@@ -45,6 +48,10 @@ pub enum KeepAlive {
     Stop {
         id: u64,
     },
+    /// None of this database's watches expires until `RestartAll`. Both need format 4.
+    SuspendAll,
+    /// Each of this database's watches begins its whole timeout anew.
+    RestartAll,
 }
 
 /// The asker and its ID.
@@ -129,6 +136,12 @@ impl Liveness {
         as_of: Position,
         entry: &Entry,
     ) -> Result<(), Fault> {
+        if txn.format() >= Format::Fourth
+            && let Some(started) = txn.get_value::<Option<Position>>(&all_started_key(key.0))?
+            && started.is_none_or(|it| it >= as_of)
+        {
+            return Ok(());
+        }
         let row = txn.get_value::<Row>(&row_key(key))?;
         if let Some((_, _, on_expiry)) = row.filter(|(_, started, _)| *started < as_of) {
             self.stop(txn, key);
@@ -149,6 +162,10 @@ impl Liveness {
 
 fn row_key(key: Key) -> bytes::Bytes {
     wire::encode(&(WATCH, key))
+}
+
+fn all_started_key(asker: Tag) -> bytes::Bytes {
+    wire::encode(&(ALL_STARTED, asker))
 }
 
 impl Layer for Liveness {
@@ -201,6 +218,14 @@ impl Liveness {
         for (asker, watch) in txn.take_asks() {
             match watch {
                 KeepAlive::Stop { id } => self.stop(txn, (asker, id)),
+                KeepAlive::SuspendAll => txn.put_value(&all_started_key(asker), &None::<Position>),
+                KeepAlive::RestartAll => {
+                    let position = txn.position();
+                    txn.put_value(&all_started_key(asker), &Some(position));
+                    let mut state = self.state.lock();
+                    state.deadlines.renew_all_of(asker, self.context.host().now());
+                    state.changed_until = position + 1;
+                }
                 KeepAlive::Start { id, timeout, on_expiry } => {
                     let row: Row = (timeout, txn.position(), on_expiry);
                     txn.put_value(&row_key((asker, id)), &row);

@@ -34,6 +34,8 @@ pub enum Command {
         timeout: Duration,
     },
     RingLong(u64),
+    SuspendAll,
+    RestartAll,
 }
 
 impl Database for Bells {
@@ -75,6 +77,8 @@ impl Database for Bells {
                 self.apply(txn, Command::Ring(bell), &mut Vec::new())?;
             }
             Command::Stop(id) => txn.ask(KeepAlive::Stop { id }),
+            Command::SuspendAll => txn.ask(KeepAlive::SuspendAll),
+            Command::RestartAll => txn.ask(KeepAlive::RestartAll),
             Command::Regret(command) => {
                 self.apply(txn, *command, &mut Vec::new())?;
                 return Err(Abort::Rejected(()));

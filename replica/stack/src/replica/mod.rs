@@ -43,7 +43,6 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::costly::CostlyPace;
 pub use self::format::Format;
-pub(crate) use self::format::Formats;
 pub(crate) use self::levels::{AsService, Levels, Machine};
 pub use self::load::Load;
 pub(crate) use self::proposer::READY_CHECK;
@@ -81,7 +80,6 @@ impl Replica {
         }
         let mut tasks = vec![
             host.spawn(replica.clone().keep_playing(loaded)),
-            host.spawn(replica.clone().agree_on_newest_format()),
             host.spawn(replica.clone().keep_proposing_urgent()),
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
             host.for_clients().spawn(replica.clone().keep_answering()),

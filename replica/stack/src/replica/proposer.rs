@@ -74,8 +74,7 @@ impl Replica {
                 inbox.stirred.notified().await;
                 continue;
             }
-            let ready = self.levels.check_ready();
-            let Err(why) = ready.and_then(|()| self.check_format_is_known()) else { return };
+            let Err(why) = self.levels.check_ready() else { return };
             let now = host.now();
             if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {
                 inbox.refuse_commands(&FailureKind::Unavailable.because(why));

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use super::Levels;
 use super::barriers::Behind;
-use super::format::{Format, Formats};
+use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
@@ -38,7 +38,7 @@ pub(crate) struct Shared {
     pub costly_pace: CostlyPace,
     pub metrics: Metrics,
     pub inbox: Inbox,
-    pub formats: Mutex<Formats>,
+    pub newest_format: Mutex<Format>,
     /// By name, each with a replica whose build lacks it.
     pub(super) missing_databases: Mutex<BTreeMap<String, NodeId>>,
     /// Set when the replica starts.
@@ -87,7 +87,7 @@ impl Shared {
             store,
             metrics,
             missing_databases: Mutex::default(),
-            formats: Mutex::new(Formats::up_to(Format::NEWEST)),
+            newest_format: Mutex::new(Format::NEWEST),
             levels: OnceLock::new(),
             peers: peers.about(shard),
             status: watch::Sender::default(),

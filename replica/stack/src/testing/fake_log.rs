@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stratum_types::{Entries, Mark, NodeId, Position, Salt, SegmentId, SegmentNumber};
 use tokio::sync::watch;
 
-use crate::{Failure, FailureKind, Log, Members, Skip, Trimmed, Urgency};
+use crate::{Failure, FailureKind, Format, Log, Members, Skip, Trimmed, Urgency};
 
 /// The replicas are `n1`, `n2` and so on, and `n1` leads. It works on any host.
 #[derive(Clone)]
@@ -23,6 +23,7 @@ struct State {
     stale: BTreeSet<NodeId>,
     is_recovering: bool,
     members: Members,
+    cluster_format: Format,
     cut_off: BTreeSet<NodeId>,
     /// The nodes whose appends are held back, and those appends.
     delayed: BTreeMap<NodeId, Vec<Bytes>>,
@@ -65,6 +66,7 @@ impl FakeLog {
             stale: BTreeSet::new(),
             is_recovering: false,
             members,
+            cluster_format: Format::NEWEST,
             cut_off: BTreeSet::new(),
             delayed: BTreeMap::new(),
             barriers: 0,
@@ -84,6 +86,10 @@ impl FakeLog {
     /// The same for a node that has no way to its peers. It takes itself for the only replica.
     pub fn alone_at(&self, node: NodeId) -> Arc<dyn Log> {
         Arc::new(Access { state: self.0.clone(), node, is_alone: true })
+    }
+
+    pub fn set_cluster_format(&self, format: Format) {
+        self.0.send_modify(|state| state.cluster_format = format);
     }
 
     pub fn set_leader(&self, node: NodeId) {
@@ -283,6 +289,10 @@ impl Log for Access {
             }
             state.skips == skips
         }))
+    }
+
+    fn cluster_format(&self) -> Format {
+        self.state.borrow().cluster_format
     }
 
     fn members(&self) -> Members {

@@ -123,7 +123,7 @@ mod tests {
     fn a_reclaim_does_not_wait_for_compactions_that_fail_for_want_of_space() {
         let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
         let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
-        let current = store.current();
+        let current = store.current().unwrap();
         current.db().set_options(&[("disable_auto_compactions", "true")]).unwrap();
         // Just short of where a write would wait.
         for _ in 0..24 {
@@ -147,7 +147,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let engine = RocksEngine::new(1 << 20);
         let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
-        let current = store.current();
+        let current = store.current().unwrap();
         // Else the first write would set the trigger anew.
         current.merging.stop_waiting(current.db());
         // With these the store has a level above its last, as one of some gigabytes does.
@@ -182,7 +182,7 @@ mod tests {
         store.write(&mut keys.iter().map(|key| (&key[..], Some(&b"value"[..])))).unwrap();
         assert_eq!(store.snapshot().get(&key(77)), Ok(Some("value".into())));
 
-        let readers = store.current().db().property_int_value(ESTIMATE_TABLE_READERS_MEM);
+        let readers = store.current().unwrap().db().property_int_value(ESTIMATE_TABLE_READERS_MEM);
         let bytes = readers.unwrap().unwrap() as usize + engine.blocks.cache.get_usage();
         assert!(bytes < 3 << 19, "{bytes} bytes");
     }
@@ -249,7 +249,7 @@ mod tests {
     fn long_keys_that_the_first_release_wrote_are_cheap_to_seek_once_they_are_rewritten() {
         let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(16 << 20));
         let open = || RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
-        let path = open().current().db().path().to_owned();
+        let path = open().current().unwrap().db().path().to_owned();
         let start = |number: u16| number.wrapping_mul(40_503).to_be_bytes();
         let key = |number, end| [&start(number)[..], &[0; 64_000], &[end]].concat();
 

@@ -12,20 +12,19 @@ use parking_lot::Mutex;
 use rocksdb::properties::AGGREGATED_TABLE_PROPERTIES;
 use rocksdb::{DB, DBRawIterator, ErrorKind, Options, ReadOptions, ReadTier};
 
-use super::RocksEngine;
 use super::engine::IndexParts;
 use super::increments::Increments;
-use super::ingest::move_in;
 use super::merging::Merging;
 use super::read_watch::ReadWatch;
 use super::trailer::{self, Tag};
+use super::{RocksEngine, pending};
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError, is_bad_sector};
 use stratum_host::assert_not_control;
 
 /// A store that was just dropped is closed on another thread, so opening it again waits for that.
-const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5);
-const CLOSE_CHECK: Duration = Duration::from_millis(10);
+pub(super) const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5);
+pub(super) const CLOSE_CHECK: Duration = Duration::from_millis(10);
 const VERIFY_CACHE_BYTES: usize = 8 << 20;
 /// A store has long keys if its index is larger than this, and its keys there are longer on average.
 const SMALL_INDEX_BYTES: u64 = 4 << 20;
@@ -41,6 +40,8 @@ pub(super) struct Generation {
     /// Taken only to be closed.
     db: Option<DB>,
     retired: AtomicBool,
+    /// A change that failed may have happened. Only the next open can tell, so no other may follow it.
+    failure: OnceLock<StoreError>,
     has_long_keys: AtomicBool,
     index_parts: Mutex<IndexParts>,
     /// e51ed8b wrote each file's index in one piece. Those pieces take at least this much.
@@ -62,21 +63,34 @@ impl Generation {
         assert_not_control("use RocksDB");
         let began = Instant::now();
         let db = loop {
-            match DB::open(options, Self::folder(root, number)) {
-                Err(error)
-                    if error.as_ref().contains("lock hold by current process")
+            match pending::open(options, &Self::folder(root, number)) {
+                Err(StoreError::Disk(why))
+                    if why.contains("lock hold by current process")
                         && began.elapsed() < CLOSE_WAIT_MAX =>
                 {
                     std::thread::sleep(CLOSE_CHECK);
                 }
-                opened => break opened.map_err(|error| forgive_bad_sector(error.into()))?,
+                opened => break opened?,
             }
         };
         let mut generation = Self::default();
         (generation.number, generation.db) = (number, Some(db));
-        generation.load_tag().map_err(forgive_bad_sector)?;
+        generation.load_tag()?;
         generation.measure_keys();
         Ok(Arc::new(generation))
+    }
+
+    /// Moves a sorted file into the database. *Slow.*
+    pub fn ingest(&self, file: &Path) -> Result<(), StoreError> {
+        pending::ingest(self.db(), file).inspect_err(|error| self.refuse_writes(error))
+    }
+
+    pub fn refuse_writes(&self, failure: &StoreError) {
+        self.failure.get_or_init(|| failure.clone());
+    }
+
+    pub fn check_writable(&self) -> Result<(), StoreError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
     pub fn tag(&self) -> Option<Tag> {
@@ -161,7 +175,7 @@ impl Generation {
         let (db, link) = (DB::open(&options, scratch)?, scratch.join("link"));
         for file in files {
             fs::hard_link(file, &link)?;
-            move_in(&db, &link)?;
+            pending::ingest(&db, &link)?;
         }
         read_every_row(&db, Tag::load(&db)?.or(self.tag()))
     }
@@ -328,17 +342,11 @@ impl From<rocksdb::Error> for StoreError {
     }
 }
 
-/// A failed read may pass, and a store that is too damaged to open would be set aside.
-fn forgive_bad_sector(error: StoreError) -> StoreError {
-    match error {
-        StoreError::Damaged(message) if is_bad_sector(&message) => StoreError::Disk(message),
-        other => other,
-    }
-}
-
 fn classify(kind: ErrorKind, message: String) -> StoreError {
+    // An open wraps the error of a system call in one of another kind.
+    let is_from_system = kind == ErrorKind::IOError || message.contains("IO error");
     match kind {
-        ErrorKind::IOError if !message.contains("No such file") && !is_bad_sector(&message) => {
+        _ if is_from_system && !message.contains("No such file") && !is_bad_sector(&message) => {
             StoreError::Disk(message)
         }
         ErrorKind::Incomplete if message.contains("skipped") => StoreError::Slow,

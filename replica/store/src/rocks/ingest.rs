@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
-use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
+use rocksdb::{Options, SstFileWriter};
 use stratum_host::DiskSpace;
 
 use super::draft::{Draft, STEP_BYTES};
@@ -32,21 +32,15 @@ pub(super) fn write(
     if changes.peek().is_none() {
         return check(0);
     }
-    let db = generation.db();
+    generation.check_writable()?;
     wait_for_compaction(engine, generation, UNMERGED_FILES_MAX)?;
     let written = write_file(options, draft, tag, changes).and_then(|sum| {
         check(sum)?;
-        generation.increments.record(draft, || move_in(db, draft))
+        generation.increments.record(draft, || generation.ingest(draft))
     });
     let _ = fs::remove_file(draft);
-    engine.paced_deleter.hold_files_in(db.path());
+    engine.paced_deleter.hold_files_in(generation.db().path());
     written
-}
-
-pub(super) fn move_in(db: &DB, file: &Path) -> Result<(), StoreError> {
-    let mut moving = IngestExternalFileOptions::default();
-    moving.set_move_files(true);
-    Ok(db.ingest_external_file_opts(&moving, vec![file])?)
 }
 
 /// Returns the sum of the checksums of the rows that it then finds in the file.

@@ -128,7 +128,7 @@ mod tests {
                 store.write(&mut row()).unwrap();
                 assert_eq!(store.snapshot().range(b"a", b"z", Direction::Forward).count(), 1);
             }
-            let current = store.current();
+            let current = store.current().unwrap();
             current.db().wait_for_compact(&Default::default()).unwrap();
             current.db().property_int_value(num_files_at_level(0)).unwrap().unwrap()
         };
@@ -153,7 +153,7 @@ mod tests {
     fn assert_merged_after(read: fn(&dyn Snapshot)) {
         let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
         let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
-        let current = store.current();
+        let current = store.current().unwrap();
         let unmerged = || {
             current.db().wait_for_compact(&Default::default()).unwrap();
             current.db().property_int_value(num_files_at_level(0)).unwrap().unwrap()

@@ -181,7 +181,7 @@ impl Incoming for ArrivingFiles {
         generation.verify_increment(&arrived, self.new_folder()?.path())?;
         for file in arrived {
             ingest::wait_for_compaction(&self.store.0.engine, generation, UNMERGED_FILES_MAX)?;
-            ingest::move_in(generation.db(), &file)?;
+            generation.ingest(&file)?;
         }
         generation.measure_keys();
         generation.load_tag()

@@ -17,6 +17,7 @@ mod zookeeper;
 
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use indicatif::{ProgressBar, ProgressStyle};
 use stratum_cluster::Instance;
 use stratum_import::{Importable, Summary};
@@ -46,6 +47,9 @@ enum Command {
         options: Options,
         #[command(flatten)]
         logs: zookeeper::LogOptions,
+        /// For --from: accept that containers and TTL nodes become persistent
+        #[arg(long, requires = "from")]
+        without_ttls: bool,
     },
 }
 
@@ -93,7 +97,13 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         match self.command {
             Command::Etcd(options) => options.run(&self.target, etcd::Live::new, etcd::Saved::new),
-            Command::Zookeeper { options, logs } => {
+            Command::Zookeeper { options, logs, without_ttls } => {
+                ensure!(
+                    options.from.is_none() || without_ttls,
+                    "nothing was imported: a running ZooKeeper does not say which nodes are \
+                     containers or have a TTL, so those would stay for good. Import its dataDir \
+                     with --snapshot, or accept that with --without-ttls"
+                );
                 let saved = |path| zookeeper::Saved::new(path, logs);
                 options.run(&self.target, zookeeper::Live::new, saved)
             }

@@ -66,6 +66,12 @@ impl Scratch {
         self.store.delete_opt(key, &self.unlogged).context(FAILED)
     }
 
+    #[cfg(test)]
+    pub fn clear(&self) {
+        let rows = self.store.iterator(IteratorMode::Start);
+        rows.for_each(|row| self.delete(&row.unwrap().0).unwrap());
+    }
+
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> anyhow::Result<Option<T>> {
         let value = self.store.get_pinned(key).context(FAILED)?;
         value.map(|it| wire::decode_message(&it).context(FAILED)).transpose()

@@ -29,7 +29,7 @@ pub fn import<S: Source>(
     let summary = summarize::<S::Database>(&scratch).context("nothing was imported")?;
     check_is_unchanged(&mut source, summary).context("nothing was imported")?;
     let mut transfer = Transfer { destination, source: summary };
-    let Some(staged) = transfer.begin()? else {
+    let Some(staged) = transfer.begin(reading.last_token)? else {
         println!("this source was imported before; nothing has changed");
         return Ok(());
     };
@@ -87,7 +87,7 @@ fn summarize<D: Importable>(scratch: &Scratch) -> anyhow::Result<Summary> {
     let (mut summary, bar) = (Summary::default(), progress_bar("checking", None));
     for record in scratch.values::<D::Record>(&[RECORDS]) {
         let record = record?;
-        D::check(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
+        D::check_in_importer(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
         ensure!(wire::size(&record) <= RECORD_BYTES_MAX, "{} has over 4 MiB", D::name_of(&record));
         summary.add(&record);
         bar.inc(1);
@@ -102,11 +102,20 @@ struct Transfer<D> {
 
 impl<D: Importable> Transfer<D> {
     /// How many records are staged already, unless an earlier run has published them.
-    fn begin(&mut self) -> anyhow::Result<Option<u64>> {
+    fn begin(&mut self, last_token: u64) -> anyhow::Result<Option<u64>> {
         self.destination.take(&Step::Begin(self.source)).context(UNFINISHED)?;
         let Status { progress, obstacle } = self.destination.status().context(UNFINISHED)?;
         match (progress, obstacle) {
-            (Some(it), _) if it.source == self.source => Ok(it.phase.map(|_| it.staged)),
+            (Some(it), _) if it.source == self.source => {
+                ensure!(
+                    it.phase.is_some() || last_token <= it.highest_token,
+                    not_empty(
+                        "these records were imported before, but the source may have given out \
+                         higher revisions or zxids since. Empty the database, and import again"
+                    )
+                );
+                Ok(it.phase.map(|_| it.staged))
+            }
             (_, Some(why)) => bail!(not_empty(&why)),
             (Some(Progress { phase: Some(_), .. }), _) => bail!(
                 "an import of other data is unfinished, or the source has changed since this one \
@@ -163,7 +172,8 @@ impl<D: Importable> Transfer<D> {
     fn publish(&mut self, last_token: u64) -> anyhow::Result<()> {
         self.destination.take(&Step::Publish { source: self.source, last_token })?;
         let status = self.destination.status()?;
-        ensure!(self.own_progress(status)?.phase.is_none(), Displaced);
+        let Progress { phase, highest_token, .. } = self.own_progress(status)?;
+        ensure!(phase.is_none() && last_token <= highest_token, Displaced);
         Ok(())
     }
 

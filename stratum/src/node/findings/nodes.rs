@@ -86,7 +86,29 @@ pub(super) fn of(overview: &Overview) -> Vec<Finding> {
             "Leave it running until `stratum node list` says that it is drained.",
         ),
     ];
-    findings.into_iter().flatten().collect()
+    findings.into_iter().chain(builds(overview)).flatten().collect()
+}
+
+/// The nodes that the cluster's format has left behind, and those that it waits for.
+fn builds(Overview { nodes, format, .. }: &Overview) -> [Option<Finding>; 2] {
+    let newest = nodes.iter().map(|it| it.format).fold(*format, Ord::max);
+    let old = nodes.iter().filter(|it| it.format < newest && (it.answers || !is_idle(it)));
+    let (outdated, awaited): (Vec<_>, Vec<_>) = old.partition(|it| it.format < *format);
+    let ids = |nodes: Vec<&NodeStatus>| Vec::from_iter(nodes.iter().map(|it| it.member.id));
+    [
+        Warning.about(
+            "nodes",
+            &ids(outdated),
+            ["has a release that is too old for this cluster", "have a release that is too old for this cluster"],
+            "Upgrade it, or drain and stop it. Until then it counts as lost, and no client should use it.",
+        ),
+        Note.about(
+            "nodes",
+            &ids(awaited),
+            ["is not upgraded yet", "are not upgraded yet"],
+            "The cluster keeps its old format until every node is upgraded, lost or drained.",
+        ),
+    ]
 }
 
 /// When others will take the places of the `silent`, if they will.

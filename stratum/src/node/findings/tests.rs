@@ -167,3 +167,13 @@ fn an_oversized_shard_a_majority_in_one_zone_and_a_misspelt_zone_are_named() {
         said[0].starts_with("Note: s1 stops") && said[1].starts_with("Note: The MetaStore stops")
     );
 }
+
+#[test]
+fn a_node_with_an_older_build_is_awaited_until_the_format_rises_and_is_then_too_old() {
+    let mut cluster = healthy(5);
+    cluster.nodes.iter_mut().for_each(|node| node.format = 4);
+    (cluster.format, cluster.nodes[2].format) = (3, 3);
+    assert_eq!(said(&cluster), ["Note: n3 is not upgraded yet []"]);
+    cluster.format = 4;
+    assert_eq!(said(&cluster), ["Warning: n3 has a release that is too old for this cluster []"]);
+}

@@ -190,6 +190,8 @@ async fn a_running_zookeeper_moves_in_with_its_stats_acls_counters_and_sessions(
     let source = ZooKeeper::start(&cluster).await;
     let mut holder = source.fill().await;
     let command = format!("zookeeper --from {}", source.address);
+    assert_refused(&cluster, &command, "--without-ttls");
+    let command = format!("{command} --without-ttls");
     assert_refused(&cluster, &command, "is the password right?");
     assert_refused(&cluster, &format!("{command} --login app:wrong"), "is the password right?");
     let command = format!("{command} --login {LOGIN}");
@@ -234,8 +236,8 @@ async fn any_snapshot_with_the_logs_that_follow_gives_the_tree_that_zookeeper_ha
     let expected = tree(&mut holder).await;
     source.kill();
 
-    let command = format!("zookeeper --snapshot {}", source.folder.display());
-    import(&cluster, &command);
+    let command = format!("zookeeper --last-zxid {:#x} --snapshot", holder.session.last_seen.0);
+    import(&cluster, &format!("{command} {}", source.folder.display()));
     let mut client = assert_carries_on(&source.host, &cluster, &holder.session, &expected).await;
     client.ok(multi(MULTI, [delete("/box/item"), delete("/brief/item")])).await;
     let reaping = async {
@@ -248,7 +250,7 @@ async fn any_snapshot_with_the_logs_that_follow_gives_the_tree_that_zookeeper_ha
 
     // An import is known by all that it holds.
     for snapshot in source.files("snapshot") {
-        let said = import(&cluster, &format!("zookeeper --snapshot {}", snapshot.display()));
+        let said = import(&cluster, &format!("{command} {}", snapshot.display()));
         assert!(said.contains("imported before"), "{snapshot:?}: {said}");
     }
 }
@@ -264,7 +266,7 @@ async fn files_of_zookeepers_that_are_damaged_missing_or_still_written_are_refus
     holder.ok(set("/null", "late")).await;
     let why = halfway.finish().unwrap_err();
     assert!(why.contains("nothing was imported: the source has changed"), "{why}");
-    let live = format!("zookeeper --from {} --login {LOGIN}", source.address);
+    let live = format!("zookeeper --from {} --login {LOGIN} --without-ttls", source.address);
     let halfway = Halfway::start(&cluster, &live);
     source.kill();
     let why = halfway.finish().unwrap_err();

@@ -33,7 +33,6 @@ pub fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
         has_strayed: false,
         is_down: false,
         broken: Vec::new(),
-        too_old: BTreeSet::new(),
     };
     (0..).zip(placements).map(shard).collect()
 }
@@ -102,45 +101,6 @@ fn shards_that_are_down_hold_up_no_other_repair() {
     let moving = Move { id: 0, from: on(1..=5), to: on(2..=6), reason: Reason::Repair };
     shards[..2].iter_mut().for_each(|shard| shard.moving = Some(moving.clone()));
     assert_eq!(moved(&shards), [3]);
-}
-
-#[test]
-fn a_shard_is_kept_off_the_nodes_whose_build_cannot_read_it() {
-    let mut shards = shards(vec![on(1..=5); 4]);
-    shards.iter_mut().for_each(|shard| shard.too_old = [6, 7].map(NodeId).into());
-    assert_eq!(plan(&plain(7), &shards, &[]), []);
-    let (with_spare, without) = (losing(8, |n| n == 1), losing(7, |n| n == 1));
-    let to = |layout, shards: &[Shard]| plan(layout, &shards[..1], &[]).pop().map(|step| step.to);
-    assert_eq!(to(&with_spare, &shards), Some(on([2, 3, 4, 5, 8])));
-    assert_eq!(to(&without, &shards), None);
-    // As a controller of the earlier build may have begun it.
-    shards[0].moving = Some(Move { id: 0, from: on(1..=5), to: on(2..=6), reason: Reason::Repair });
-    assert_eq!(to(&with_spare, &shards), Some(on([2, 3, 4, 5, 8])));
-    assert_eq!(to(&without, &shards), Some(on(1..=5)));
-}
-
-#[test]
-fn a_node_that_cannot_read_a_shard_may_serve_its_log_and_gets_no_replica() {
-    let with = |servers: [u32; 5], replicas: [u32; 3]| Placement {
-        servers: ids(servers),
-        replicas: ids(replicas),
-    };
-    let repaired = |nodes, dead: u32, too_old: &[u32]| {
-        let mut shards = shards([with([1, 2, 3, 4, 5], [1, 2, 3])]);
-        shards[0].replicas_wanted = Some(3);
-        shards[0].too_old = too_old.iter().copied().map(NodeId).collect();
-        let layout =
-            layout(nodes, |_| (0, 0), |n| if n == dead { LOST } else { Presence::default() });
-        let Step { to, reason, .. } = plan(&layout, &shards, &[]).pop()?;
-        let from = shards[0].placement.clone();
-        shards[0].moving = Some(Move { id: 0, from, to: to.clone(), reason });
-        assert_eq!(plan(&layout, &shards, &[]), [], "the move is turned away");
-        Some(to)
-    };
-    assert_eq!(repaired(6, 5, &[6]), Some(with([1, 2, 3, 4, 6], [1, 2, 3])));
-    assert_eq!(repaired(6, 3, &[4, 6]), Some(with([1, 2, 4, 5, 6], [1, 2, 5])));
-    assert_eq!(repaired(7, 3, &[4, 5, 6]), Some(with([1, 2, 4, 5, 7], [1, 2, 7])));
-    assert_eq!(repaired(6, 3, &[4, 5, 6]), None);
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub fn read(file: &File, scratch: &Scratch) -> anyhow::Result<Contents> {
         bar.inc(1);
         match stamp.get(17) {
             Some(b't') => scratch.delete(&row),
+            // No client can put this. A restore with `--bump-revision` does, to hold its revision.
+            _ if key.is_empty() => Ok(()),
             _ => scratch.put(
                 &row,
                 &Record::Key { key, value, create_revision, mod_revision, version, lease },

@@ -50,17 +50,15 @@ impl<R: Read> Archive<R> {
         self.position
     }
 
-    /// Takes all that is left, and gives its length if it is only zeros.
-    pub fn count_final_zeros(&mut self) -> std::io::Result<Option<usize>> {
-        let mut count = 0;
+    /// Takes all that is left.
+    pub fn has_only_zeros_left(&mut self) -> std::io::Result<bool> {
         while !self.unread.is_empty() || self.fill()? > 0 {
             let unread = &self.buffer[std::mem::take(&mut self.unread)];
             if unread.iter().any(|&byte| byte != 0) {
-                return Ok(None);
+                return Ok(false);
             }
-            count += unread.len();
         }
-        Ok(Some(count))
+        Ok(true)
     }
 
     fn fill(&mut self) -> std::io::Result<usize> {

@@ -19,6 +19,8 @@ use stratum_namespace::protocol::opcode::{
 use stratum_stack::WallTime;
 
 use super::archive::Archive;
+use super::digest::Digest;
+use super::history::History;
 use super::tree::Tree;
 use super::wall_time;
 use crate::commands::import::progress_bar;
@@ -30,45 +32,74 @@ const CREATE_SESSION: i32 = -10;
 const DELETE_CONTAINER: i32 = 20;
 const DAMAGED: &str = "it is cut short or damaged; copy it again";
 
-/// Applies the transactions after `last`, and moves that on.
-pub fn replay(path: &Path, tree: Tree, last: &mut Zxid) -> anyhow::Result<()> {
+/// Applies the transactions that `history` lacks.
+pub fn replay(path: &Path, tree: Tree, history: &mut History) -> anyhow::Result<()> {
     let (mut archive, bar) = (Archive::new(File::open(path)?), progress_bar("replaying", None));
-    let header: (i32, i32, i64) = archive.read()?.context(DAMAGED)?;
-    ensure!(matches!(header, (MAGIC, VERSION, _)), "it is no ZooKeeper transaction log");
-    let mut is_first = true;
-    while let Some(bytes) = next_record(&mut archive)? {
+    if path.metadata()?.len() > 0 {
+        let header: (i32, i32, i64) = archive.read()?.context(DAMAGED)?;
+        ensure!(matches!(header, (MAGIC, VERSION, _)), "it is no ZooKeeper transaction log");
+    }
+    let mut is_empty = true;
+    let flaw = loop {
+        let bytes = match read_next(&mut archive)? {
+            Next::Record(bytes) => bytes,
+            Next::Torn => break Some("ends with an unfinished record"),
+            _ if is_empty => break Some("is empty"),
+            Next::Nothing => break Some("lacks the zeros that end a log"),
+            Next::Padding => break None,
+        };
         let mut input = Input(&bytes);
         let (session, _xid, zxid, time, kind): (_, i32, Zxid, _, _) = field(&mut input)?;
-        // The lower half of a zxid counts from one in each epoch.
-        let follows =
-            zxid.0.saturating_sub(1) <= last.0 || zxid.0 as u32 == 1 && zxid.0 >> 32 > last.0 >> 32;
-        ensure!(
-            follows || !is_first,
-            "it begins at zxid {:#x}, and no file has the transactions from {:#x} up to that",
-            zxid.0,
-            last.0 + 1
-        );
-        if zxid > *last {
+        if history.advance_to(zxid)? {
             let (session, stamp) = (SessionId(session), (zxid, wall_time(time)));
             Transaction { tree, session, stamp }.apply(kind, &mut input)?;
-            *last = zxid;
+            if !matches!(kind, CHECK | ERROR) {
+                history.digest = Digest::stated_in(input);
+            }
         }
-        is_first = false;
+        is_empty = false;
         bar.inc(1);
+    };
+    if let Some(flaw) = flaw {
+        history.doubt(format!("{} {flaw}", path.display()));
     }
     Ok(())
 }
 
-/// A log is filled with zeros before it is written. So a record that a crash has torn, and that was
-/// never acknowledged, has only zeros in place of its last byte and after it.
-fn next_record(archive: &mut Archive<File>) -> anyhow::Result<Option<bytes::Bytes>> {
-    match archive.read::<(i64, Data, Marker)>()? {
+/// A log is filled with zeros before it is written.
+enum Next {
+    Record(bytes::Bytes),
+    /// More zeros than begin any record, and nothing else.
+    Padding,
+    /// Part of a record, and then zeros. A crash leaves that, but so may a failed copy.
+    Torn,
+    /// The file is cut, or else ZooKeeper truncated it or wrote past the padding.
+    Nothing,
+}
+
+fn read_next(archive: &mut Archive<File>) -> anyhow::Result<Next> {
+    let end = match archive.read::<(i64, Data, Marker)>()? {
         Some((checksum, Some(bytes), Marker(b'B'))) => {
             ensure!(checksum == i64::from(adler2::adler32_slice(&bytes)), DAMAGED);
-            Ok(Some(bytes))
+            return Ok(Next::Record(bytes));
         }
-        _ => archive.count_final_zeros()?.map(|_| None).context(DAMAGED),
-    }
+        Some((0, Some(bytes), Marker(0))) if bytes.is_empty() => Next::Padding,
+        Some((checksum, Some(bytes), Marker(0))) if !begins_whole(&bytes, checksum) => Next::Torn,
+        Some(_) => bail!(DAMAGED),
+        None => Next::Nothing,
+    };
+    ensure!(archive.has_only_zeros_left()?, DAMAGED);
+    Ok(end)
+}
+
+/// Whether a record ends sooner than its length says.
+fn begins_whole(bytes: &[u8], checksum: i64) -> bool {
+    let mut sum = adler2::Adler32::new();
+    bytes.chunk_by(|_, &next| next != b'B').any(|piece| {
+        let is_after_record = i64::from(sum.checksum()) == checksum;
+        sum.write_slice(piece);
+        is_after_record
+    })
 }
 
 /// The byte that ends a record.
@@ -118,7 +149,10 @@ impl Transaction<'_> {
                 let (path, acl, version): (String, _, _) = field(input)?;
                 self.update(&path, |it| (it.acl, it.acl_version) = (acl, version))
             }
-            CREATE_SESSION => self.tree.open_session(self.session),
+            CREATE_SESSION => {
+                let _timeout: i32 = field(input)?;
+                self.tree.open_session(self.session)
+            }
             CLOSE_SESSION => {
                 // From 3.6 on it lists its nodes, which the snapshot may lack already.
                 let listed: Vec<String> = input.read().unwrap_or_default();

@@ -1,12 +1,16 @@
 //! ZooKeeper as a source: `live` through a `client`, or `saved` as a `snapshot` and a `log`. Both
-//! fill a `tree`.
+//! fill a `tree`. The `history` and the `digest` show whether any log is missing.
 
 mod archive;
 mod client;
+mod digest;
+mod history;
 mod live;
 mod log;
 mod saved;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod tree;
 
 use stratum_stack::WallTime;

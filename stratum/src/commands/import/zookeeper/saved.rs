@@ -7,6 +7,7 @@ use stratum_import::Summary;
 use stratum_namespace::Namespace;
 use stratum_namespace::model::Zxid;
 
+use super::history::History;
 use super::tree::Tree;
 use super::{log, snapshot};
 use crate::commands::import::files::{Stamps, cannot_read};
@@ -21,6 +22,10 @@ pub struct LogOptions {
     /// Take the snapshot alone, and lose the writes from when it began
     #[arg(long, requires = "snapshot", conflicts_with = "logs")]
     without_logs: bool,
+    /// The leader's last zxid, as `srvr` shows it. The files must reach it. An ensemble's need it
+    #[arg(long, value_name = "ZXID", requires = "snapshot", conflicts_with = "without_logs")]
+    #[arg(value_parser = parse_zxid)]
+    last_zxid: Option<Zxid>,
 }
 
 pub struct Saved {
@@ -73,10 +78,11 @@ impl Files {
     }
 
     /// After an election clients see the new epoch's first zxid, though no transaction has it.
-    fn start_of_epoch(&self) -> Zxid {
-        let text = std::fs::read_to_string(self.snapshot.with_file_name("currentEpoch"));
-        let epoch = text.ok().and_then(|it| it.trim().parse::<i32>().ok());
-        Zxid(i64::from(epoch.unwrap_or(0)) << 32)
+    fn start_of_epoch(&self) -> anyhow::Result<Zxid> {
+        let path = self.snapshot.with_file_name("currentEpoch");
+        let read = || anyhow::Ok(std::fs::read_to_string(&path)?.trim().parse::<i32>()?);
+        let epoch = if path.exists() { read().with_context(|| cannot_read(&path))? } else { 0 };
+        Ok(Zxid(i64::from(epoch) << 32))
     }
 }
 
@@ -88,17 +94,19 @@ impl Source for Saved {
         self.stamps = files.stamps()?;
         let Files { snapshot, logs } = &files;
         let highest = snapshot::read(snapshot, tree).with_context(|| cannot_read(snapshot))?;
-        let mut last = zxid_in_name(snapshot, "snapshot").unwrap_or_default();
-        for path in logs {
-            log::replay(path, tree, &mut last).with_context(|| cannot_read(path))?;
+        let taken = zxid_in_name(snapshot, "snapshot").unwrap_or_default();
+        let elected = files.start_of_epoch()?;
+        if self.options.without_logs {
+            return tree.describe(taken.max(highest).max(elected));
         }
-        ensure!(
-            highest <= last || self.options.without_logs,
-            "the logs end at zxid {:#x}, though the snapshot has {:#x}; the last log is missing",
-            last.0,
-            highest.0
-        );
-        tree.describe(last.max(highest).max(files.start_of_epoch()))
+        let others = numbered_files(snapshot.parent().unwrap_or(snapshot), "snapshot")?;
+        let mut history = History::new(taken, others.iter().map(|it| it.0).chain([highest]));
+        for path in logs {
+            log::replay(path, tree, &mut history).with_context(|| cannot_read(path))?;
+        }
+        history.check_has_no_gap(tree)?;
+        history.check_end(elected, self.options.last_zxid)?;
+        tree.describe(history.last.max(elected))
     }
 
     fn find_change(&mut self, _: Summary) -> anyhow::Result<Option<String>> {
@@ -123,4 +131,9 @@ fn zxid_in_name(path: &Path, kind: &str) -> Option<Zxid> {
     let mut parts = path.file_name()?.to_str()?.split('.');
     let digits = (parts.next()? == kind).then(|| parts.next())??;
     i64::from_str_radix(digits, 16).ok().map(Zxid)
+}
+
+fn parse_zxid(text: &str) -> Result<Zxid, &'static str> {
+    let zxid = text.strip_prefix("0x").and_then(|digits| i64::from_str_radix(digits, 16).ok());
+    zxid.filter(|&it| it >= 0).map(Zxid).ok_or("write it as ZooKeeper does, such as 0x20000004b")
 }

@@ -84,3 +84,13 @@ fn lifetime_of(owner: i64, tree: Tree) -> anyhow::Result<Lifetime> {
         _ => Lifetime::Ephemeral(session),
     })
 }
+
+/// What ZooKeeper stores as the owner of such a node.
+pub fn owner_for(lifetime: Lifetime) -> i64 {
+    match lifetime {
+        Lifetime::Persistent => 0,
+        Lifetime::Container => CONTAINER_OWNER,
+        Lifetime::Ttl(ttl) => (TTL_OWNER << 40 | ttl.as_millis() as u64).cast_signed(),
+        Lifetime::Ephemeral(session) => session.0,
+    }
+}

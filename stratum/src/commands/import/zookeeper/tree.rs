@@ -23,6 +23,15 @@ impl Tree<'_> {
         })
     }
 
+    /// Also those that are not imported.
+    pub fn nodes(self) -> impl Iterator<Item = anyhow::Result<NodeRecord>> {
+        self.0.values(NODES).chain(self.0.values(SYSTEM_NODES)).filter_map(|record| match record {
+            Ok(Record::Node(node)) => Some(Ok(node)),
+            Ok(Record::Session { .. }) => None,
+            Err(error) => Some(Err(error)),
+        })
+    }
+
     /// An ephemeral node's session comes with it, so that none is left without one.
     pub fn put(self, node: NodeRecord) -> anyhow::Result<()> {
         if let Lifetime::Ephemeral(owner) = node.lifetime {

@@ -10,6 +10,7 @@ use stratum_table_api::limits::MUTATIONS_MAX;
 
 use super::format::{Format, Malformed};
 use super::line::{LINE_BYTES_MAX, Line};
+use super::repeats::KeyHash;
 
 /// Writes stop for a round trip between chunks, and an import that is cut short repeats one.
 const CHUNK_BYTES: usize = LINE_BYTES_MAX;
@@ -29,6 +30,7 @@ pub struct Chunk {
     pub bytes: Vec<u8>,
     pub lines: u64,
     first_line: u64,
+    is_last: bool,
 }
 
 /// Rows of one partition. No two writes of a chunk share a row, so they may go in any order.
@@ -44,7 +46,8 @@ pub struct Parsed {
     /// It ends before the line that is `malformed`, if one is.
     pub chunk: Chunk,
     pub writes: Vec<Write>,
-    pub rows: u64,
+    /// Each row's key and line.
+    pub rows: Vec<(KeyHash, u64)>,
     pub malformed: Option<Malformed>,
 }
 
@@ -57,39 +60,32 @@ impl Chunks {
         let mut bytes = std::mem::take(&mut self.carried);
         bytes.reserve(CHUNK_BYTES);
         let length = self.input.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut bytes)?;
+        let is_last = length < CHUNK_BYTES;
         // A row that fills a chunk is left in it, to be refused as too long.
-        if length == CHUNK_BYTES
-            && let start @ 1.. = self.format.last_row_start(&bytes)
-        {
+        if !is_last && let start @ 1.. = self.format.last_row_start(&bytes) {
             self.carried = bytes.split_off(start);
         }
         let (first_line, lines) = (self.line, self.format.count_lines(&bytes));
         self.line += lines;
-        Ok((!bytes.is_empty()).then_some(Chunk { bytes, lines, first_line }))
+        Ok((!bytes.is_empty()).then_some(Chunk { bytes, lines, first_line, is_last }))
     }
 }
 
 impl Chunk {
-    pub fn parse(mut self, format: &Format, last_wins: bool) -> Parsed {
+    pub fn parse(mut self, format: &Format) -> Parsed {
         let mut lines = Vec::new();
         let mut malformed = format.parse(&self.bytes, self.first_line, &mut lines).err();
-        let mut last = HashMap::with_capacity(lines.len());
-        let repeat = lines.iter().find_map(|line| {
-            let earlier = last.insert(line.key.clone(), line.number);
-            earlier.filter(|_| !last_wins).map(|earlier| (earlier, line.number))
-        });
-        // Most likely the wrong columns were named, so no row of the chunk is wanted.
-        if let Some((earlier, line)) = repeat {
-            let advice = "name columns that tell rows apart, with --sort too, or give --last-wins";
-            let why = format!("it has the same key as line {earlier}; {advice}");
-            malformed = Some(Malformed { good_bytes: 0, line, why });
-            lines.clear();
+        if self.is_last {
+            malformed = malformed.or(format.check_end(&self.bytes, self.first_line).err());
         }
         if let Some(malformed) = &malformed {
             self.bytes.truncate(malformed.good_bytes);
             self.lines = format.count_lines(&self.bytes);
+            lines.retain(|line| line.number < malformed.line);
         }
-        let rows = lines.len() as u64;
+        let rows = Vec::from_iter(lines.iter().map(|line| (KeyHash::of(&line.key), line.number)));
+        let last: HashMap<_, _> =
+            lines.iter().map(|line| (line.key.clone(), line.number)).collect();
         lines.retain(|line| last[&line.key] == line.number);
         Parsed { chunk: self, rows, writes: gather(lines), malformed }
     }

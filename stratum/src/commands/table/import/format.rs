@@ -7,10 +7,11 @@ use anyhow::{anyhow, ensure};
 use super::delimited::Delimited;
 use super::layout::{Layout, Type};
 use super::line::Line;
+use super::records::{Dialect, Escapes};
 use super::{exported, objects};
 
 /// Windows programs put it at the start of a UTF-8 file.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "CSV and plain JSON lines")]
@@ -31,7 +32,10 @@ pub struct Options {
     /// What parts the fields of CSV [default: a comma, or a tab for tsv]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
-    /// The field of CSV that stands for no value [default: an empty one]
+    /// How a field holds a delimiter or a line's end [default: quotes; for tsv, stop where it matters]
+    #[arg(long, value_enum)]
+    escapes: Option<Escapes>,
+    /// The field of CSV that stands for no value [default: an empty one, or \N among backslashes]
     #[arg(long, value_name = "TEXT")]
     null: Option<String>,
     /// Of two rows with one key keep the later, and do not stop
@@ -50,7 +54,10 @@ pub enum Format {
     /// As `stratum table scan --json` prints rows.
     Exported,
     /// One JSON object a line, whose members are the columns.
-    Objects(Layout),
+    Objects {
+        layout: Layout,
+        is_array: bool,
+    },
     Delimited(Delimited),
 }
 
@@ -66,8 +73,9 @@ impl Options {
     pub fn format(&self, file: &Path, head: &[u8]) -> anyhow::Result<Format> {
         let ends_in = |it: &str| file.extension().is_some_and(|end| end.eq_ignore_ascii_case(it));
         let syntax = self.format.unwrap_or(match () {
-            () if ends_in("tsv") => Syntax::Tsv,
-            () if ends_in("csv") || self.delimiter.is_some() => Syntax::Csv,
+            () if ends_in("csv") => Syntax::Csv,
+            () if ends_in("tsv") || self.delimiter == Some(b'\t') => Syntax::Tsv,
+            () if self.delimiter.is_some() => Syntax::Csv,
             () => Syntax::Json,
         });
         let layout = self.partition.clone().map(|partition| Layout {
@@ -75,19 +83,26 @@ impl Options {
             sort: self.sort.clone(),
             types: self.types.iter().cloned().collect(),
         });
-        let delimiter = match syntax {
-            Syntax::Csv => self.delimiter.unwrap_or(b','),
-            Syntax::Tsv => self.delimiter.unwrap_or(b'\t'),
+        let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
+        let (delimiter, escapes) = match syntax {
+            Syntax::Csv => (b',', Some(Escapes::Quotes)),
+            Syntax::Tsv => (b'\t', None),
             Syntax::Json => {
-                let is_for_csv = self.delimiter.is_some() || self.null.is_some();
-                ensure!(!is_for_csv, "--delimiter and --null are for CSV; give --format csv");
-                return Ok(layout.map_or(Format::Exported, Format::Objects));
+                let is_for_csv =
+                    self.delimiter.is_some() || self.escapes.is_some() || self.null.is_some();
+                ensure!(
+                    !is_for_csv,
+                    "--delimiter, --escapes and --null are for CSV; give --format csv"
+                );
+                let is_array = head.trim_ascii_start().starts_with(b"[");
+                let objects = |layout| Format::Objects { layout, is_array };
+                return Ok(layout.map_or(Format::Exported, objects));
             }
         };
         let layout = layout.ok_or(anyhow!("say which column has the key, with --partition"))?;
-        let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
-        let null = self.null.clone().unwrap_or_default();
-        let delimited = Delimited::new(head, delimiter, null, layout);
+        let (delimiter, escapes) = (self.delimiter.unwrap_or(delimiter), self.escapes.or(escapes));
+        let dialect = Dialect::new(head, delimiter, escapes, self.null.clone());
+        let delimited = Delimited::new(head, dialect, layout);
         Ok(Format::Delimited(delimited.map_err(anyhow::Error::msg)?))
     }
 }
@@ -105,7 +120,7 @@ impl Format {
     pub fn fingerprint(&self) -> String {
         match self {
             Self::Exported => String::new(),
-            Self::Objects(layout) => format!("{layout:?}"),
+            Self::Objects { layout, .. } => format!("{layout:?}"),
             Self::Delimited(delimited) => delimited.fingerprint(),
         }
     }
@@ -114,8 +129,26 @@ impl Format {
     pub fn last_row_start(&self, bytes: &[u8]) -> usize {
         match self {
             Self::Delimited(delimited) => delimited.last_record_start(bytes),
-            _ => bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1),
+            _ => match bytes.trim_ascii_end() {
+                [] => bytes.len(),
+                rows => rows.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1),
+            },
         }
+    }
+
+    /// `bytes` are the last of the input.
+    pub fn check_end(&self, bytes: &[u8], first_line: u64) -> Result<(), Malformed> {
+        let is_open = bytes.trim_ascii_end().last().is_some_and(|&last| last != b']');
+        if !(is_open && matches!(self, Self::Objects { is_array: true, .. })) {
+            return Ok(());
+        }
+        let good_bytes = self.last_row_start(bytes);
+        let line = first_line + self.count_lines(&bytes[..good_bytes]);
+        Err(Malformed {
+            good_bytes,
+            line,
+            why: "the array is not closed, so the export is cut short".into(),
+        })
     }
 
     pub fn count_lines(&self, bytes: &[u8]) -> u64 {
@@ -137,7 +170,7 @@ impl Format {
             Self::Exported => parse_lines(text, first_line, rows, |line, number| {
                 exported::parse(line, number).map(Some)
             }),
-            Self::Objects(layout) => parse_lines(text, first_line, rows, |line, number| {
+            Self::Objects { layout, .. } => parse_lines(text, first_line, rows, |line, number| {
                 objects::parse(layout, line, number)
             }),
             Self::Delimited(delimited) => delimited.parse(text, first_line, rows),

@@ -11,6 +11,8 @@ mod format;
 mod layout;
 mod line;
 mod objects;
+mod records;
+mod repeats;
 mod samples;
 
 use std::fs::File;
@@ -20,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -30,6 +32,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use self::bookmark::Bookmark;
 use self::chunk::{Chunks, Parsed, Write};
 use self::format::{Format, Malformed, Options};
+use self::repeats::SeenKeys;
 use self::samples::Samples;
 use crate::cluster_file::Target;
 
@@ -89,10 +92,16 @@ impl Import {
         let destination = Destination { name: self.table.clone(), id, lanes };
         let Source { input, format, size, mut bookmark } = self.open(&destination).await?;
         let bar = progress_bar(size, bookmark.offset());
-        let last_wins = self.options.last_wins || matches!(format, Format::Exported);
-        let mut chunks = read_ahead(input, format, bookmark.lines() + 1, last_wins);
+        let format = Arc::new(format);
+        let mut seen = match self.options.last_wins || matches!(*format, Format::Exported) {
+            true => None,
+            false => Some(self.keys_before(bookmark.offset(), format.clone()).await?),
+        };
+        let mut chunks = read_ahead(input, format, bookmark.lines() + 1);
         while let Some(parsed) = chunks.next().await {
             let Parsed { chunk, writes, rows, malformed } = parsed?;
+            let added = seen.as_mut().map_or(Ok(()), |seen| seen.add(&rows));
+            added.map_err(|repeat| stop_at(repeat, &bookmark))?;
             let written = write_in_lanes(&destination.lanes, writes).await;
             // Writes go by name. IDs are never used twice, so if this one stands they all went to
             // it.
@@ -105,15 +114,30 @@ impl Import {
                 );
             }
             let samples = written.and_then(|samples| Ok(described.map(|_| samples)?));
-            bookmark.pass(&chunk, rows, samples.with_context(|| bookmark.advice())?)?;
+            bookmark.pass(
+                &chunk,
+                rows.len() as u64,
+                samples.with_context(|| bookmark.advice())?,
+            )?;
             bar.set_position(bookmark.offset());
             bar.set_message(format!("{} rows", bookmark.rows()));
-            if let Some(Malformed { line, why, .. }) = malformed {
-                bail!("line {line}: {why}. {}", bookmark.advice());
+            if let Some(malformed) = malformed {
+                return Err(stop_at(malformed, &bookmark));
             }
         }
         bar.finish_and_clear();
         bookmark.finish()
+    }
+
+    async fn keys_before(&self, offset: u64, format: Arc<Format>) -> anyhow::Result<SeenKeys> {
+        let mut seen = SeenKeys::default();
+        if offset > 0 {
+            let mut chunks = read_ahead(Box::new(File::open(&self.file)?.take(offset)), format, 1);
+            while let Some(parsed) = chunks.try_next().await? {
+                seen.recall(parsed.rows);
+            }
+        }
+        Ok(seen)
     }
 
     async fn open(&self, destination: &Destination) -> anyhow::Result<Source> {
@@ -140,18 +164,21 @@ impl Import {
     }
 }
 
+fn stop_at(Malformed { line, why, .. }: Malformed, bookmark: &Bookmark) -> anyhow::Error {
+    anyhow!("line {line}: {why}. {}", bookmark.advice())
+}
+
 fn read_ahead(
     input: Box<dyn Read + Send>,
-    format: Format,
+    format: Arc<Format>,
     line: u64,
-    last_wins: bool,
 ) -> stream::BoxStream<'static, anyhow::Result<Parsed>> {
-    let (format, (sender, parsing)) = (Arc::new(format), mpsc::sync_channel(CHUNKS_AHEAD));
+    let (sender, parsing) = mpsc::sync_channel(CHUNKS_AHEAD);
     thread::spawn(move || {
         let mut chunks = Chunks::new(input, format.clone(), line);
         while let Some(chunk) = chunks.read().transpose() {
             let format = format.clone();
-            let parse = move || chunk.map(|chunk| chunk.parse(&format, last_wins));
+            let parse = move || chunk.map(|chunk| chunk.parse(&format));
             if sender.send(thread::spawn(parse)).is_err() {
                 return;
             }

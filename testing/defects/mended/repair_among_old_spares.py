@@ -1,9 +1,9 @@
 #!/usr/bin/env -S python3 -B
-"""A cluster is on its way from a142a9c6 (OLD) to this build. A shard raises its format, and then one of its five nodes dies.
+"""A cluster is on its way from OLD to this build. A shard's nodes are upgraded, and then one of the five dies.
 
-It must get a new copy. That fails in two ways, each on a cluster of its own:
-  no_spare    No spare is upgraded, so the shard has nowhere to go.
-  straggler   One is, but an old replica was down during the raise and is back, so the shard looks unraised.
+It must get a new copy, and five replicas must play it. Each scene has a cluster of its own:
+  no_spare    No spare is upgraded.
+  straggler   One is, but an old replica was down for a while and is back.
 Name some, to run only those. With CONTROL=1 all spares are upgraded.
 """
 import os
@@ -18,7 +18,7 @@ OLD, SCENES = os.path.abspath(os.environ["OLD"]), sys.argv[1:] or ["no_spare", "
 
 
 def is_repaired(scene):
-    # A shard waits ten seconds for a silent replica before it raises its format, and that one must not be replaced meanwhile.
+    # Earlier releases raised a shard's format after ten seconds without a replica, and that one must not be replaced meanwhile.
     raised_after, replace_after = (16, 30) if scene == "straggler" else (4, 8)
     clusters.STRATUM = OLD
     tune = {"store_memory_mib": 32, "threads": 2, "replace_after": f"{replace_after}s", "balance_after": "1h"}
@@ -42,14 +42,14 @@ def is_repaired(scene):
         time.sleep(1)
     if straggler:
         straggler.start()
-        need(wait_for(lambda: "format" in str(cluster.http("GET", "/healthz", node=straggler)[1]), 20), "the shard did not raise its format")
+        need(wait_for(lambda: not cluster.unhealthy(straggler) or "format" in str(cluster.http("GET", "/healthz", node=straggler)[1]), 20),
+             "the straggler neither serves nor stops")
 
     controller = cluster.roles()[1]
-    need(controller in upgraded or os.environ.get("CONTROL"), f"{controller} leads, and has the wrong build")
     dead = next(node for node in reversed(replicas) if node is not controller)
     cluster.kill(dead)
     cluster.nodes.remove(dead)
-    repaired = wait_for(lambda: dead.id not in cluster.shard()["log_servers"], replace_after + 20)
+    repaired = wait_for(lambda: dead.id not in cluster.shard()["log_servers"] and len(cluster.shard()["replicas"]) == 5, replace_after + 20)
     shard = cluster.shard()
     say(f"{scene}: {upgraded} are upgraded, and {dead} is dead. s1 is on {shard['log_servers']}, and moving to {shard['moving'] and shard['moving']['to']['servers']}")
     cluster.shut_down()

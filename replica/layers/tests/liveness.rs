@@ -543,11 +543,44 @@ fn a_start_that_gets_into_the_log_before_the_expiry_wins() {
 }
 
 #[test]
-fn a_frontend_that_is_cut_only_from_the_expiry_leader_or_the_log_knows_and_holds_up_no_expiry() {
+fn renewals_go_round_a_cut_link_to_the_expiry_leader() {
     with_client(async |sim, shard| {
-        match sim.seed() % 3 {
+        match sim.seed() % 2 {
             0 => sim.cut("n3", "n1"),
-            1 => sim.cut("n1", "n3"),
+            _ => sim.cut("n1", "n3"),
+        }
+        send(&shard, 2, Start { id: 8, timeout: SECOND }).await;
+        ping(sim, &shard, 3, 3).await;
+        assert_eq!(rings(&shard, 2, 8).len(), 1);
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+#[test]
+fn a_renewal_counts_though_its_node_fails_before_reporting_it() {
+    with_client(async |sim, mut shard| {
+        ping(sim, &shard, 3, 2).await;
+        sim.sleep(SECOND).await;
+        ping(sim, &shard, 3, 1).await;
+        match sim.seed() % 3 {
+            0 => shard.machine(3).kill(),
+            1 => shard.machine(3).pause(),
+            _ => shard.restart(3).await,
+        }
+        sim.sleep(TIMEOUT).await;
+        assert_eq!(expiries(&shard, 2), 0);
+        sim.sleep(AMPLY + SECOND - TIMEOUT).await;
+        assert_eq!(expiries(&shard, 2), 1);
+    });
+}
+
+#[test]
+fn a_frontend_that_is_cut_only_from_its_peers_or_the_log_knows_and_holds_up_no_expiry() {
+    with_client(async |sim, shard| {
+        let peers = ["n1", "n2", "n4", "n5"].into_iter();
+        match sim.seed() % 3 {
+            0 => peers.for_each(|peer| sim.cut("n3", peer)),
+            1 => peers.for_each(|peer| sim.cut(peer, "n3")),
             _ => shard.log.set_cut_off(NodeId(3), true),
         }
         send(&shard, 2, Start { id: 8, timeout: SECOND }).await;

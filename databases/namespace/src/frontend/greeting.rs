@@ -166,7 +166,7 @@ impl Frontend {
         let client = Client { epoch, address, timeout, renewed };
         let attached = self.hub.attach(client, socket.account())?;
         Welcome { session: epoch.session, password, timeout }.answer(&hello, socket.output());
-        Ok(Connection::new(self, pinned, socket, attached, epoch, credentials))
+        Ok(Connection::new(self, pinned, socket, attached, epoch, timeout, credentials))
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.

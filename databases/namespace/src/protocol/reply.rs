@@ -119,10 +119,8 @@ struct Committed<'a>(&'a [i32], &'a [Effect]);
 impl Encode for Committed<'_> {
     fn encode(&self, out: &mut Vec<u8>) {
         for (&opcode, effect) in self.0.iter().zip(self.1) {
-            // Inside a multi, ZooKeeper 3.8 gives a `Stat` with just these two kinds of create.
             let opcode = match opcode {
                 CREATE_CONTAINER | CREATE_TTL => CREATE2,
-                CREATE2 => CREATE,
                 other => other,
             };
             (opcode, false, OK, Written(opcode, Some(effect))).encode(out);

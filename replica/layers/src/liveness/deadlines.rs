@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stratum_host::Instant;
 use stratum_stack::Tag;
+use stratum_types::NodeId;
 
 use super::Key;
 use super::clock::{Clock, Delay, Reading, TICK_MAX};
@@ -33,6 +34,8 @@ struct Watched {
     /// How often its timeout has begun anew since its last renewal, or the last outage.
     restarts: u32,
     check_at: Reading,
+    /// The replica that answers its client before the renewals count.
+    reporter: Option<NodeId>,
 }
 
 impl Deadlines {
@@ -42,7 +45,14 @@ impl Deadlines {
 
     pub fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
         let deadline = self.clock.read(now) + timeout;
-        let watched = Watched { timeout, renewed: now, deadline, restarts: 0, check_at: deadline };
+        let watched = Watched {
+            timeout,
+            renewed: now,
+            deadline,
+            restarts: 0,
+            check_at: deadline,
+            reporter: None,
+        };
         // A session that is resumed keeps its place, unless its timeout has become shorter.
         if let Some(old) = self.watched.get_mut(&key).filter(|old| old.check_at <= deadline) {
             return *old = Watched { check_at: old.check_at, ..watched };
@@ -72,6 +82,21 @@ impl Deadlines {
     pub fn renew_all_of(&mut self, asker: Tag, now: Instant) {
         let watches = self.watched.range((asker, 0)..=(asker, u64::MAX));
         for key in Vec::from_iter(watches.map(|(&key, _)| key)) {
+            self.renew(key, Duration::ZERO, now);
+        }
+    }
+
+    pub fn note_reporter(&mut self, key: Key, reporter: Option<NodeId>) {
+        self.watched.entry(key).and_modify(|watched| watched.reporter = reporter);
+    }
+
+    /// Once for each watch, so that a replica which keeps failing keeps nobody alive.
+    pub fn renew_all_reported_by(&mut self, node: NodeId, now: Instant) {
+        let keys = self
+            .watched
+            .iter_mut()
+            .filter_map(|(&key, watched)| watched.reporter.take_if(|it| *it == node).map(|_| key));
+        for key in Vec::from_iter(keys) {
             self.renew(key, Duration::ZERO, now);
         }
     }

@@ -55,10 +55,13 @@ impl Liveness {
                 && by == self.context.me()
             {
                 let expiry_leader = self.clone();
-                let _serving = self.context.peers().serve(move |_, report, responder| {
-                    expiry_leader.hear(report, responder);
+                let _serving = self.context.peers().serve(move |from, report, responder| {
+                    expiry_leader.hear(from, report, responder);
                 });
                 self.preside(over + 1).await;
+                self.state.lock().was_deposed = true;
+                // Their senders then turn to the next leader at once.
+                self.pending_reports.waiting.lock().clear();
             }
             self.context.host().sleep(CHECK_INTERVAL / 2).await;
         }
@@ -69,9 +72,11 @@ impl Liveness {
     /// expire. Nor would it under a leader that keeps restarting, so one that has names another.
     async fn claim(&self) -> Option<(u64, NodeId, usize)> {
         let (me, members) = (self.context.me(), self.context.log().members());
-        let (term, inherited_term) = {
-            let state = self.state.lock();
-            (state.term.clone(), state.inherited_term.filter(|_| !state.deadlines.is_empty())?)
+        let (term, inherited_term, was_deposed) = {
+            let mut state = self.state.lock();
+            state.was_deposed &= members.leader == me;
+            let inherited_term = state.inherited_term.filter(|_| !state.deadlines.is_empty())?;
+            (state.term.clone(), inherited_term, state.was_deposed)
         };
         if self.context.is_stepped_down() || self.context.is_unaudited() {
             None
@@ -82,7 +87,9 @@ impl Liveness {
         } else if term.expiry_leader.unwrap_or(members.leader) == me {
             Some((term.number, me, 1))
         } else if members.leader == me {
-            self.has_lost(LOG_LEADER_PATIENCE, &term).await.then_some((term.number, me, 1))
+            // A log with no sequencer has two leaders while the link between them is cut.
+            let patience = if was_deposed { FOLLOWER_PATIENCE } else { LOG_LEADER_PATIENCE };
+            self.has_lost(patience, &term).await.then_some((term.number, me, 1))
         } else {
             let should_claim =
                 !term.claimants.contains(&me) && self.has_lost(FOLLOWER_PATIENCE, &term).await;
@@ -109,7 +116,7 @@ impl Liveness {
         false
     }
 
-    fn is_down(&self, node: NodeId) -> bool {
+    pub(super) fn is_down(&self, node: NodeId) -> bool {
         self.context.peers().health(node).is_down()
     }
 
@@ -121,9 +128,15 @@ impl Liveness {
         }
     }
 
-    fn hear(&self, report: Report, responder: Responder<Report>) {
+    fn hear(&self, from: NodeId, report: Report, responder: Responder<Report>) {
         let (now, mut state) = (self.context.host().now(), self.state.lock());
-        report.renewed.into_iter().for_each(|(key, age)| state.deadlines.renew(key, age, now));
+        state.reporters.hear(from, now);
+        // A client that waits for the receipt is told nothing that could be lost.
+        let unconfirmed_at = report.asked.is_empty().then_some(from);
+        for (key, age) in report.renewed {
+            state.deadlines.renew(key, age, now);
+            state.deadlines.note_reporter(key, unconfirmed_at);
+        }
         if report.has_backlog {
             state.deadlines.clock.note_backlog(now);
         }
@@ -157,6 +170,7 @@ impl Liveness {
                     responder.reply(&receipt);
                 }
             }
+            self.renew_for_lost_reporters();
             let mut pause = CHECK_INTERVAL;
             if let Some(as_of) = position.filter(|_| is_serving && probe.is_none()) {
                 let overdue = self.state.lock().deadlines.overdue(host.now());
@@ -184,6 +198,14 @@ impl Liveness {
                 }
                 _ = host.timeout(pause, self.pending_reports.urgent.notified()) => {}
             }
+        }
+    }
+
+    /// Such a replica may have answered pings that it never reported. So its clients count as heard now.
+    fn renew_for_lost_reporters(&self) {
+        let (now, state) = (self.context.host().now(), &mut *self.state.lock());
+        for node in state.reporters.take_lost(now, |it| self.context.peers().incarnation(it)) {
+            state.deadlines.renew_all_reported_by(node, now);
         }
     }
 

@@ -7,7 +7,9 @@
 mod clock;
 mod deadlines;
 mod expiry_leader;
+mod forwarding;
 mod report;
+mod reporters;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use tokio::sync::Notify;
 use self::deadlines::Deadlines;
 use self::expiry_leader::PendingReports;
 use self::report::Renewals;
+use self::reporters::Reporters;
 use crate::time::Time;
 
 const TERM: &[u8] = b"term";
@@ -99,6 +102,9 @@ struct State {
     /// The term that this replica found when it had caught up. It led that in an earlier incarnation,
     /// if at all.
     inherited_term: Option<u64>,
+    /// It lost a term while it took itself for the log's leader, and has done so ever since.
+    was_deposed: bool,
+    reporters: Reporters,
 }
 
 impl State {
@@ -240,6 +246,7 @@ impl Liveness {
     }
 
     async fn run(self: Arc<Self>) {
+        let _forwarding = self.forward_reports();
         loop {
             self.needed.notified().await;
             tokio::select! {

@@ -16,9 +16,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Long enough to outlast a change of expiry leader.
 const ASK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// On the slowest log that serves, a report waits for two barriers and an expiry.
-const RECEIPT_WAIT_MAX: Duration = OUTAGE.saturating_mul(3);
+pub(super) const RECEIPT_WAIT_MAX: Duration = OUTAGE.saturating_mul(3);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Report {
     /// Each with how long ago, so that sending it again and again keeps nobody alive.
     pub renewed: Vec<(Key, Duration)>,
@@ -183,8 +183,9 @@ impl Liveness {
             state.deadlines.is_empty().then_some(Receipt { position, left })?
         } else {
             let expiry_leader = self.state.lock().term.expiry_leader?;
-            let calling = self.context.peers().call(expiry_leader, report, RECEIPT_WAIT_MAX);
-            calling.await.inspect(|_| self.state.lock().hear_from_leader(host.now())).ok()?
+            let receipt = self.send_report(expiry_leader, report).await?;
+            self.state.lock().hear_from_leader(host.now());
+            receipt
         };
         // A renewal may have come too late, and then the frontend must know of the expiry.
         let has_applied = |now: &Status| now.view().is_ok_and(|v| v.position() >= receipt.position);

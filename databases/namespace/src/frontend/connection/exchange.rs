@@ -100,7 +100,8 @@ impl Connection<'_> {
         self.mailbox.check_not_dismissed(self.is_closing)?;
         self.sasl.check_not_ended(context)?;
         let is_relieved = was_congested && !self.socket.is_congested();
-        let is_listening = self.has_room();
+        let is_stuck = self.congestion.as_ref().is_some_and(|it| it.is_stuck);
+        let is_listening = self.has_room() || (is_stuck && self.has_room_for_bytes());
         let has_input = is_listening
             && !self.mailbox.notices.is_held()
             && self.socket.poll_receive(context)?.is_ready();
@@ -108,12 +109,16 @@ impl Connection<'_> {
         let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
         if has_input || is_relieved || is_served_unheard {
             self.frontend.keep_alive(self.epoch.session);
+            if let Some(congestion) = &mut self.congestion {
+                congestion.moved = self.frontend.host().now();
+            }
         }
         if has_input || is_relieved {
             self.take_requests()?;
         }
         self.retry_writes_when_due(context);
         self.charge();
+        self.check_congestion(context)?;
         let is_fresh = self.barriers.advance(&self.pinned, context);
         Ok(has_input || is_relieved || is_fresh)
     }
@@ -122,10 +127,14 @@ impl Connection<'_> {
         self.socket.charge(COPIES * self.writes.bytes() + self.serving_bytes + self.parked.bytes());
     }
 
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.received - self.begun < BACKLOG_MAX
-            && self.socket.backlog_bytes() < BACKLOG_BYTES_MAX
             && !self.socket.is_congested()
+            && self.has_room_for_bytes()
+    }
+
+    pub(super) fn has_room_for_bytes(&self) -> bool {
+        self.socket.backlog_bytes() < BACKLOG_BYTES_MAX
             && (self.received == self.begun || self.socket.has_room())
     }
 

@@ -6,6 +6,7 @@
 //! Anything else is [deferred](Deferred): it waits for all before it, and holds back all after it.
 
 mod barriers;
+mod congestion;
 mod exchange;
 mod parked;
 mod reads;
@@ -15,6 +16,7 @@ mod writes;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
 use stratum_frontend::{COPIES, Frame, FramedSocket};
@@ -24,6 +26,7 @@ use stratum_stack::Format;
 use stratum_types::Principal;
 
 use self::barriers::Barriers;
+use self::congestion::Congestion;
 use self::parked::ParkedReads;
 use self::reads::SlowRead;
 use self::writes::Writes;
@@ -50,6 +53,9 @@ pub(super) struct Connection<'a> {
     mailbox: Mailbox,
     listings: Arc<Listings>,
     epoch: ConnectionEpoch,
+    /// The session's.
+    timeout: Duration,
+    congestion: Option<Box<Congestion>>,
     credentials: Credentials,
     sasl: sasl::Sasl,
     /// The last notice for a watch that names its node. A recursive watch does not tell of it again.
@@ -94,6 +100,7 @@ impl<'a> Connection<'a> {
         socket: &'a mut FramedSocket,
         Attached { mailbox, listings }: Attached,
         epoch: ConnectionEpoch,
+        timeout: Duration,
         credentials: Credentials,
     ) -> Self {
         Self {
@@ -103,6 +110,8 @@ impl<'a> Connection<'a> {
             mailbox,
             listings,
             epoch,
+            timeout,
+            congestion: None,
             credentials,
             sasl: Default::default(),
             last_named: Weak::new(),
@@ -125,6 +134,8 @@ impl<'a> Connection<'a> {
     }
 
     pub async fn run(&mut self, permit: &Permit) -> Result<Infallible, Hangup> {
+        // This tells the expiry leader where the client is.
+        self.frontend.keep_alive(self.epoch.session);
         self.take_requests()?;
         loop {
             let deferred = self.exchange_until(|this, _| this.serve_backlog(permit)).await?;
@@ -137,13 +148,16 @@ impl<'a> Connection<'a> {
     /// Serves requests until one must wait or is deferred, or the turn is over.
     fn serve_backlog(&mut self, permit: &Permit) -> Result<Option<Box<Deferred>>, Hangup> {
         self.tell_news()?;
-        while let Some((kind, frame_bytes)) = self.peek()? {
+        // Pings stay in the backlog too while it is congested, which bounds their pongs.
+        while !self.socket.is_congested()
+            && let Some((kind, frame_bytes)) = self.peek()?
+        {
             let is_due = match kind {
                 Kind::Write => self.writes.has_room_for(frame_bytes),
                 Kind::Lookup => self.barriers.is_fresh(self.begun + 1),
                 Kind::Ping | Kind::Other => true,
             };
-            if !is_due || self.socket.is_congested() {
+            if !is_due {
                 break;
             }
             if kind == Kind::Lookup && self.prefetched <= self.begun {

@@ -71,7 +71,7 @@ impl Workload {
 
     pub fn call(&mut self, watching: Watching) -> Call {
         match self.below(40) {
-            0..14 => self.step(),
+            0..14 => self.step([CREATE, CREATE2]),
             14..17 => multi(MULTI, (0..self.below(4)).map(|_| self.step_of_multi())),
             17 => call(SET_ACL, (self.path(), self.acl(), self.version())),
             18..27 => {
@@ -119,19 +119,24 @@ impl Workload {
         }
     }
 
+    /// ZooKeeper 3.8 answers a `create2` in a multi without its `Stat`. We do as 3.9 does.
     fn step_of_multi(&mut self) -> Call {
-        if self.one_in(5) { call(CHECK, (self.path(), self.version())) } else { self.step() }
+        if self.one_in(5) {
+            call(CHECK, (self.path(), self.version()))
+        } else {
+            self.step([CREATE; 2])
+        }
     }
 
-    fn step(&mut self) -> Call {
+    fn step(&mut self, creates: [i32; 2]) -> Call {
         match self.below(10) {
-            0..4 => self.create(),
+            0..4 => self.create(creates),
             4..7 => call(DELETE, (self.path(), self.version())),
             _ => call(SET_DATA, (self.path(), self.data(), self.version())),
         }
     }
 
-    fn create(&mut self) -> Call {
+    fn create(&mut self, creates: [i32; 2]) -> Call {
         let (path, data) = (self.path(), self.data());
         let acl = if self.one_in(5) { self.acl() } else { open_acl() };
         match self.below(8) {
@@ -144,7 +149,7 @@ impl Workload {
             }
             _ => {
                 let flags = self.pick(&[0, 0, 0, 0, 0, 1, 1, 2, 3]);
-                call(self.pick(&[CREATE, CREATE2]), (path, data, acl, flags))
+                call(self.pick(&creates), (path, data, acl, flags))
             }
         }
     }

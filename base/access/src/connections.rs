@@ -76,7 +76,7 @@ pub(crate) struct Counted {
     connections: Arc<Connections>,
     pub fixed_cost: Charge,
     pub principal: Principal,
-    /// The soft quota, if the client had reached it. The connection then counts against no quota.
+    /// A quota that the client had reached. The connection then counts against none, and must not last.
     pub beyond: Option<Quota>,
 }
 
@@ -105,30 +105,23 @@ impl Quota {
 }
 
 impl Connections {
-    /// Counts one more, or else gives a quota that the client has reached.
+    /// Counts one more, unless the client has reached a quota.
     pub fn add(
         self: &Arc<Self>,
         principal: Principal,
         lasting: &Account,
         mut quotas: impl Iterator<Item = Quota>,
-        soft_quota: Option<Quota>,
-    ) -> Result<Counted, Quota> {
+    ) -> Counted {
         let (client, mut by_client) = (lasting.client_name(), self.by_client.lock());
         let count = by_client.get(client).copied().unwrap_or(0);
-        if let Some(reached) = quotas.find(|quota| count >= quota.count()) {
-            return Err(reached);
-        }
-        let beyond = soft_quota.filter(|quota| count >= quota.count());
+        let beyond = quotas.find(|quota| count >= quota.count());
         if beyond.is_none() {
             by_client.insert(client.into(), count + 1);
         }
         drop(by_client);
-        Ok(Counted {
-            connections: self.clone(),
-            fixed_cost: lasting.hold(CONNECTION_BYTES),
-            principal,
-            beyond,
-        })
+        // Those that are turned away must not have others evicted. Their port bounds their number.
+        let fixed_cost = lasting.hold(if beyond.is_none() { CONNECTION_BYTES } else { 0 });
+        Counted { connections: self.clone(), fixed_cost, principal, beyond }
     }
 
     /// The caller has said nothing yet, so there is no protocol in which to tell it why.

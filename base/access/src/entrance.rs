@@ -29,7 +29,7 @@ pub struct Entrance {
     pub one_client_connections: usize,
     /// The most for all clients, if whoever serves the port has a limit. No client gets the last 64th.
     pub capacity: Option<usize>,
-    /// A client that is beyond its share of the `capacity` gets a [surplus](Permit::is_surplus) permit.
+    /// A client that is beyond a quota gets a [surplus](Permit::is_surplus) permit.
     pub admits_surplus: bool,
     pub needs: Needs,
     pub has_tls: bool,
@@ -65,7 +65,7 @@ impl Entrance {
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
-        let (share, soft_share) = if self.admits_surplus { (None, share) } else { (share, None) };
+        let admits_surplus = self.admits_surplus;
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -87,22 +87,24 @@ impl Entrance {
             };
             let without_grants = (!permit.has_grants()).then_some(Quota::WithoutGrants);
             let lasting = memory.open_account(account.client_name());
+            if principal == Principal::Unauthenticated {
+                account.set_stranger(true);
+                lasting.set_stranger(true);
+            }
             let (files, memory) = (
                 ration.map(Quota::ShortOfFiles),
                 lasting.is_short().then_some(Quota::ShortOfMemory),
             );
             let quotas = [Some(setting), share, without_grants, files, memory];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
-            let soft_share = soft_share.filter(|_| !is_administrator);
-            let added = connections.add(principal, &lasting, quotas, soft_share);
-            let reached = added.as_ref().map_or_else(|quota| Some(*quota), |it| it.beyond);
-            if let (Some(quota), Some((host, _))) = (reached, &gate) {
+            let counted = connections.add(principal, &lasting, quotas);
+            if let (Some(quota), Some((host, _))) = (counted.beyond, &gate) {
                 connections.report_refusal(host, account.client_name(), quota);
             }
-            match added {
-                Ok(counted) => Ok((stream, permit.counted_by(counted).charging(account))),
-                Err(_) => Err(ErrorKind::QuotaExceeded.into()),
+            if counted.beyond.is_some() && !admits_surplus {
+                return Err(ErrorKind::QuotaExceeded.into());
             }
+            Ok((stream, permit.counted_by(counted).charging(account)))
         };
         let admission: Admission = Box::pin(admission);
         Ok((if let Some(detour) = &self.detour { detour(admission) } else { admission }, from))

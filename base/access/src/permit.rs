@@ -58,7 +58,12 @@ impl Permit {
         Self { limits: Some(Limits { holder, losses }), ..Self::UNLIMITED }
     }
 
+    /// For a caller that has logged in as `other`.
     pub(crate) fn with_rights_of(&self, other: Self) -> Self {
+        if *self.principal() == Principal::Unauthenticated {
+            self.account.set_stranger(false);
+            self.lasting_account().set_stranger(false);
+        }
         Self { limits: other.limits, ..self.clone() }
     }
 

@@ -212,4 +212,13 @@ impl FramedSocket {
         poll_fn(|context| self.poll_flush(context)).await?;
         Ok(self.stream.shutdown().await?)
     }
+
+    /// Discards input until the client closes too. To drop a socket with input unread resets it, and
+    /// loses what the kernel has yet to deliver.
+    pub async fn linger(&mut self) -> Result<(), Closed> {
+        loop {
+            (self.input, self.backlog_bytes) = Default::default();
+            self.receive().await?;
+        }
+    }
 }

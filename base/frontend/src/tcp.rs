@@ -81,7 +81,7 @@ impl From<OverBudget> for Closed {
 /// What a connection's task tells the acceptor, by its number. Each is said once at most.
 enum Progress {
     Greeted(u64),
-    /// Its client has its whole share of the port already.
+    /// Its client has reached a quota.
     Surplus(u64),
     Ended(u64),
 }

@@ -46,6 +46,11 @@ pub trait Listener: Send + Sync {
     fn ration(&self) -> Option<usize> {
         None
     }
+
+    /// Whether a port for clients would have kept the last connection that came.
+    fn has_files_for_clients(&self) -> bool {
+        true
+    }
 }
 
 /// Gives a connection once the other end has proved who it is. That end may take its time, so

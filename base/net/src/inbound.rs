@@ -81,15 +81,23 @@ impl Peers {
         loop {
             match listener.accept().await {
                 Ok((caller, from)) => {
-                    let has_spare_files = listener.ration().is_none();
-                    self.host().spawn(self.clone().admit(caller, from, has_spare_files)).detach();
+                    let (takes_clients, ration) =
+                        (listener.has_files_for_clients(), listener.ration());
+                    let admitting = self.clone().admit(caller, from, takes_clients, ration);
+                    self.host().spawn(admitting).detach();
                 }
                 Err(_) => self.host().sleep(ACCEPT_PAUSE).await,
             }
         }
     }
 
-    async fn admit(self, arriving: Handshake, address: String, has_spare_files: bool) {
+    async fn admit(
+        self,
+        arriving: Handshake,
+        address: String,
+        takes_clients: bool,
+        ration: Option<usize>,
+    ) {
         let admitting = async {
             let (mut stream, caller) = arriving.await?;
             handshake::admit(&mut stream, &caller, &self).await.map(|hello| (stream, hello))
@@ -97,8 +105,8 @@ impl Peers {
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
             Ok(Ok((stream, Hello { strand: Strand::TUNNEL, .. }))) => {
                 // Tunnels carry clients, who must leave the last files to the links.
-                if has_spare_files {
-                    self.accept_tunnel(stream).await;
+                if takes_clients {
+                    self.accept_tunnel(stream, ration).await;
                 }
             }
             Ok(Ok((stream, hello))) => {

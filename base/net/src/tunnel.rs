@@ -22,7 +22,7 @@ use crate::{Message, Peers};
 pub const TUNNELS_MAX: usize = 20_000;
 const OPENING_BYTES_MAX: usize = 64 << 10;
 
-type Handle = dyn Fn(&[u8], Box<dyn Connection>) + Send + Sync;
+type Handle = dyn Fn(&[u8], Box<dyn Connection>, Option<usize>) + Send + Sync;
 
 pub(crate) struct Tunnels {
     handlers: Mutex<foldhash::HashMap<Route, Weak<Handle>>>,
@@ -48,7 +48,7 @@ pub struct Tunnel {
 }
 
 impl Peers {
-    /// A node that has no handler for `opening`, or is short of files, closes the tunnel at once.
+    /// A node that has no handler for `opening`, or no files for clients, closes the tunnel at once.
     /// Releases before the third format have no tunnels, and must not be dialled.
     pub async fn open_tunnel<M: Message>(&self, to: NodeId, opening: &M) -> io::Result<Tunnel> {
         let counted = self.tunnels().outgoing.clone().try_acquire_owned();
@@ -60,14 +60,14 @@ impl Peers {
     }
 
     /// Takes every tunnel that opens with an `M`. The handler runs on a control task, so it must only
-    /// pass the stream on.
+    /// pass the stream on, and the [ration](stratum_host::Listener::ration) that it came under.
     pub fn on_tunnel<M: Message>(
         &self,
-        handle: impl Fn(M, Box<dyn Connection>) + Send + Sync + 'static,
+        handle: impl Fn(M, Box<dyn Connection>, Option<usize>) + Send + Sync + 'static,
     ) -> TunnelHandler {
-        let _handle: Arc<Handle> = Arc::new(move |opening, stream| {
+        let _handle: Arc<Handle> = Arc::new(move |opening, stream, ration| {
             if let Ok(opening) = wire::decode_message(opening) {
-                handle(opening, stream);
+                handle(opening, stream, ration);
             }
         });
         let mut handlers = self.tunnels().handlers.lock();
@@ -76,13 +76,17 @@ impl Peers {
         TunnelHandler { _handle }
     }
 
-    pub(crate) async fn accept_tunnel(&self, mut stream: Box<dyn Connection>) -> Option<()> {
+    pub(crate) async fn accept_tunnel(
+        &self,
+        mut stream: Box<dyn Connection>,
+        ration: Option<usize>,
+    ) -> Option<()> {
         let mut reader = Reader::default();
         let reading = reader.next(&mut stream, OPENING_BYTES_MAX);
         let frame = self.host().timeout(HANDSHAKE_TIME_MAX, reading).await.ok()?.ok()?;
         let (route, opening) = wire::decode_message_prefix::<Route>(&frame).ok()?;
         let handle = self.tunnels().handlers.lock().get(&route)?.upgrade()?;
-        handle(opening, stream);
+        handle(opening, stream, ration);
         Some(())
     }
 }

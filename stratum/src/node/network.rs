@@ -211,6 +211,10 @@ impl Listener for TlsPort {
     fn ration(&self) -> Option<usize> {
         self.plain.ration()
     }
+
+    fn has_files_for_clients(&self) -> bool {
+        self.plain.has_files_for_clients()
+    }
 }
 
 fn handshake(

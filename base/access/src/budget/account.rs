@@ -38,6 +38,7 @@ struct Balance {
     /// The sum of the connection's charges.
     held: usize,
     is_evicted: bool,
+    is_stranger: bool,
 }
 
 /// Memory that is held for a client, until this is dropped.
@@ -65,6 +66,11 @@ impl Account {
             balance: Mutex::default(),
             evicted: Notify::new(),
         })))
+    }
+
+    /// A stranger has shown neither a certificate nor a login, and gives way to all who have.
+    pub(crate) fn set_stranger(&self, is_stranger: bool) {
+        self.0.iter().for_each(|it| _ = it.update(|balance| balance.is_stranger = is_stranger));
     }
 
     /// For taking turns at a replica.
@@ -161,7 +167,10 @@ impl Account {
 
     /// Whether its client, or all clients, hold three quarters of their budget.
     pub(crate) fn is_short(&self) -> bool {
-        self.0.iter().flat_map(|it| it.client.pools()).any(|pool| pool.has_only_its_reserve())
+        self.0.as_ref().is_some_and(|connection| {
+            let is_stranger = connection.counted().is_stranger;
+            connection.client.pools().iter().any(|pool| pool.has_only_its_reserve(is_stranger))
+        })
     }
 
     pub fn is_evicted(&self) -> bool {
@@ -178,8 +187,13 @@ impl Account {
 
     fn has_room(&self, more: usize) -> bool {
         self.0.as_ref().is_none_or(|connection| {
-            let Balance { held, is_evicted } = *connection.balance.lock();
-            !is_evicted && connection.client.pools().iter().all(|pool| pool.has_room(held, more))
+            let Balance { held, is_evicted, is_stranger } = *connection.balance.lock();
+            !is_evicted
+                && connection
+                    .client
+                    .pools()
+                    .iter()
+                    .all(|pool| pool.has_room(held, more, is_stranger))
         })
     }
 }
@@ -252,7 +266,11 @@ impl Connection {
 impl Balance {
     fn counted(&self) -> Counted {
         let bytes = self.held / STEP_BYTES * STEP_BYTES;
-        Counted { bytes, live: if self.is_evicted { 0 } else { bytes } }
+        Counted {
+            bytes,
+            live: if self.is_evicted { 0 } else { bytes },
+            is_stranger: self.is_stranger,
+        }
     }
 }
 

@@ -8,6 +8,8 @@
 //! - Any other is refused if it would fill the pool beyond three quarters. But the last quarter is
 //!   shared evenly, so a connection that holds little is not refused because others hold much.
 //! - If the pool overflows all the same, the connections that hold most are evicted.
+//! - Strangers, who have no certificate and have not logged in, are evicted first. So what they hold
+//!   gets nobody else refused.
 //!
 //! `journal/decisions/speed/admission.md` has the reasons.
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::IpBindAddressNoPort;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -78,6 +80,8 @@ impl Tcp {
     async fn dial(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = socket_for(address)?;
         if let Some(source) = self.source {
+            // Otherwise `bind` seeks a port that no socket has, which takes milliseconds among thousands.
+            setsockopt(&socket, IpBindAddressNoPort, &true)?;
             socket.bind(SocketAddr::new(source, 0))?;
         }
         sockopt::set_socket_keepalive(&socket, true)?;
@@ -144,6 +148,10 @@ impl Listener for Port {
     fn ration(&self) -> Option<usize> {
         let is_short = self.files_open >= Spare::BEFORE_RATIONING.taken_from(self.files);
         is_short.then(|| (self.files / 64 / 8).max(4) as usize)
+    }
+
+    fn has_files_for_clients(&self) -> bool {
+        self.files_open < Spare::FROM_CLIENTS.taken_from(self.files)
     }
 }
 

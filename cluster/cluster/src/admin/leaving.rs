@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
@@ -36,6 +36,7 @@ impl Node {
     /// a second, and under five whatever happens. The node is then good only for stopping.
     pub async fn leave(&self) {
         self.departure().send_replace(true);
+        self.relays_departure().send_replace(true);
         let hosted = Vec::from_iter(self.hosted().borrow().values().cloned());
         let replicas = Vec::from_iter(hosted.iter().filter_map(|it| it.replica.clone().ok()?));
 
@@ -47,7 +48,7 @@ impl Node {
         replicas.iter().for_each(Replica::announce_leaving);
         self.host().sleep(NOTICE).await;
         let commands = join_all(replicas.iter().map(Replica::finish_commands));
-        self.step("finish its writes", commands).await;
+        self.step("finish its writes", join(commands, self.relays_departure().closed())).await;
         self.host().sleep(LAST_WORDS).await;
     }
 

@@ -93,8 +93,10 @@ impl<F: InstanceFrontend> Instances<F> {
         instance: Instance,
     ) -> (Gateway<F::Database>, Vec<Task>) {
         let served = self.node.serve(&self.host, None).on_shard(shard);
-        let (gateway, relaying) =
-            Gateway::start(served.clone(), shard, |listener| self.entrance(&instance, listener));
+        let departure = self.node.relays_departure().clone();
+        let (gateway, relaying) = Gateway::start(served.clone(), shard, departure, |listener| {
+            self.entrance(&instance, listener)
+        });
         let serving = self.clone().serve_replicas(shard, instance.clone(), served, gateway.clone());
         let mut tasks = vec![relaying, self.host.spawn(serving)];
         if !instance.is_default() {

@@ -4,6 +4,7 @@
 //! can serve, and is otherwise [relayed](relay) to another node's. A frontend cannot tell the two
 //! apart: both come through its listener, with the client's own principal and address.
 
+mod copying;
 mod relay;
 mod upstreams;
 
@@ -19,7 +20,7 @@ use stratum_host::{Connection, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Handle};
 use stratum_types::{LogId, Principal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use self::upstreams::Upstreams;
 use crate::Served;
@@ -39,6 +40,7 @@ struct Shared<D: Database> {
     to_frontend: Mutex<Option<Arrivals>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
+    departure: watch::Sender<bool>,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -66,16 +68,21 @@ impl<D: Database> Clone for Gateway<D> {
 impl<D: Database> Gateway<D> {
     /// It relays for as long as the task is kept. Relayed connections take this node's files and
     /// memory too, so they pass an `entrance` here as well as the frontend's.
+    ///
+    /// Set `departure` when the node is to stop. Each relayed connection keeps a receiver of it until it
+    /// has had its answers.
     pub fn start(
         served: Served<D>,
         shard: LogId,
+        departure: watch::Sender<bool>,
         entrance: impl FnOnce(Box<dyn Listener>) -> Entrance,
     ) -> (Self, Task) {
         let (to_relay, arrivals) = mpsc::unbounded_channel();
         let listener = ArrivalListener { arrivals, ration: None, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
         let (to_frontend, upstreams) = Default::default();
-        let shared = Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams });
+        let shared =
+            Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams, departure });
         let task = shared.host().spawn(shared.clone().keep_relaying(entrance(Box::new(listener))));
         (Self(shared), task)
     }

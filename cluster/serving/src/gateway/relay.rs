@@ -7,16 +7,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use stratum_access::{Account, Admission, Entrance, Permit};
+use stratum_access::{Admission, Entrance};
 use stratum_host::Connection;
 use stratum_net::{Message, Peers, TUNNELS_MAX, Tunnel, TunnelHandler};
 use stratum_stack::{Database, Handle};
 use stratum_types::{NodeId, Principal};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::copying::copy_both_ways;
 use super::{Arrival, Arrivals, Shared};
 
 /// A frontend's first byte in a tunnel.
@@ -24,11 +25,10 @@ const ACCEPTED: u8 = 1;
 /// A relay lasts as long as its connection, so a replica that is just starting here is worth a wait.
 const START_WAIT: Duration = Duration::from_millis(300);
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
-/// A buffer starts small, since most connections are idle, and grows while reads fill it.
-const BUFFER_BYTES_MIN: usize = 2 << 10;
-const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// What an idle tunnel with TLS takes, with both buffers.
 const TUNNEL_BYTES: usize = 16 << 10;
+/// More than a client sends before it waits for an answer, unless it brings a request.
+const EARLY_BYTES_MAX: u64 = 1 << 10;
 
 /// Opens a tunnel.
 #[derive(Serialize, Deserialize)]
@@ -47,12 +47,11 @@ pub(super) fn take_tunnels<D: Database>(
     replica: Handle<D>,
     frontend: Arrivals,
 ) -> TunnelHandler {
-    peers.on_tunnel(move |RelayedClient { principal, address }, mut stream| {
+    peers.on_tunnel(move |RelayedClient { principal, address }, mut stream, ration| {
         if replica.read_stale().is_ok() && !replica.replica().is_leaving() {
             let accepting =
                 async move { stream.write_u8(ACCEPTED).await.map(|()| (stream, principal)) };
-            let _ =
-                frontend.send(Arrival { handshake: Box::pin(accepting), address, ration: None });
+            let _ = frontend.send(Arrival { handshake: Box::pin(accepting), address, ration });
         }
     })
 }
@@ -74,24 +73,31 @@ impl<D: Database> Shared<D> {
     }
 
     async fn relay(self: Arc<Self>, admission: Admission, address: String) {
-        let Ok((stream, permit)) = admission.await else { return };
+        let Ok((mut stream, permit)) = admission.await else { return };
         let client = RelayedClient { principal: permit.principal().clone(), address };
-        if !self.is_about_to_serve().await
-            && let Some((mut tunnel, mut in_use)) = Box::pin(self.reach_any(&client)).await
-        {
+        let mut early = Vec::new();
+        let reached = match self.is_about_to_serve().await {
+            true => None,
+            false => Box::pin(self.reach_any(&client, until_closed(&mut stream, &mut early))).await,
+        };
+        let (rest, output) = tokio::io::split(stream);
+        let stream = Box::new(tokio::io::join(io::Cursor::new(early).chain(rest), output));
+        let mut departure = self.departure.subscribe();
+        if let Some((mut tunnel, mut in_use)) = reached.filter(|_| !*departure.borrow()) {
             self.host().mark("serving.relayed");
             let help = "Connections that this node passes on to a node with a replica";
             let open = self.host().metrics().gauge("relayed_connections", help);
             open.inc();
             let _counted = stratum_host::Task::stopped_by(move || _ = open.dec());
             let _charge = permit.lasting_account().hold(TUNNEL_BYTES);
-            let copying = copy_both_ways(stream, &mut tunnel.stream, &permit);
+            let (account, leaving) = (permit.account(), departure.changed().map(drop));
+            let copying = copy_both_ways(self.host(), account, stream, &mut tunnel.stream, leaving);
             tokio::select! {
                 biased;
                 _ = in_use.changed() => {}
                 () = stratum_frontend::until_evicted(self.host(), &permit) => {}
                 () = permit.until_narrowed() => {}
-                () = permit.account().schedule(self.host(), copying) => {}
+                () = account.schedule(self.host(), copying) => {}
             }
         } else if let Some(frontend) = self.frontend() {
             // Even one that cannot serve tells health checks so in their own protocol.
@@ -116,42 +122,11 @@ impl<D: Database> Shared<D> {
     }
 }
 
-/// Ends when the frontend closes, or either side fails. A client that has only stopped writing still
-/// gets its answers.
-async fn copy_both_ways(
-    client: Box<dyn Connection>,
-    frontend: &mut Box<dyn Connection>,
-    permit: &Permit,
-) {
-    let (from_client, to_client) = tokio::io::split(client);
-    let (from_frontend, to_frontend) = tokio::io::split(frontend);
-    tokio::select! {
-        biased;
-        _ = copy(from_frontend, to_client, permit.account()) => {}
-        Err(_) = copy(from_client, to_frontend, permit.account()) => {}
-    }
-}
-
-/// Unlike `tokio::io::copy`, it yields on any executor, and its buffer is charged and shrinks again.
-async fn copy(
-    mut from: impl AsyncRead + Unpin,
-    mut to: impl AsyncWrite + Unpin,
-    account: &Account,
-) -> io::Result<()> {
-    let (mut buffer, mut growth) = (vec![0; BUFFER_BYTES_MIN], account.hold(0));
-    loop {
-        let count = from.read(&mut buffer).await?;
-        if count == 0 {
-            return to.shutdown().await;
-        }
-        to.write_all(&buffer[..count]).await?;
-        let wanted = (2 * count).next_power_of_two().clamp(BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
-        if wanted != buffer.len() {
-            buffer = vec![0; wanted];
-            growth.set(wanted - BUFFER_BYTES_MIN);
-        }
-        if count >= BUFFER_BYTES_MIN {
-            stratum_host::yield_now().await;
-        }
+/// Ends if the client closes its side. What it has sent so far is in `early`.
+async fn until_closed(client: &mut Box<dyn Connection>, early: &mut Vec<u8>) {
+    let mut client = client.take(EARLY_BYTES_MAX);
+    while let Ok(1..) = client.read_buf(early).await {}
+    if client.limit() == 0 {
+        std::future::pending().await
     }
 }

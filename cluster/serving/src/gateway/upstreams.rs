@@ -3,17 +3,19 @@
 //! A node keeps to one replica while that works, so that nodes do not all talk to all replicas. A
 //! client has chosen this node, and cannot choose again for it. So when the replica is silent or cut
 //! off while another serves, its tunnels are closed, and the clients' next connections go elsewhere.
+//! They are closed too when this node is cut off itself, so that the clients try another.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Instant, Rounds};
-use stratum_net::{Handler, Message, Peers, Request, Tunnel};
+use stratum_net::{Handler, Health, Message, Peers, Request, Tunnel};
 use stratum_stack::{Database, Format, Handle};
 use stratum_types::NodeId;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -26,6 +28,7 @@ use crate::PATIENCE;
 /// So that a storm of clients leaves room at the replica's port for its peers' own connections.
 const DIALS_AT_ONCE: usize = 128;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Twice this outlasts a failover.
 const CHECK_WAIT: Duration = Duration::from_secs(1);
 /// The same before a new connection, which loses nothing by going elsewhere.
@@ -74,6 +77,14 @@ impl Default for Upstreams {
     }
 }
 
+impl Upstreams {
+    fn nodes_in_use(&self) -> Vec<NodeId> {
+        let mut in_use = self.in_use.lock();
+        in_use.retain(|_, tunnels| !tunnels.is_closed());
+        in_use.keys().copied().collect()
+    }
+}
+
 pub(super) fn answer_checks<D: Database>(peers: &Peers, replica: Handle<D>) -> Handler {
     peers.serve(move |_, CheckUpstream, responder| {
         let same = replica.clone();
@@ -87,9 +98,13 @@ pub(super) fn answer_checks<D: Database>(peers: &Peers, replica: Handle<D>) -> H
 
 impl<D: Database> Shared<D> {
     /// A tunnel to the first replica that takes it. It must be closed once the receiver is.
+    ///
+    /// A client that has `closed` its side may still want an answer, or may have given up. So it is
+    /// dialled for only if it need not wait for its turn.
     pub(super) async fn reach_any(
         &self,
         client: &RelayedClient,
+        closed: impl Future<Output = ()>,
     ) -> Option<(Tunnel, watch::Receiver<()>)> {
         if self.served.common_format() < Format::Third {
             return None;
@@ -99,7 +114,11 @@ impl<D: Database> Shared<D> {
             if !self.is_vetted() {
                 upstreams.vettings.join().await;
             }
-            let _turn = upstreams.dials.acquire().await;
+            let _turn = tokio::select! {
+                biased;
+                turn = upstreams.dials.acquire() => turn,
+                () = closed => return None,
+            };
             for node in self.replicas_in_order() {
                 let reached = tokio::select! {
                     biased;
@@ -177,19 +196,37 @@ impl<D: Database> Shared<D> {
         join(self.keep_vetting_first_choice(), self.keep_checking_those_in_use()).await;
     }
 
+    /// Ends when a replica in use, and most replicas, have been silent at two looks in a row. Replicas
+    /// that are gone are gone for every node, so they are no sign of a cut.
+    async fn until_cut_off(&self) {
+        let is_silent = |node: &NodeId| self.peers.health(*node) == Health::Silent;
+        let mut looks = 0;
+        while looks < 2 {
+            self.host().tick(ISOLATION_CHECK_INTERVAL).await;
+            let (in_use, all) = (self.upstreams.nodes_in_use(), self.replicas_in_order());
+            let is_cut_off = in_use.iter().any(is_silent)
+                && all.iter().filter(|it| is_silent(it)).count() > all.len() / 2;
+            looks = if is_cut_off { looks + 1 } else { 0 };
+        }
+    }
+
     async fn keep_checking_those_in_use(&self) {
         loop {
-            let nodes = {
-                let mut in_use = self.upstreams.in_use.lock();
-                in_use.retain(|_, tunnels| !tunnels.is_closed());
-                Vec::from_iter(in_use.keys().copied())
+            self.upstreams.opened.notified().await;
+            let checking = async {
+                while let nodes @ [_, ..] = &self.upstreams.nodes_in_use()[..] {
+                    join_all(nodes.iter().map(|&node| self.check(node))).await;
+                    self.host().tick(CHECK_INTERVAL).await;
+                }
             };
-            if nodes.is_empty() {
-                self.upstreams.opened.notified().await;
-            } else {
-                join_all(nodes.into_iter().map(|node| self.check(node))).await;
-                self.host().tick(CHECK_INTERVAL).await;
-            }
+            let dismissing_when_cut_off = async {
+                loop {
+                    self.until_cut_off().await;
+                    self.host().mark("serving.cut_off");
+                    self.upstreams.in_use.lock().retain(|&it, _| self.peers.health(it).is_up());
+                }
+            };
+            select(pin!(checking), pin!(dismissing_when_cut_off)).await;
         }
     }
 

@@ -85,8 +85,8 @@ impl Protocol for Frontend {
         }
         .await;
         self.note_hangup(why);
-        if why == Hangup::Finished {
-            let _ = self.host().timeout(FAREWELL_WAIT, socket.close()).await;
+        if matches!(why, Hangup::Finished | Hangup::Unavailable) {
+            let _ = self.host().timeout(FAREWELL_WAIT, self.close(&mut socket)).await;
         }
         if is_stranger {
             drop(socket);
@@ -112,6 +112,11 @@ impl Frontend {
     fn note_hangup(&self, why: Hangup) {
         self.host().mark(why.mark());
         self.traffic.hung_up(why);
+    }
+
+    async fn close(&self, socket: &mut FramedSocket) -> Result<(), Closed> {
+        socket.close().await?;
+        if self.is_open() { Ok(()) } else { socket.linger().await }
     }
 
     /// A four-letter word is answered here, and goes no further.

@@ -182,6 +182,21 @@ mod tests {
     }
 
     #[test]
+    fn strangers_give_way_to_those_who_have_logged_in() {
+        let budget = budget();
+        let stranger = |number: usize| {
+            let account = budget.open_anonymous_account(&number.to_string());
+            account.set_stranger(true);
+            account
+        };
+        let user = stranger(0).hold(10 * MB);
+        user.account().set_stranger(false);
+        let crowd = Vec::from_iter((1..=240).map(|number| stranger(number).hold(MB)));
+        let _more = user.account().try_hold(30 * MB).unwrap();
+        assert!(crowd.iter().any(|it| it.account().is_evicted()) && !user.account().is_evicted());
+    }
+
+    #[test]
     fn what_cannot_be_refused_evicts_the_connections_that_hold_most() {
         let budget = budget();
         let light = budget.open_account("client").hold(MB);

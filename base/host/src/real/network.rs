@@ -185,6 +185,15 @@ mod tests {
         assert!(tcp.dial_any(&all[..1]).await.is_err());
     }
 
+    #[tokio::test]
+    async fn a_dial_from_a_given_address_reserves_no_port() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let tcp = Tcp { source: Some([127, 0, 0, 2].into()) };
+        let stream = tcp.dial(listener.local_addr().unwrap()).await.unwrap();
+        assert_eq!(Some(listener.accept().await.unwrap().1.ip()), tcp.source);
+        assert!(nix::sys::socket::getsockopt(&stream, IpBindAddressNoPort).unwrap());
+    }
+
     /// Dropping its packets would take root, so this asks the kernel what it would do.
     #[tokio::test]
     async fn a_connection_is_probed_while_idle_and_given_up_when_nothing_gets_through() {

@@ -1,0 +1,22 @@
+# A storm of reconnects through relays never ended
+
+Found by the customer's list: `relayed_storm_never_ends`.
+
+## How it showed
+On four cores, 40,000 relayed sessions were still unconnected a minute after the replicas had restarted.
+
+## Cause
+Each dial bound a port of its own before it connected. The tester measured 2 to 3 ms for that once thousands were in use. Relays also dialled for clients that had given up,
+and each such tunnel left a port waiting.
+
+## Fix
+Dials set `IP_BIND_ADDRESS_NO_PORT`. A client that has closed its side is dialled for only if it need not wait for its turn.
+
+## Options not taken
+- *Never dial for a client that has closed its side.* Callers of four-letter words do that, and then read.
+
+## Cost
+`base/host` uses `nix`, since `rustix` lacks that option. In a storm, a relayed `echo ruok | nc` may get no answer.
+
+## Tests
+`a_dial_from_a_given_address_reserves_no_port`, and the script. That shows the bug only on a few cores, so start it by hand under `taskset`. CI runs it alone, on all cores.

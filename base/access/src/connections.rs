@@ -99,6 +99,7 @@ impl Quota {
             Self::ShortOfMemory => {
                 "raise `connections_memory_mib` under [tuning], if it needs more"
             }
+            Self::ShortOfFiles(0) => "a node that relays had no room for it",
             Self::ShortOfFiles(_) => "this node is short of open files, so raise its limit on them",
         }
     }

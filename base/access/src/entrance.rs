@@ -29,8 +29,8 @@ pub struct Entrance {
     pub one_client_connections: usize,
     /// The most for all clients, if whoever serves the port has a limit. No client gets the last 64th.
     pub capacity: Option<usize>,
-    /// A client that is beyond a quota gets a [surplus](Permit::is_surplus) permit.
-    pub admits_surplus: bool,
+    /// How many callers beyond a quota its server hears at once. If any, they get [surplus](Permit::is_surplus) permits.
+    pub surplus_max: usize,
     pub needs: Needs,
     pub has_tls: bool,
     /// For a named instance, such as `kv/staging`. Only the grants on that give rights to its database.
@@ -51,6 +51,11 @@ impl Entrance {
         self.gate.as_ref().map(|(_, gate)| gate)
     }
 
+    /// For a port that takes `capacity` connections, and hears a few more before it turns them away.
+    pub fn admit_surplus(&mut self, capacity: usize) {
+        self.surplus_max = capacity.div_ceil(128);
+    }
+
     /// How many connections one client may have here, if the port takes `capacity` in all.
     pub fn quota_of_one_client(&self, capacity: usize) -> usize {
         share_of(capacity).min(self.one_client_connections)
@@ -65,7 +70,7 @@ impl Entrance {
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
-        let admits_surplus = self.admits_surplus;
+        let admits_surplus = self.surplus_max > 0;
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -124,7 +129,7 @@ impl From<Box<dyn Listener>> for Entrance {
             connections: Arc::default(),
             one_client_connections: ONE_CLIENT_CONNECTIONS,
             capacity: None,
-            admits_surplus: false,
+            surplus_max: 0,
             needs: |_| None,
             has_tls: false,
             instance: None,

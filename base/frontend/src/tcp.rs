@@ -20,8 +20,6 @@ use crate::{FramedSocket, until_evicted};
 const ACCEPTS_PER_TURN: u64 = 16;
 /// If the next turn takes this long to come, callers wait to be accepted, and requests to be read.
 const TURN_WAIT_MAX: Duration = Duration::from_millis(50);
-/// For each so many connections that a port may have, it hears one more that it has no room for.
-const CONNECTIONS_PER_SURPLUS: usize = 128;
 
 /// What [`serve_tcp`] does with its connections.
 pub trait Protocol: Send + Sync + 'static {
@@ -123,11 +121,12 @@ pub async fn serve_tcp(
     open: &Gauge,
 ) {
     let connections_max = protocol.connections_max();
-    (entrance.capacity, entrance.admits_surplus) = (Some(connections_max), true);
+    entrance.capacity = Some(connections_max);
+    entrance.admit_surplus(connections_max);
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
     loop {
-        if connections.surplus.len() > connections_max.div_ceil(CONNECTIONS_PER_SURPLUS) {
+        if connections.surplus.len() > entrance.surplus_max {
             connections.surplus.pop_first();
             protocol.note_backlog();
         }

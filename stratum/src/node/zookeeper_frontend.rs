@@ -20,7 +20,9 @@ impl InstanceFrontend for ZooKeeperFrontend {
     type Database = Namespace;
 
     fn entrance(&self, listener: Box<dyn Listener>) -> Entrance {
-        super::frontends::entrance(&self.0, &self.1, Port::ZooKeeper, listener)
+        let mut entrance = super::frontends::entrance(&self.0, &self.1, Port::ZooKeeper, listener);
+        entrance.admit_surplus(self.1.tuning.zookeeper_connections_max());
+        entrance
     }
 
     async fn serve(

@@ -6,6 +6,7 @@
 
 mod copying;
 mod relay;
+mod surplus;
 mod upstreams;
 
 use std::io;
@@ -49,14 +50,14 @@ type Arrivals = mpsc::UnboundedSender<Arrival>;
 struct Arrival {
     handshake: Handshake,
     address: String,
-    /// As [`Listener::ration`] was when it came.
+    /// As [`Listener::ration`] was when it came. It is zero for a client that a relay has turned away.
     ration: Option<usize>,
 }
 
 struct ArrivalListener {
     arrivals: mpsc::UnboundedReceiver<Arrival>,
     ration: Option<usize>,
-    _for_relays: Option<(TunnelHandler, Handler)>,
+    _for_relays: Option<(TunnelHandler, [Handler; 2])>,
 }
 
 impl<D: Database> Clone for Gateway<D> {
@@ -93,8 +94,13 @@ impl<D: Database> Gateway<D> {
         let (to_frontend, arrivals) = mpsc::unbounded_channel();
         let tunnels = relay::take_tunnels(&self.0.peers, replica.clone(), to_frontend.clone());
         let checks = upstreams::answer_checks(&self.0.peers, replica.clone());
+        let hellos = surplus::take_hellos(&self.0.peers, to_frontend.clone());
         *self.0.to_frontend.lock() = Some(to_frontend);
-        Box::new(ArrivalListener { arrivals, ration: None, _for_relays: Some((tunnels, checks)) })
+        Box::new(ArrivalListener {
+            arrivals,
+            ration: None,
+            _for_relays: Some((tunnels, [checks, hellos])),
+        })
     }
 
     /// Takes a port's connections for ever. Each goes to the gateway that `choose` gives for its

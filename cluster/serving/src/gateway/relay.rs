@@ -16,6 +16,7 @@ use stratum_net::{Message, Peers, TUNNELS_MAX, Tunnel, TunnelHandler};
 use stratum_stack::{Database, Handle};
 use stratum_types::{NodeId, Principal};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
 
 use super::copying::copy_both_ways;
 use super::{Arrival, Arrivals, Shared};
@@ -28,13 +29,13 @@ const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
 /// What an idle tunnel with TLS takes, with both buffers.
 const TUNNEL_BYTES: usize = 16 << 10;
 /// More than a client sends before it waits for an answer, unless it brings a request.
-const EARLY_BYTES_MAX: u64 = 1 << 10;
+pub(super) const EARLY_BYTES_MAX: u64 = 1 << 10;
 
 /// Opens a tunnel.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RelayedClient {
-    principal: Principal,
-    address: String,
+    pub principal: Principal,
+    pub address: String,
 }
 
 impl Message for RelayedClient {
@@ -58,6 +59,7 @@ pub(super) fn take_tunnels<D: Database>(
 
 impl<D: Database> Shared<D> {
     pub(super) async fn keep_relaying(self: Arc<Self>, mut entrance: Entrance) {
+        let surplus = Arc::new(Semaphore::new(entrance.surplus_max));
         entrance.capacity = Some(TUNNELS_MAX);
         let _checking = self.host().spawn(self.clone().keep_checking_upstreams());
         let mut connections = FuturesUnordered::new();
@@ -66,17 +68,22 @@ impl<D: Database> Shared<D> {
                 biased;
                 Some(_) = connections.next() => {}
                 Ok((admission, address)) = entrance.accept() => {
-                    connections.push(self.host().run(self.clone().relay(admission, address)));
+                    connections.push(self.host().run(self.clone().relay(admission, address, surplus.clone())));
                 }
             }
         }
     }
 
-    async fn relay(self: Arc<Self>, admission: Admission, address: String) {
+    async fn relay(
+        self: Arc<Self>,
+        admission: Admission,
+        address: String,
+        surplus: Arc<Semaphore>,
+    ) {
         let Ok((mut stream, permit)) = admission.await else { return };
         let client = RelayedClient { principal: permit.principal().clone(), address };
         let mut early = Vec::new();
-        let reached = match self.is_about_to_serve().await {
+        let reached = match permit.is_surplus() || self.is_about_to_serve().await {
             true => None,
             false => Box::pin(self.reach_any(&client, until_closed(&mut stream, &mut early))).await,
         };
@@ -99,9 +106,11 @@ impl<D: Database> Shared<D> {
                 () = permit.until_narrowed() => {}
                 () = account.schedule(self.host(), copying) => {}
             }
-        } else if let Some(frontend) = self.frontend() {
+        } else if let Some(frontend) = self.frontend().filter(|_| !permit.is_surplus()) {
             // Even one that cannot serve tells health checks so in their own protocol.
             let _ = frontend.send(Arrival::new(stream, client.principal, client.address, None));
+        } else if let Ok(_place) = surplus.try_acquire() {
+            self.pass_hello_on(client, stream).await;
         }
     }
 

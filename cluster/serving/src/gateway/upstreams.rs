@@ -162,7 +162,7 @@ impl<D: Database> Shared<D> {
 
     /// Nodes are dealt out evenly to the replicas. Their further choices differ, so that the clients
     /// of a replica that fails are spread over the rest.
-    fn replicas_in_order(&self) -> Vec<NodeId> {
+    pub(super) fn replicas_in_order(&self) -> Vec<NodeId> {
         let (me, now) = (self.peers.me(), self.host().now());
         let mut nodes = self.served.shared.directory.hosts(self.shard).writers;
         nodes.retain(|&node| node != me);

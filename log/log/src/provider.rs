@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_types::{LogId, NodeId};
 
-use crate::{Chain, Loglet, LogletId, Unavailable};
+use crate::{Chain, Loglet, LogletId, SegmentNumber, Unavailable};
 
 /// All that a node needs in order to open a loglet. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,9 @@ pub struct Change {
     /// disks may be lost. That loses nothing, unless older copies that nothing shows make it a majority.
     /// With `accept_loss`, only these may be silent.
     pub without: Option<BTreeSet<NodeId>>,
+    /// Only this segment may be sealed, so a change that arrives late undoes no later one. Builds
+    /// before format 4 cannot read it.
+    pub replaces: Option<SegmentNumber>,
 }
 
 impl Change {

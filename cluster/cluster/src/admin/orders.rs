@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::{DatasetId, DatasetState, FailureKind, StuckEntry};
+use stratum_stack::{DatasetId, DatasetState, FailureKind, Format, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{AdminError, unavailable};
@@ -17,6 +17,8 @@ use crate::split::SplitStep;
 
 /// Long enough to digest a large store. A node that dies is given up on much sooner.
 const ORDER_WAIT: Duration = Duration::from_secs(600);
+/// How often a change is ordered while other seals keep coming first.
+const RACES_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Order(pub LogId, pub Task);
@@ -27,6 +29,8 @@ pub(crate) enum Task {
     Switch {
         layer: String,
         on: bool,
+        /// From [`Task::NextTurn`], or 0 before format 4.
+        turn: u64,
     },
     Verify,
     /// Succeeds once the node holds all of the log, and a durable store that is up to date.
@@ -46,6 +50,8 @@ pub(crate) enum Task {
     /// Asks which entry has halted the node's replica, if any.
     Stuck,
     Recovery(RecoveryStep),
+    /// Asks for the turn of the next switch of this layer.
+    NextTurn(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +70,7 @@ pub(crate) enum Done {
         position: Position,
         is_suspect: bool,
     },
+    Turn(u64),
 }
 
 impl Message for Order {
@@ -77,7 +84,27 @@ impl Request for Order {
 impl Node {
     /// Seals a shard's live segment and opens the next. Returns once appends flow again.
     pub async fn reconfigure(&self, shard: LogId, change: Change) -> Result<(), AdminError> {
-        self.delegate(shard, Task::Reconfigure(change)).await.map(drop)
+        self.replicas_of(shard).await?;
+        let (mut live, mut races) = (self.read_chain(shard).await?.live().number, 0);
+        while let Err(why) = self.replace_segment(shard, live, change.clone()).await {
+            races += 1;
+            match self.read_chain(shard).await.map(|chain| chain.live().number) {
+                Ok(now) if now != live && races < RACES_MAX => live = now,
+                _ => return Err(why),
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that was given up on may find the order long afterwards. It is void by then.
+    pub(crate) async fn replace_segment(
+        &self,
+        shard: LogId,
+        live: SegmentNumber,
+        change: Change,
+    ) -> Result<(), AdminError> {
+        let replaces = (self.format() >= Format::Fourth).then_some(live);
+        self.delegate(shard, Task::Reconfigure(Change { replaces, ..change })).await.map(drop)
     }
 
     pub async fn switch_layer(
@@ -86,7 +113,18 @@ impl Node {
         layer: String,
         on: bool,
     ) -> Result<(), AdminError> {
-        self.delegate(shard, Task::Switch { layer, on }).await.map(drop)
+        let turn = self.next_turn(shard, &layer).await?;
+        self.delegate(shard, Task::Switch { layer, on, turn }).await.map(drop)
+    }
+
+    async fn next_turn(&self, shard: LogId, layer: &str) -> Result<u64, AdminError> {
+        if self.format() < Format::Fourth {
+            return Ok(0);
+        }
+        match self.delegate(shard, Task::NextTurn(layer.into())).await? {
+            Done::Turn(turn) => Ok(turn),
+            _ => Err(unavailable("a node gave an answer of the wrong kind")),
+        }
     }
 
     /// Tries the shard's nodes in turn, this one first, until one is able to answer.
@@ -140,8 +178,12 @@ impl Node {
         let log = || self.log(shard).ok_or_else(|| not_here("log"));
         match task {
             Task::Reconfigure(change) => log()?.reconfigure(change).await.map_err(unavailable)?,
-            Task::Switch { layer, on } => {
-                replica()?.switch(&layer, on).await.map_err(|failure| match failure.kind {
+            Task::NextTurn(layer) => {
+                return replica()?.next_turn(&layer).await.map(Done::Turn).map_err(unavailable);
+            }
+            Task::Switch { layer, on, turn } => {
+                let switched = replica()?.switch_in_turn(&layer, on, turn).await;
+                switched.map_err(|failure| match failure.kind {
                     FailureKind::Invalid => AdminError::Invalid(failure.message),
                     _ => unavailable(failure),
                 })?;

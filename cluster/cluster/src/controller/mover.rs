@@ -82,12 +82,12 @@ impl Node {
         }
 
         // A controller that was paused must not send the log back to where it once was going.
+        let mut chain = self.read_chain(shard).await?;
         if !self.read_shard(shard).await.map_err(unavailable)?.is_some_and(|it| is_current(&it)) {
             return Ok(());
         }
-        let mut chain = self.read_chain(shard).await?;
         if let Some(change) = self.log_change(&chain, moving) {
-            self.reconfigure(shard, change).await?;
+            self.replace_segment(shard, chain.live().number, change).await?;
             self.host().mark("move.log_moved");
             chain = self.read_chain(shard).await?;
         }

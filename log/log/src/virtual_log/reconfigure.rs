@@ -68,6 +68,10 @@ impl Shared {
     pub async fn reconfigure(&self, change: &Change) -> Result<(), Unavailable> {
         let mut view = self.refresh().await?;
         for _ in 0..RACES_MAX {
+            let live = view.chain.live().number;
+            if change.replaces.is_some_and(|segment| segment != live) {
+                break;
+            }
             let replacing = async {
                 let successor = self.prepare(&view, change).await?;
                 let is_needed =
@@ -76,7 +80,7 @@ impl Shared {
                 self.check_fits(&view.chain, &successor, change, bytes_max)?;
                 self.replace(&view, successor, change).await
             };
-            self.while_live(view.chain.live().number, replacing).await.transpose()?;
+            self.while_live(live, replacing).await.transpose()?;
             view = self.view();
             if change.is_met_by(&view.chain) {
                 return Ok(());

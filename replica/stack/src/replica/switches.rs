@@ -11,6 +11,8 @@ use super::Replica;
 use crate::{Applied, Entry, Failure, FailureKind, Fault, Layer, LayerTxn, Proposal, Read, Tag};
 
 const FLIPPED: &[u8] = b"off";
+/// With a layer's tag after it, the key of the turn of its last switch.
+const TURN: &[u8] = b"turn";
 const ANSWER_WAIT: Duration = Duration::from_secs(10);
 
 /// The lowest layer of every stack.
@@ -21,6 +23,8 @@ pub(crate) struct Switches;
 pub(crate) struct Switch {
     layer: Tag,
     is_as_it_started: bool,
+    /// Only one switch of a layer takes each turn. With 0 it is taken whenever it comes.
+    turn: u64,
 }
 
 /// Asks whether a replica's build has the layer of this name.
@@ -42,6 +46,14 @@ impl Switches {
     pub fn flipped(state: &impl Read) -> Result<BTreeSet<Tag>, Fault> {
         Ok(state.get_value(FLIPPED)?.unwrap_or_default())
     }
+
+    fn last_turn(state: &impl Read, layer: Tag) -> Result<u64, Fault> {
+        Ok(state.get_value(&turn_key(layer))?.unwrap_or_default())
+    }
+}
+
+fn turn_key(layer: Tag) -> Vec<u8> {
+    [TURN, &layer.bytes()].concat()
 }
 
 impl Layer for Switches {
@@ -50,6 +62,14 @@ impl Layer for Switches {
 
     fn apply(&self, txn: &mut LayerTxn, switch: Switch, rest: Entry) -> Applied {
         let mut flipped = Self::flipped(&**txn)?;
+        if switch.turn != 0 {
+            if switch.turn > Self::last_turn(&**txn, switch.layer)? {
+                txn.put_value(&turn_key(switch.layer), &switch.turn);
+            } else if switch.is_as_it_started == flipped.contains(&switch.layer) {
+                let why = "another switch of that layer came first; try again";
+                return Ok(Err(FailureKind::Unavailable.because(why)));
+            }
+        }
         if switch.is_as_it_started {
             flipped.remove(&switch.layer);
         } else {
@@ -70,6 +90,18 @@ impl Replica {
     /// Switches a layer on or off on every replica, through the log. A replica stops at the first
     /// header that it cannot read, so a layer goes on only if all of them say that they have it.
     pub async fn switch(&self, layer: &str, on: bool) -> Result<(), Failure> {
+        self.switch_in_turn(layer, on, 0).await
+    }
+
+    /// The turn that a switch of this layer would take now.
+    pub async fn next_turn(&self, layer: &str) -> Result<u64, Failure> {
+        let view = self.shared.barrier().await?.of(Switches::TAG);
+        Ok(Switches::last_turn(&view, Tag::of(layer))? + 1)
+    }
+
+    /// Changes nothing if that [turn](Self::next_turn) has been taken, so a switch that arrives late
+    /// undoes no later one. It needs the fourth format.
+    pub async fn switch_in_turn(&self, layer: &str, on: bool, turn: u64) -> Result<(), Failure> {
         let Some(level) = self.levels.iter().find(|level| level.optional && level.name == layer)
         else {
             let names: Vec<_> = self.switches().into_iter().map(|(name, _)| name).collect();
@@ -81,7 +113,7 @@ impl Replica {
         if on && !(level.is_on() && self.catch_up().await.is_ok() && level.is_on()) {
             self.check_every_build_has(layer).await?;
         }
-        let switch = Switch { layer: level.tag, is_as_it_started: on == level.starts_on };
+        let switch = Switch { layer: level.tag, is_as_it_started: on == level.starts_on, turn };
         self.shared.inbox.push_urgent(Proposal::of(Switches::TAG, &switch)).await.map(drop)
     }
 

@@ -8,7 +8,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Database, DatasetId, DatasetWide, Failure, FailureKind, Format, Handle, Priority,
+    Answer, Database, DatasetId, DatasetWide, Failure, FailureKind, Format, Handle, Priority,
 };
 use stratum_types::wire;
 
@@ -52,9 +52,28 @@ pub(crate) struct Delivery {
 }
 
 impl<D: Database> Served<D> {
+    /// A write whose attachments are refused may be a retry, so its shard is still asked for its first answer.
+    pub(crate) async fn write_after_delivery(
+        &self,
+        mut write: Write<D>,
+    ) -> Result<Answer<D>, Failure> {
+        let is_refusal =
+            |it: &Failure| matches!(it.kind, FailureKind::DiskFull | FailureKind::Invalid);
+        let place = D::place_of(&write.command);
+        match self.patiently(self.deliver_dataset_wide(&write)).await {
+            Ok(()) => self.perform(place, &write).await,
+            Err(refusal) if is_refusal(&refusal) => {
+                write.attachments.refuse();
+                let answer = self.perform(place, &write).await;
+                answer.map_err(|why| if is_refusal(&why) { refusal } else { why })
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
     /// Returns once every shard of the write's dataset has applied its dataset-wide attachments.
     /// Writes that wait for the same attachment share one round. Set a deadline.
-    pub(crate) async fn deliver_dataset_wide(&self, write: &Write<D>) -> Result<(), Failure> {
+    async fn deliver_dataset_wide(&self, write: &Write<D>) -> Result<(), Failure> {
         for key in self.undelivered(write) {
             if self.common_format() < Format::Third {
                 let why =
@@ -70,7 +89,7 @@ impl<D: Database> Served<D> {
         Ok(())
     }
 
-    /// Whether the write must wait for [`deliver_dataset_wide`](Self::deliver_dataset_wide).
+    /// Whether the write must go by [`write_after_delivery`](Self::write_after_delivery).
     pub(crate) fn awaits_delivery(&self, write: &Write<D>) -> bool {
         !self.undelivered(write).is_empty()
     }

@@ -58,7 +58,7 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
             served.admit(Kind::Write)?;
             served.shared.counters.calls.inc();
             if served.awaits_delivery(&write) {
-                Box::pin(served.patiently(served.deliver_dataset_wide(&write))).await?;
+                return Box::pin(served.write_after_delivery(write)).await;
             }
             let place = D::place_of(&write.command);
             let home = place.is_none().then(|| served.fit_replica(served.known_shard_of(None)?));

@@ -16,7 +16,7 @@ pub trait Attachment {
 
     /// Whether it concerns the command's whole dataset. If so, the serving path first has every
     /// shard of the dataset apply the header, in an entry that has no command. That entry may come
-    /// any number of times. If the layer fails it on any shard, the command is not sent.
+    /// any number of times. If the layer fails it on any shard, the command is not applied.
     const IS_DATASET_WIDE: bool = false;
 
     fn into_header(self) -> <Self::Layer as Layer>::Header;
@@ -53,6 +53,8 @@ impl From<&DatasetWide> for Attachments {
 }
 
 const PREFIX_BYTES: usize = size_of::<Tag>() + size_of::<u32>();
+/// Of no layer, so a build that does not know it refuses the command too.
+pub(crate) const REFUSED: Tag = Tag::of("refused by its sender");
 
 impl Attachments {
     /// `sender` is the name in the client's certificate, or without TLS its address.
@@ -81,6 +83,12 @@ impl Attachments {
             let attached = Bytes::copy_from_slice(&self.bytes[start - PREFIX_BYTES..]);
             self.dataset_wide.push(DatasetWide(attached));
         }
+    }
+
+    /// The command will not be applied. A retry still gets its first answer.
+    pub fn refuse(&mut self) {
+        self.bytes.extend_from_slice(&REFUSED.bytes());
+        self.bytes.extend_from_slice(&0u32.to_le_bytes());
     }
 
     pub fn dataset_wide(&self) -> &[DatasetWide] {

@@ -34,6 +34,12 @@ impl JobRows {
         self.keys.front().or(self.rest.as_ref())
     }
 
+    /// Leaves all but the first key to later steps.
+    pub fn keep_first(&mut self) {
+        self.rest = self.keys.get(1).cloned().or(self.rest.take());
+        self.keys.truncate(1);
+    }
+
     pub(crate) fn look_ahead(&self, wanted: &mut WantedRows) {
         if let Some(database) = self.database {
             self.keys.iter().for_each(|key| wanted.add(database, key));

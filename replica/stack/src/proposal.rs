@@ -275,6 +275,7 @@ impl Proposal {
     /// Why it must be refused, if it needs a layer that is switched off. The stack does that before
     /// the log, unless a layer takes this and sees to it.
     pub fn take_refusal(&mut self) -> Option<Failure> {
+        self.note_switched_off(crate::attachments::REFUSED);
         std::mem::take(&mut self.0.lacks_layer).then(lacks_layer)
     }
 

@@ -265,10 +265,7 @@ impl<Q: Query> Calls<Q> {
 
     fn write_after_delivery(&mut self, owed: Owed, job: Write<Q::Database>) {
         let served = self.served.clone();
-        let writing = async move {
-            served.patiently(served.deliver_dataset_wide(&job)).await?;
-            served.perform(Q::Database::place_of(&job.command), &job).await
-        };
+        let writing = async move { served.write_after_delivery(job).await };
         self.waits.push(writing.map(|answer| Resumed::Written(owed, answer)));
     }
 

@@ -86,6 +86,9 @@ pub(super) fn reply(tag: u64, answer: Answer<Table>, outbox: &mut Outbox) {
         Err(Rejection::VersionDiffers) => {
             outbox.reply(tag, &Response::Write(WriteResponse::default()));
         }
+        Err(rejection @ Rejection::NoRoomInFeed) => {
+            outbox.refuse(tag, Code::Refused.because(rejection.to_string()));
+        }
         Err(rejection) => outbox.refuse(tag, Code::Invalid.because(rejection.to_string())),
     }
 }

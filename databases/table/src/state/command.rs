@@ -91,4 +91,9 @@ pub enum Rejection {
     AnswerTooLarge,
     #[error("the write adds over {WRITE_CHANGES_BYTES_MAX} bytes to the feed; use several writes")]
     ChangesTooLarge,
+    #[error(
+        "the shard is out of disk space, and even a delete adds to the table's feed, so this changed \
+         nothing; switch the feed off, drop a table, or add disk space"
+    )]
+    NoRoomInFeed,
 }

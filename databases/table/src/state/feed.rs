@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_serving::{Scope, Watchable};
 use stratum_stack::{
-    Abort, ChangeLog, DatasetId, Failure, FailureKind, Fault, LoggedWrite, Txn, View, WallTime,
+    Abort, ChangeLog, DatasetId, Failure, FailureKind, Fault, Format, LoggedWrite, Txn, View,
+    WallTime,
 };
 use stratum_table_api::limits::WRITE_CHANGES_BYTES_MAX;
 use stratum_table_api::pb::row_change::Kind;
@@ -58,6 +59,10 @@ impl Write<'_> {
         let (Self { table, partition, version, is_expiry }, time) = (self, txn.now());
         if self.size_as_sent(&rows, time) > WRITE_CHANGES_BYTES_MAX {
             return Err(Rejection::ChangesTooLarge.into());
+        }
+        // Even a delete adds to the feed. An expiry frees more than it adds.
+        if txn.is_disk_full() && !is_expiry && txn.format() >= Format::Fourth {
+            return Err(Rejection::NoRoomInFeed.into());
         }
         let key_of = |sort: Bytes| Bytes::copy_from_slice(&partition.key(&sort));
         let changes = rows.into_iter().map(|(sort, row)| (key_of(sort), row.map(|it| it.0)));

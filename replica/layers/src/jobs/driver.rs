@@ -14,11 +14,11 @@ use super::{Jobs, Record, Step};
 /// So jobs take a third of the player's time at most.
 const REST_PER_WORK: u32 = 2;
 const REST_MIN: Duration = Duration::from_millis(10);
-/// A deletion takes room until the store compacts, so on a disk that is short of room few may come meanwhile.
-const REST_WHILE_SHORT: Duration = Duration::from_millis(25);
 const LEADER_CHECK: Duration = Duration::from_millis(200);
 /// For a job whose step has taken no row.
 const IDLE_STEP_PAUSE: Duration = Duration::from_secs(1);
+/// Longer than a job waits for its turn.
+const OFFER_KEPT: Duration = Duration::from_secs(60);
 
 /// This node's own, and no part of the replicated state. Keys are those of jobs' rows.
 #[derive(Default)]
@@ -28,6 +28,8 @@ struct Turns {
     last_jobs: BTreeMap<Bytes, Bytes>,
     /// The first row of each job's last step, and when that may be offered again.
     offered: BTreeMap<Bytes, (Bytes, Instant)>,
+    /// Until then the disks have no room for a step that names rows.
+    short_until: Instant,
 }
 
 enum Found {
@@ -74,12 +76,12 @@ impl Jobs {
             return host.sleep(LEADER_CHECK).await;
         }
         if let Some(first) = step.rows.cursor() {
+            let pause = self.context.quota().pause_after(wire::size(&step), host.now());
+            turns.short_until = host.now() + pause;
             turns.offered.insert(step.job, (first.clone(), host.now() + IDLE_STEP_PAUSE));
         }
-        let rest_min =
-            if self.context.quota().is_any_short() { REST_WHILE_SHORT } else { REST_MIN };
         let rest = *self.last_step_took.lock() * REST_PER_WORK;
-        host.sleep(rest.clamp(rest_min, IDLE_STEP_PAUSE)).await;
+        host.sleep(rest.clamp(REST_MIN, IDLE_STEP_PAUSE)).await;
     }
 
     /// On a follower, every job counts as paused. *Slow.*
@@ -95,22 +97,26 @@ impl Jobs {
             return Ok(Found::OnlyPausedJobs);
         };
         let found_at = view.position();
-        let rows = match range {
+        let mut rows = match range {
             Some((from, until)) => self.context.find_job_rows(view, &step, (&from, &until))?,
             None => JobRows::default(),
         };
+        // A job that is waiting is asked with one row whether it still is.
+        if turns.offered.get(&job).is_some_and(|(first, _)| Some(first) == rows.cursor()) {
+            rows.keep_first();
+        }
         Ok(Found::Step(Step { job, job_changed_at: changed_at, found_at, rows }))
     }
 }
 
 impl Turns {
     fn next(&mut self, view: &View, now: Instant) -> Result<Option<(Bytes, Record)>, Fault> {
-        self.offered.retain(|_, (_, until)| now < *until);
+        self.offered.retain(|_, (_, until)| now < *until + OFFER_KEPT);
         let mut databases = databases_with_jobs(view)?;
         let served = databases.partition_point(|database| *database <= self.last_database);
         databases.rotate_left(served);
         for database in databases {
-            if let Some((job, record)) = self.next_of(view, &database)? {
+            if let Some((job, record)) = self.next_of(view, &database, now)? {
                 self.last_jobs.insert(database.clone(), job.clone());
                 self.last_database = database;
                 return Ok(Some((job, record)));
@@ -119,18 +125,27 @@ impl Turns {
         Ok(None)
     }
 
-    fn next_of(&self, view: &View, database: &Bytes) -> Result<Option<(Bytes, Record)>, Fault> {
+    fn next_of(
+        &self,
+        view: &View,
+        database: &Bytes,
+        now: Instant,
+    ) -> Result<Option<(Bytes, Record)>, Fault> {
         let after_last = [self.last_jobs.get(database).unwrap_or(database), &[0][..]].concat();
         let later = view.skim(&after_last, after_prefix(database).as_deref());
         for row in later.chain(view.skim(database, Some(&after_last))) {
             let (job, value) = row?;
             let record: Record = wire::decode(&value)?;
-            let cursors = self.offered.get(&job).zip(record.range.as_ref());
-            if cursors.is_none_or(|((offered, _), (cursor, _))| offered != cursor) {
+            if record.range.as_ref().is_none_or(|(cursor, _)| !self.is_paused(&job, cursor, now)) {
                 return Ok(Some((job, record)));
             }
         }
         Ok(None)
+    }
+
+    fn is_paused(&self, job: &Bytes, cursor: &Bytes, now: Instant) -> bool {
+        now < self.short_until
+            || self.offered.get(job).is_some_and(|(first, until)| first == cursor && now < *until)
     }
 }
 

@@ -107,6 +107,17 @@ impl DiskQuota {
         !self.0.state.lock().short.is_empty() || self.0.budget.last_headroom().spare_bytes <= 0
     }
 
+    /// How long background work must wait after it has logged so much. It may use the first quarter of
+    /// the reserve, which has the stores compact. Beyond that it trickles, to leave coordination its room.
+    pub fn pause_after(&self, bytes: usize, now: Instant) -> Duration {
+        let _asks_if_stale = self.admit(Priority::Data, 0, now);
+        let [data, coordination, _] = self.0.state.lock().rooms;
+        match data.midpoint(coordination) {
+            1.. => Duration::ZERO,
+            _ => SHORTAGE_CHECK.mul_f64(bytes as f64 / TRICKLE_BYTES as f64),
+        }
+    }
+
     /// Charges for a command that is about to enter the log, unless it must not.
     pub fn admit(&self, priority: Priority, bytes: usize, now: Instant) -> Result<(), Failure> {
         let (state, index) = (&mut *self.0.state.lock(), priority as usize);

@@ -26,7 +26,7 @@ pub(super) struct Absence {
     pub mode: AddMode,
     pub since: Zxid,
     pub who: Credentials,
-    /// Those that the watch covers, as far as this frontend remembers them.
+    /// Those that the watch covers, as far as this frontend remembers them, oldest first.
     pub deletions: Vec<Arc<Notice>>,
     pub has_all_deletions: bool,
     pub outlines: Arc<Outlines>,
@@ -44,7 +44,7 @@ impl Absence {
                     self.compare_below(view, &node, &mut missed)?;
                 }
             }
-            None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
+            None if self.deletions.iter().any(|it| it.path == self.path) => {}
             None => missed.extend(self.perhaps_deleted(view)?),
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
@@ -82,23 +82,36 @@ impl Absence {
         Ok(())
     }
 
+    /// Those that the client could have seen, by the ACLs of their time and by those of now.
     fn deleted(&self, view: &View) -> Result<Vec<Missed>, Fault> {
-        // Whether each node could be read and listed, all the way down from the watched one. One
-        // that has been deleted and made again must have allowed it in both of its lives.
-        let (mut is_open, mut missed) = (BTreeMap::<&str, bool>::new(), Vec::new());
-        // They are in the order of their paths, so a parent comes before its children here too.
-        for Notice { zxid, path, acl, .. } in self.deletions.iter().map(Arc::as_ref) {
-            let above = || path::lineage(path).skip(1).take_while(|it| it.len() >= self.path.len());
-            let unknown = Vec::from_iter(above().take_while(|it| !is_open.contains_key(it)));
-            let mut is_listed = above().nth(unknown.len()).is_none_or(|known| is_open[known]);
-            for ancestor in unknown.into_iter().rev() {
-                is_listed &= Node::load(view, ancestor)?.is_some_and(|node| self.may_read(&node));
-                is_open.insert(ancestor, is_listed);
+        // It goes back in time. These say whether each node could be read then, and whether it
+        // could be listed, all the way down from the watched one.
+        let (mut was_readable, mut was_open) = (BTreeMap::new(), BTreeMap::<&str, bool>::new());
+        let (mut told, mut missed) = (BTreeSet::new(), Vec::new());
+        for Notice { zxid, change, path, acl } in self.deletions.iter().rev().map(Arc::as_ref) {
+            let could_read = acl.check(&self.who, READ).is_ok();
+            let is_as_later = was_readable.insert(path.as_str(), could_read) == Some(could_read);
+            if *change != Change::Deleted {
+                if !is_as_later && was_open.contains_key(path.as_str()) {
+                    was_open.clear();
+                }
+                continue;
             }
-            let (was_open, now) =
-                (is_listed && acl.check(&self.who, READ).is_ok(), Node::load(view, path)?);
-            is_open.insert(path, was_open && now.as_ref().is_none_or(|node| self.may_read(node)));
-            if was_open && now.is_none_or(|node| self.is_new_and_hidden(&node)) {
+            was_open.remove(path.as_str());
+            let above = || path::lineage(path).skip(1).take_while(|it| it.len() >= self.path.len());
+            let unknown = Vec::from_iter(above().take_while(|it| !was_open.contains_key(it)));
+            let mut is_listed = above().nth(unknown.len()).is_none_or(|known| was_open[known]);
+            for ancestor in unknown.into_iter().rev() {
+                let now = Node::load(view, ancestor)?.map(|node| self.may_read(&node));
+                let then = was_readable.get(ancestor).copied().or(now);
+                is_listed &= then == Some(true) && now != Some(false);
+                was_open.insert(ancestor, is_listed);
+            }
+            if is_listed
+                && could_read
+                && told.insert(path)
+                && Node::load(view, path)?.is_none_or(|node| self.is_new_and_hidden(&node))
+            {
                 missed.push((*zxid, Change::Deleted, path.clone()));
             }
         }

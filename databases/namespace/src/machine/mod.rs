@@ -22,13 +22,13 @@ use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
-use stratum_stack::{Abort, Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming};
+use stratum_stack::{Abort, Database, DatasetId, Fault, Format, Layer, Priority, Txn, Upcoming};
 
 use crate::model::acl::Acl;
 use crate::model::path::lineage;
 use crate::model::{Change, Checked, Data, Zxid};
 pub use crate::tree::Lifetime;
-use crate::tree::{Node, Session, Totals, node_key};
+use crate::tree::{Endings, Node, Session, Totals, node_key};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Namespace;
@@ -79,7 +79,10 @@ impl Database for Namespace {
         command: Command,
         events: &mut Vec<Event>,
     ) -> Result<Reply, Abort<Rejection>> {
-        let totals = Totals::load(txn)?;
+        let mut totals = Totals::load(txn)?;
+        if txn.format() >= Format::Fourth {
+            totals.endings.get_or_insert(Endings::after(totals.zxid));
+        }
         let zxid = Zxid(totals.zxid.0 + 1);
         let mut edit =
             Edit { txn, events, zxid, totals, effects: Vec::new(), acls: HashSet::default() };

@@ -9,7 +9,7 @@ use super::{Create, Edit, Effect, Event, Step, TtlQuota, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Change, Checked, Code, Data, SessionId, path};
-use crate::tree::{Lifetime, Node, children, ephemerals, ttl_counts};
+use crate::tree::{Ending, Lifetime, Node, children, ephemerals, ttl_counts};
 
 /// ZooKeeper keeps a TTL in 40 bits.
 const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
@@ -134,10 +134,18 @@ impl Edit<'_> {
                 }
             }
         }
+        self.note_ending(path, &node, true);
         self.announce(Change::Deleted, path, node, None);
         self.schedule_reaping(parent_path, &parent);
         self.save_parent(parent_path, parent);
         Ok(())
+    }
+
+    fn note_ending(&mut self, path: &str, node: &Node, is_deletion: bool) {
+        if let Some(endings) = &mut self.totals.endings {
+            let ending = Ending { path: path.into(), acl: node.acl.clone(), is_deletion };
+            endings.add(self.txn, self.zxid, ending);
+        }
     }
 
     fn save_parent(&mut self, path: &str, mut parent: Node) {
@@ -179,6 +187,7 @@ impl Edit<'_> {
         let mut node = Node::open(self.txn, path, who, ADMIN)?;
         check_version(node.acl_version, version)?;
         node.acl_version = node.acl_version.wrapping_add(1);
+        self.note_ending(path, &node, false);
         let old = std::mem::replace(&mut node.acl, acl).into();
         node.save(self.txn, path);
         let (stat, image) = (node.stat(), self.image_of(node, None));

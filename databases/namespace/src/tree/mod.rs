@@ -11,18 +11,21 @@
 //! | `o` path             | the client whose share that TTL node takes        |
 //! | `q` client           | how much of its share is taken                    |
 //! | `g` zxid             | the zxid from which a recovery leapt to this one  |
+//! | `r` slot             | one of the latest [`Endings`]                     |
 //! | `i` ...              | an import's progress                              |
 //! | `t`                  | the [`Totals`]                                    |
 //!
 //! `journal/decisions/databases/the-namespace-in-the-store.md` says why.
 
 pub mod children;
+mod endings;
 mod node;
 mod session;
 mod staged;
 pub mod ttl_counts;
 
 use bytes::Bytes;
+pub use endings::{Ending, Endings, Recalled};
 pub(crate) use node::node_key;
 pub use node::{Lifetime, Node};
 use serde::{Deserialize, Serialize};
@@ -66,6 +69,8 @@ pub struct Totals {
     pub ttl_nodes: u64,
     /// Clients are refused while there is one.
     pub import: Option<Phase>,
+    /// They are kept from the fourth format on.
+    pub endings: Option<Endings>,
 }
 
 impl Totals {

@@ -131,7 +131,9 @@ impl Transfer<'_> {
             shortest = shortest.min(covered);
             let is_near = self.reason == Reason::NoStore
                 && context.log().committed() <= received.pin.position() + ENTRIES_LEFT_MAX;
-            if is_near || covered <= LAST_ROUND_MAX || setbacks == SETBACKS_MAX {
+            // A pin does not hold while a move has dropped its replica.
+            let can_play_on = context.log().trimmed() <= received.pin.position();
+            if can_play_on && (is_near || covered <= LAST_ROUND_MAX) || setbacks == SETBACKS_MAX {
                 break;
             }
             let borrow = BorrowIncrement { checkpoint_handle, absorbed };
@@ -141,7 +143,7 @@ impl Transfer<'_> {
             let (bytes, position) = (manifest.bytes(), manifest.position);
             let expected =
                 received.fetching_time.mul_f64(bytes as f64 / received.bytes.max(1) as f64);
-            if expected > covered.mul_f64(self.reason.round_share_max()) {
+            if can_play_on && expected > covered.mul_f64(self.reason.round_share_max()) {
                 return Err("its files come too slowly".into());
             }
             tracing::info!("fetching {bytes} bytes more, which were written in {covered:.1?}");

@@ -67,7 +67,6 @@ fn a_replica_whose_donor_is_moved_away_copies_once() {
 }
 
 #[test]
-#[should_panic = "the copy started over"] // known issue
 fn a_replica_that_is_moved_away_and_straight_back_copies_once() {
     let moves = async |node: &Node, receiver: &Node, _| {
         move_off(node, RECEIVER).await;

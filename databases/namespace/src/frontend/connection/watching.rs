@@ -114,6 +114,7 @@ impl Connection<'_> {
         since: Zxid,
     ) -> Result<(), Hangup> {
         let (frontend, who) = (self.frontend, self.credentials.clone());
+        self.meanwhile(frontend.hub.recall_deletions(frontend.host(), since)).await??;
         let (is_recursive, mut turn) = (matches!(mode, AddMode::Recursive), None);
         let (Moment { view, zxid }, deletions, has_all_deletions) = loop {
             let (moment, found) = frontend.hub.at_moment(|_, clients| {

@@ -49,7 +49,7 @@ type BySession = BTreeMap<SessionId, (Client, Arc<hub::Mailbox<Rules>>)>;
 pub(in crate::frontend) struct Rules {
     pub(super) by_session: BySession,
     pub(super) listings: Arc<Listings>,
-    deletions: Deletions,
+    pub(super) deletions: Deletions,
     pub(super) versions: Versions,
     /// Of the last event.
     pub(super) zxid: Zxid,
@@ -76,7 +76,14 @@ impl Protocol for Rules {
                 }
                 Event::Connected(it) => self.dismiss(it.session, Hangup::SessionMoved, fan_out),
                 Event::Ended(session, _) => self.dismiss(*session, Hangup::SessionEnded, fan_out),
-                Event::AclReplaced { zxid, path, image, .. } => {
+                Event::AclReplaced { zxid, path, old, image } => {
+                    let (change, acl) = (Change::Data, old.clone());
+                    self.deletions.add(&Arc::new(Notice {
+                        zxid: *zxid,
+                        change,
+                        path: path.clone(),
+                        acl,
+                    }));
                     self.versions.record(path, *zxid, Some(image))
                 }
                 Event::Quiet(_) => {}

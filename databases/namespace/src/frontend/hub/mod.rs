@@ -19,6 +19,7 @@ use stratum_stack::{Handle, View};
 
 pub(super) use self::ancestors::Restrictions;
 pub(super) use self::clients::{Client, Clients, Posted, Rules};
+use self::deletions::Deletions;
 pub(super) use self::modes::Mode;
 pub(super) use self::versions::{CLAIM_BYTES, Claim, Difference};
 use super::Settings;
@@ -27,11 +28,12 @@ use super::listings::Listings;
 use super::mailbox::Mailbox;
 use crate::Namespace;
 use crate::model::{ConnectionEpoch, Zxid};
-use crate::tree::{Session, Totals};
+use crate::tree::{Endings, Session, Totals};
 
 pub(super) struct Hub {
     hub: hub::Hub<Rules>,
     notification_bytes_max: usize,
+    recalling: tokio::sync::Mutex<()>,
 }
 
 /// The namespace at one instant.
@@ -50,7 +52,11 @@ pub(super) struct Attached {
 impl Hub {
     pub fn new(handle: Handle<Namespace>, settings: Settings) -> Self {
         let notification_bytes_max = settings.notification_bytes_max;
-        Self { hub: hub::Hub::new(handle, Rules::default), notification_bytes_max }
+        Self {
+            hub: hub::Hub::new(handle, Rules::default),
+            notification_bytes_max,
+            recalling: Default::default(),
+        }
     }
 
     /// The newest that this replica has. Every notice up to it is in its mailbox.
@@ -67,6 +73,30 @@ impl Hub {
             let result = work(&view, &mut rules.clients(subscriptions))?;
             Ok((Moment { view, zxid: rules.zxid }, result))
         })?
+    }
+
+    /// Reads from the store, once, the deletions that came before this frontend listened.
+    pub async fn recall_deletions(&self, host: &Host, since: Zxid) -> Result<(), Hangup> {
+        let is_wanted = || self.hub.with(|rules, _| rules.deletions.should_recall(since));
+        if !is_wanted() {
+            return Ok(());
+        }
+        let _alone = self.recalling.lock().await;
+        if is_wanted() {
+            let (view, zxid) = self
+                .hub
+                .at_view(|view, rules, _| {
+                    let zxid = Totals::load(&view)?.zxid;
+                    rules.deletions.begin_at(Zxid(zxid.0 + 1));
+                    Ok((view, zxid))
+                })?
+                .map_err(|fault| self.hub.handle().report(fault))?;
+            let recall = move || Ok(Endings::recall(&view)?.map(Deletions::from));
+            let stored =
+                host.unblock(recall).await.map_err(|fault| self.hub.handle().report(fault))?;
+            self.hub.with(|rules, _| rules.deletions.begin_with(stored, zxid));
+        }
+        Ok(())
     }
 
     /// Like `moment`, and the node's later versions are recorded until the claim is released.

@@ -1,7 +1,7 @@
 //! Starting a node, and what it is made of.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -79,6 +79,8 @@ struct Inner {
     /// Of the map that this process saved last. It is locked for as long as a save takes.
     saved_gist: Arc<tokio::sync::Mutex<Gist>>,
     hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
+    /// The shards whose replicas run, be they hidden. It also tells of each store that is opened.
+    started: watch::Sender<BTreeSet<LogId>>,
     /// What the map is to say of this node: its settings' record, and the frontends served since.
     own_record: watch::Sender<NodeRecord>,
     /// Each database's [`Served`](stratum_serving::Served), by its name.
@@ -137,6 +139,7 @@ impl Node {
             map_changes: watch::Sender::new(()),
             saved_gist: Arc::default(),
             hosted: watch::Sender::default(),
+            started: watch::Sender::default(),
         }));
         node.load_saved_map().await;
         // Made here, since the task may be stopped before it has ever run.
@@ -297,6 +300,10 @@ impl Node {
 
     pub(crate) fn hosted(&self) -> &watch::Sender<BTreeMap<LogId, Hosted>> {
         &self.0.hosted
+    }
+
+    pub(crate) fn started(&self) -> &watch::Sender<BTreeSet<LogId>> {
+        &self.0.started
     }
 }
 

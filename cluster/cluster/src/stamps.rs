@@ -146,6 +146,7 @@ impl Node {
     /// It may block.
     pub(crate) fn open_own_store(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
         let store = self.settings().stores.open(shard)?;
+        self.started().send_modify(|_| ());
         self.claim_store(shard, &*store).map(|()| store)
     }
 

@@ -38,3 +38,8 @@ Its test passed too, and failed again at 91d6ee70, where the copy starts over ab
 *2027-01-09.* CI found that the expected failure no longer failed, though nothing had mended the bug. A table's creation had gained a read of the MetaStore, which we take to have shifted the timing
 of the test's one seed. It now runs that seed and fifteen more, so it demands all that it did. No second reader has checked this change.
 ec261224 has a mend that is still to be taken over: rounds go on until the log reaches back to them.
+
+## Mended
+The inference that the wait ran out was wrong. The copy had ended, and was installed. But the log had been trimmed past it while the replica was away, when its pin did not count.
+It fetched no later round, since few entries were left to play, and then could not play them. Rounds now go on until the log reaches back to them.
+A replica that stays away for over 10 s still gives its copy up.

@@ -36,3 +36,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A ZooKeeper read on a disk that hangs waited for ever](zookeeper-read-hung.md)
 - [etcd's client neither reported nor resumed watches that we ended](etcd-watches-ended-in-silence.md)
 - [ClickHouse could not connect, 3.9's lasting watches went silent, and Curator lost its parents](zookeeper-clients-old-and-new.md)
+- [A fenced write that took effect was told "this changed nothing"](fenced-retry-denied-elsewhere.md)
+- [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)

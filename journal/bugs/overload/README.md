@@ -25,3 +25,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [One writer of a table with many shards filled a node's memory](write-buffers-grew-with-shards.md)
 - [`h2`'s limits closed ordinary clients' connections, and renewed leases expired](h2-closed-ordinary-connections.md)
 - [Two dead nodes of five expired 6,000 live sessions](fixed-cap-of-connections.md)
+- [Dropping a table, or waiting to build an index, filled the disks](jobs-filled-the-disks.md)
+- [Deletes filled the disks, by way of a table's feed](feed-of-deletes-filled-the-disks.md)

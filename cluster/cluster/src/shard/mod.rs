@@ -126,7 +126,7 @@ impl Node {
         while self.meta().catch_up(CHAINS).await.is_err() {}
         let mut changes = self.map_changes();
         let (mut running, mut approvers) = (BTreeMap::new(), BTreeMap::new());
-        let (started, mut started_changes) = watch::channel(BTreeSet::new());
+        let mut started_changes = self.started().subscribe();
         loop {
             let mut wanted = self.wanted_shards();
             // A replica that has been moved away keeps its log open until it has finished its transfers.
@@ -149,14 +149,7 @@ impl Node {
                 }
                 let (told, _) = running.entry(shard).or_insert_with(|| {
                     let (told, replicas) = watch::channel(Vec::new());
-                    (
-                        told,
-                        self.host().spawn(self.clone().host_shard(
-                            shard,
-                            replicas,
-                            started.clone(),
-                        )),
-                    )
+                    (told, self.host().spawn(self.clone().host_shard(shard, replicas)))
                 });
                 told.send_replace(replicas);
             }
@@ -187,13 +180,7 @@ impl Node {
         .collect()
     }
 
-    /// `started` has the shard for as long as its replica runs.
-    async fn host_shard(
-        self,
-        shard: LogId,
-        mut replicas: watch::Receiver<Vec<NodeId>>,
-        started: watch::Sender<BTreeSet<LogId>>,
-    ) {
+    async fn host_shard(self, shard: LogId, mut replicas: watch::Receiver<Vec<NodeId>>) {
         let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
         let resume_after = self.settings().meta.resume_after;
         let settings = stratum_log::Settings { resume_after, ..Default::default() };
@@ -232,8 +219,8 @@ impl Node {
             let (replica, _running) = self.host().isolate(move || stack(parts).start()).await;
             let _suspension = self.suspend_lease_until_chosen(&replica);
             let _withholding = self.withhold_missing_databases(&replica);
+            let started = self.started().clone();
             started.send_modify(|all| _ = all.insert(shard));
-            let started = started.clone();
             let _listed =
                 Task::stopped_by(move || started.send_modify(|all| _ = all.remove(&shard)));
             let healing = async {

@@ -1,6 +1,5 @@
 //! Where a node keeps its shards' stores, and deleting those of shards that have left it.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,18 +32,17 @@ pub trait Stores: Send + Sync {
 
 impl Node {
     pub(crate) async fn discard_old_stores(&self) {
-        let (mut map, mut hosted) = (self.map_changes(), self.hosted().subscribe());
-        loop {
-            let mut held = BTreeSet::from_iter(self.list_stores().await.unwrap_or_default());
-            loop {
-                let open = Vec::from_iter(hosted.borrow_and_update().keys().copied());
-                held.extend(open.into_iter().filter(|&shard| self.record_if_gone(shard).is_none()));
-                if held.iter().any(|&shard| self.record_if_gone(shard).is_some()) {
-                    break;
-                }
+        let (mut map, mut started) = (self.map_changes(), self.started().subscribe());
+        'listing: loop {
+            started.mark_unchanged();
+            let held = self.list_stores().await.unwrap_or_default();
+            let has_left = |&shard: &LogId| self.record_if_gone(shard).is_some();
+            // A replica that runs may have no files yet.
+            let running = started.borrow().clone();
+            while !held.iter().chain(&running).any(has_left) {
                 tokio::select! {
                     biased;
-                    _ = hosted.changed() => {}
+                    _ = started.changed() => continue 'listing,
                     _ = map.changed() => {}
                 }
             }

@@ -2,3 +2,5 @@
 
 pub mod calls;
 pub mod client;
+
+pub use crate::tree::Endings;

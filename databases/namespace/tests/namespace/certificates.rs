@@ -43,6 +43,7 @@ fn a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it()
         let build = newest_format.clone();
         let stack = move |parts| stack(parts).newest_format(*build.lock());
         let mut shard = TestShard::start(&sim, NODES, stack).await;
+        shard.log.set_cluster_format(Format::Second);
         *newest_format.lock() = Format::NEWEST;
         shard.restart(1).await;
 
@@ -64,6 +65,7 @@ fn a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it()
             sim.sleep(Duration::from_secs(5)).await;
             client.ok(exists("/")).await;
         }
+        shard.log.set_cluster_format(Format::NEWEST);
         client.ok(create_own()).await;
     });
 }

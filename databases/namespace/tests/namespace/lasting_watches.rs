@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use stratum_namespace::Namespace;
 use stratum_namespace::model::Change::{self, Children, Created, Data, Deleted};
 use stratum_namespace::model::Code;
 use stratum_namespace::model::acl::{Grant, permission};
 use stratum_namespace::protocol::opcode::*;
+use stratum_namespace::testing::Endings;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, event, refused};
@@ -343,5 +345,27 @@ fn events_carry_their_zxids_once_a_client_has_set_a_lasting_watch() {
         let writer = change(cluster, [create("/a", PERSISTENT)]).await;
         assert_told(&mut client, &[(Created, "/a")]).await;
         assert_eq!(client.last_event_zxid, writer.session.last_seen);
+    });
+}
+
+#[test]
+fn the_store_keeps_the_latest_deletions_in_order_and_knows_how_far_they_reach() {
+    simulate(async |cluster| {
+        let recall = async || {
+            let view = cluster.shard.database::<Namespace>(1).read().await.unwrap();
+            Endings::recall(&view).unwrap().unwrap()
+        };
+        let come_and_go = |path: &str| [create(path, PERSISTENT), delete(path)];
+        let paths = Vec::from_iter((0..66_000).map(|number| format!("/{number}")));
+        let churn =
+            paths.chunks(500).map(|it| multi(MULTI, it.iter().flat_map(|it| come_and_go(it))));
+        let last = change(cluster, churn).await.session.last_seen;
+        let recalled = recall().await;
+        assert!(recalled.endings.iter().map(|(_, it)| &it.path).eq(&paths[66_000 - 65_536..]));
+        assert_eq!(recalled.horizon.0, last.0 - 131);
+
+        let last = change(cluster, come_and_go(&format!("/{:2000}", 0))).await.session.last_seen;
+        let recalled = recall().await;
+        assert_eq!((recalled.horizon, recalled.endings.len()), (last, 0));
     });
 }

@@ -20,9 +20,13 @@ async fn move_off(through: &Node, left_out: NodeId) {
     through.move_shard(SHARD, nodes.collect()).await.unwrap();
 }
 
+async fn until_receiver_marks(sim: &Sim, mark: &'static str) {
+    while sim.next_mark(mark).await.name() != RECEIVER.to_string() {}
+}
+
 /// Empties a node, which then begins a slow copy. `moves` gets a node to command, the emptied one,
 /// and the donor. The copy must not start over.
-fn move_during_a_copy(seed: u64, moves: impl AsyncFn(&Node, &Node, NodeId)) {
+fn move_during_a_copy(seed: u64, moves: impl AsyncFn(&Sim, &Node, &Node, NodeId)) {
     let sim = &Sim::new(seed);
     sim.run(async {
         let mut system = StackSystem::draw_on(Site::draw(sim).grown_to(SPARE.0));
@@ -45,14 +49,12 @@ fn move_during_a_copy(seed: u64, moves: impl AsyncFn(&Node, &Node, NodeId)) {
         let delay = |time| sim.delay(&donor.to_string(), &RECEIVER.to_string(), time);
         delay(ms(150));
         let moving = async {
-            moves(spare, &system.stage.node(RECEIVER).unwrap(), donor).await;
+            moves(sim, spare, &system.stage.node(RECEIVER).unwrap(), donor).await;
             sim.sleep(ms(3000)).await;
             delay(ms(0));
             cluster.expect_health("after the moves").await;
         };
-        let restart = async {
-            while sim.next_mark("snapshot.transfer_begun").await.name() != RECEIVER.to_string() {}
-        };
+        let restart = until_receiver_marks(sim, "snapshot.transfer_begun");
         tokio::select! {
             biased;
             () = restart => panic!("the copy started over"),
@@ -63,12 +65,12 @@ fn move_during_a_copy(seed: u64, moves: impl AsyncFn(&Node, &Node, NodeId)) {
 
 #[test]
 fn a_replica_whose_donor_is_moved_away_copies_once() {
-    move_during_a_copy(0, async |node, _, donor| node.drain(donor).await.unwrap());
+    move_during_a_copy(0, async |_, node, _, donor| node.drain(donor).await.unwrap());
 }
 
 #[test]
 fn a_replica_that_is_moved_away_and_straight_back_copies_once() {
-    let moves = async |node: &Node, receiver: &Node, _| {
+    let moves = async |_: &Sim, node: &Node, receiver: &Node, _| {
         move_off(node, RECEIVER).await;
         // If it heard of both moves at once, it would never know that it had been away.
         while receiver.replica(SHARD).is_some() {
@@ -82,5 +84,19 @@ fn a_replica_that_is_moved_away_and_straight_back_copies_once() {
 
 #[test]
 fn a_replica_whose_shard_stays_where_it_is_copies_once() {
-    move_during_a_copy(0, async |_, _, _| {});
+    move_during_a_copy(0, async |_, _, _, _| {});
+}
+
+#[test]
+fn a_store_that_arrives_after_its_shard_has_left_is_deleted() {
+    move_during_a_copy(0, async |sim, node, _, donor| {
+        move_off(node, RECEIVER).await;
+        // By then the node has looked for a store to delete, and found none.
+        sim.sleep(ms(4000)).await;
+        sim.delay(&donor.to_string(), &RECEIVER.to_string(), ms(0));
+        for mark in ["snapshot.installed", "cluster.store_discarded"] {
+            let marking = sim.host().timeout(ms(30_000), until_receiver_marks(sim, mark)).await;
+            marking.expect(mark);
+        }
+    });
 }

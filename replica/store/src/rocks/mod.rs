@@ -60,6 +60,7 @@ struct Inner {
 struct Unopened {
     damage: StoreError,
     contents: Vec<PathBuf>,
+    bytes: u64,
 }
 
 impl RocksStore {
@@ -73,7 +74,9 @@ impl RocksStore {
             Err(damage @ StoreError::Damaged(_)) => {
                 let contents = root.contents()?;
                 let last = contents.iter().filter_map(|it| root::number_of(it)).max();
-                (last.unwrap_or(0), Err(Unopened { damage, contents }))
+                let files = contents.iter().flat_map(|it| sorted_files_in(it));
+                let bytes = files.map(|(_, metadata)| metadata.len()).sum();
+                (last.unwrap_or(0), Err(Unopened { damage, contents, bytes }))
             }
             Err(error) => return Err(error),
         };
@@ -195,7 +198,9 @@ impl Store for RocksStore {
     }
 
     fn size(&self) -> u64 {
-        let Ok(current) = self.current() else { return 0 };
+        let Ok(current) = self.current() else {
+            return self.0.current.read().as_ref().err().map_or(0, |unopened| unopened.bytes);
+        };
         current.db().property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
     }
 

@@ -9,6 +9,9 @@ use zookeeper_client::{Acls, Client, CreateMode, Error};
 
 use super::retrying;
 
+/// How long past its time a claimant waits to hear whether it is first.
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy)]
 pub(super) struct Queue<'a> {
     pub client: &'a Client,
@@ -39,7 +42,8 @@ impl Queue<'_> {
                 },
             }
         };
-        retrying(&advance).await
+        let answer = timeout(wait.saturating_add(ANSWER_WAIT), retrying(&advance)).await;
+        answer.unwrap_or(Err(Error::Timeout))
     }
 
     /// The data of whoever is first.

@@ -32,7 +32,7 @@ pub struct Options {
     /// What parts the fields of CSV [default: a comma, or a tab for tsv]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<u8>,
-    /// How a field holds a delimiter or a line's end [default: quotes; for tsv, stop where it matters]
+    /// How a field holds a delimiter or a line's end [default: quotes among commas or semicolons; else stop where it matters]
     #[arg(long, value_enum)]
     escapes: Option<Escapes>,
     /// The field of CSV that stands for no value [default: an empty one, or \N among backslashes]
@@ -84,9 +84,9 @@ impl Options {
             types: self.types.iter().cloned().collect(),
         });
         let head = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
-        let (delimiter, escapes) = match syntax {
-            Syntax::Csv => (b',', Some(Escapes::Quotes)),
-            Syntax::Tsv => (b'\t', None),
+        let delimiter = match syntax {
+            Syntax::Csv => self.delimiter.unwrap_or(b','),
+            Syntax::Tsv => self.delimiter.unwrap_or(b'\t'),
             Syntax::Json => {
                 let is_for_csv =
                     self.delimiter.is_some() || self.escapes.is_some() || self.null.is_some();
@@ -100,7 +100,7 @@ impl Options {
             }
         };
         let layout = layout.ok_or(anyhow!("say which column has the key, with --partition"))?;
-        let (delimiter, escapes) = (self.delimiter.unwrap_or(delimiter), self.escapes.or(escapes));
+        let escapes = self.escapes.or(b",;".contains(&delimiter).then_some(Escapes::Quotes));
         let dialect = Dialect::new(head, delimiter, escapes, self.null.clone());
         let delimited = Delimited::new(head, dialect, layout);
         Ok(Format::Delimited(delimited.map_err(anyhow::Error::msg)?))

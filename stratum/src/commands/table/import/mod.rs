@@ -95,7 +95,7 @@ impl Import {
         let format = Arc::new(format);
         let mut seen = match self.options.last_wins || matches!(*format, Format::Exported) {
             true => None,
-            false => Some(self.keys_before(bookmark.offset(), format.clone()).await?),
+            false => Some(self.keys_before(bookmark.lines(), format.clone()).await?),
         };
         let mut chunks = read_ahead(input, format, bookmark.lines() + 1);
         while let Some(parsed) = chunks.next().await {
@@ -129,11 +129,14 @@ impl Import {
         bookmark.finish()
     }
 
-    async fn keys_before(&self, offset: u64, format: Arc<Format>) -> anyhow::Result<SeenKeys> {
+    async fn keys_before(&self, lines: u64, format: Arc<Format>) -> anyhow::Result<SeenKeys> {
         let mut seen = SeenKeys::default();
-        if offset > 0 {
-            let mut chunks = read_ahead(Box::new(File::open(&self.file)?.take(offset)), format, 1);
-            while let Some(parsed) = chunks.try_next().await? {
+        if lines > 0 {
+            let mut chunks = read_ahead(Box::new(File::open(&self.file)?), format, 1);
+            while let Some(mut parsed) = chunks.try_next().await?
+                && parsed.rows.first().is_none_or(|&(_, line)| line <= lines)
+            {
+                parsed.rows.retain(|&(_, line)| line <= lines);
                 seen.recall(parsed.rows);
             }
         }

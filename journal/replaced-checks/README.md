@@ -31,3 +31,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A second reading of the checks that changed from 151918b8 to 6344f0f1](checks-since-151918b8.md)
 - [Two checks of recoveries depended on chance](recoveries-by-chance.md)
 - [`repair_among_old_spares` required the early raise that caused its bug](repair-among-old-spares.md)
+- [Checks that expected a damaged store to pass for an empty one](stores-that-will-not-open.md)

@@ -169,6 +169,11 @@ impl SimMachine {
         self.drive().files.saved_since(time)
     }
 
+    /// Whether the file has met [`Self::flip_bit`], on this disk or before it was copied here.
+    pub fn has_flipped_bit(&self, path: impl AsRef<Path>) -> bool {
+        self.drive().files.has_flipped_bit(path.as_ref())
+    }
+
     /// Flips a bit of the byte at `offset`, on the disk and in the cache.
     pub fn flip_bit(&self, path: impl AsRef<Path>, offset: u64) {
         let flipped = self.drive().files.flip_bit(path.as_ref(), offset);

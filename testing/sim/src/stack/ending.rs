@@ -104,11 +104,13 @@ impl StackSystem {
     }
 
     fn check_no_false_alarm(&self) {
-        for alarm in ["checksum.diverged", "stack.damaged"] {
+        // A store whose file has a flipped bit rightly raises one alarm each time it is opened.
+        let rotten = self.site.sim.marked("fault.rotten_store_opened");
+        for (alarm, true_ones) in [("checksum.diverged", 0), ("stack.damaged", rotten)] {
             let is_due = self.hazard == Hazard::Divergence
                 || (self.hazard, alarm) == (Hazard::Misread, "stack.damaged");
             assert!(
-                is_due || self.site.sim.marked(alarm) == 0,
+                is_due || self.site.sim.marked(alarm) <= true_ones,
                 "NoFalseAlarm: {alarm} was marked, but no replica was tampered with"
             );
         }

@@ -122,6 +122,7 @@ impl StackSystem {
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(
                 host,
+                self.site.sim.machine(&id.to_string()),
                 self.read_hangs.lock().entry(id).or_default().clone(),
             )),
             leader_zone: None,

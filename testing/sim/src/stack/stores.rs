@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_cluster::Stores;
 use stratum_host::Host;
+use stratum_host::sim::SimMachine;
 use stratum_store::{
     BufferPool, Buffered, Change, Checkpoint, ColdRows, Direction, Footprint, Incoming, Lookup,
     MemoryStore, Rows, Snapshot, Store, StoreError,
@@ -21,14 +22,15 @@ const PREFIX: &str = "store-";
 
 pub struct MemoryStores {
     host: Host,
+    machine: SimMachine,
     opened: Mutex<BTreeMap<LogId, Weak<dyn Store>>>,
     /// While it is set, the stores say that a read hangs.
     read_hangs: Arc<AtomicBool>,
 }
 
 impl MemoryStores {
-    pub fn new(host: &Host, read_hangs: Arc<AtomicBool>) -> Self {
-        Self { host: host.clone(), opened: Mutex::default(), read_hangs }
+    pub fn new(host: &Host, machine: SimMachine, read_hangs: Arc<AtomicBool>) -> Self {
+        Self { host: host.clone(), machine, opened: Mutex::default(), read_hangs }
     }
 
     /// Like RocksDB's, a store is locked while anything still holds it from last time.
@@ -42,8 +44,12 @@ impl MemoryStores {
 
 impl Stores for MemoryStores {
     fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
+        let file = self.file_if_closed(shard)?;
+        let disk = MemoryStore::open(self.host.disk(), &file)?;
+        if self.machine.has_flipped_bit(&file) {
+            self.host.mark("fault.rotten_store_opened");
+        }
         // So small that buffers turn over, and rows are evicted, all the time.
-        let disk = MemoryStore::open(self.host.disk(), self.file_if_closed(shard)?)?;
         let (disk, pool) =
             (Hanging(disk, self.read_hangs.clone()), BufferPool::new(8 << 10, 32 << 10));
         let store: Arc<dyn Store> = Arc::new(Buffered::sharing(self.host.clone(), disk, &pool));

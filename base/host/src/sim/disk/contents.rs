@@ -11,6 +11,8 @@ static ZEROS: [u8; PAGE] = [0; PAGE];
 pub(super) struct Contents {
     size: u64,
     pages: Vec<Option<Arc<[u8; PAGE]>>>,
+    /// Since it was last empty.
+    pub has_flipped_bit: bool,
 }
 
 /// Splits `length` bytes at `offset` at multiples of `unit`, into offsets and parts of `0..length`.
@@ -65,6 +67,7 @@ impl Contents {
         // If the file grows again, the rest of its last page must read as zeros.
         self.write(size, &ZEROS[..(size.next_multiple_of(PAGE as u64) - size) as usize]);
         self.size = size;
+        self.has_flipped_bit &= size > 0;
         self.pages.truncate((size as usize).div_ceil(PAGE));
     }
 
@@ -78,6 +81,7 @@ impl Contents {
         let mut byte = [0];
         self.read(offset, &mut byte)?;
         self.write(offset, &[byte[0] ^ (1 << (offset % 8))]);
+        self.has_flipped_bit = true;
         Ok(())
     }
 }

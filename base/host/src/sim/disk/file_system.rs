@@ -183,6 +183,10 @@ impl FileSystem {
         inode.cached.flip_bit(offset)
     }
 
+    pub fn has_flipped_bit(&self, path: &Path) -> bool {
+        self.find(path).is_ok_and(|id| self.inodes[&id].cached.has_flipped_bit)
+    }
+
     pub(super) fn find(&self, path: &Path) -> io::Result<FileId> {
         self.names.get(&tidy(path)).copied().ok_or(ErrorKind::NotFound.into())
     }

@@ -26,7 +26,7 @@ impl Disk {
         machine.lose_power();
         machine.restore_disk(copy);
         let (host, mut disk) = (machine.boot(), Self::default());
-        let stores = MemoryStores::new(&host, Default::default());
+        let stores = MemoryStores::new(&host, machine.clone(), Default::default());
         let read_stores = move || {
             let state = |shard| StoredState::of(&*stores.open(shard).expect("it is sound"));
             let shards = stores.list().expect("it is sound").into_iter();

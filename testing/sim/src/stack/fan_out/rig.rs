@@ -41,6 +41,7 @@ impl Nodes {
         host: Host,
     ) -> io::Result<(Node, Served<Shelf>, Task)> {
         let (frontends, location) = Default::default();
+        let machine = self.site.sim.machine(&id.to_string());
         let settings = Settings {
             cluster: "sim".into(),
             secret: b"secret".into(),
@@ -52,7 +53,7 @@ impl Nodes {
             loglets: self.site.loglets(&Default::default()),
             meta: self.site.settings.clone(),
             controller: Default::default(),
-            stores: Arc::new(MemoryStores::new(&host, Arc::default())),
+            stores: Arc::new(MemoryStores::new(&host, machine, Arc::default())),
             leader_zone: None,
             spread_reads_above: u64::MAX,
             disk_reserve_bytes: None,

@@ -25,6 +25,7 @@ One file for each bug: how it showed, its cause, the fix and what the fix cost. 
 - [The MetaStore](bugs/meta-store/README.md)
 - [The stack, its layers and the store](bugs/replica/README.md)
 - [The three databases](bugs/databases/README.md)
+- [Imports](bugs/imports/README.md)
 - [Overload and memory budgets](bugs/overload/README.md)
 - [Repair, moves and upgrades](bugs/cluster/README.md)
 - [`stratum recover`](bugs/recovery/README.md)

@@ -1,5 +1,6 @@
 """ZooKeeper's files, a real ensemble that writes them, and whole trees as a client sees them."""
 import os
+import re
 import socket
 import struct
 import zlib
@@ -80,12 +81,16 @@ class Member:
         self.process.terminate()
         self.process.wait(30)
 
-    def mode(self):
+    def srvr(self):
         def ask():
             with socket.create_connection(self.address, 2) as connection:
                 connection.sendall(b"srvr")
                 return connection.makefile().read()
-        return next((mode for mode in ("leader", "follower") if f"Mode: {mode}" in (attempt(ask) or "")), None)
+        return attempt(ask) or ""
+
+    def mode(self):
+        said = self.srvr()
+        return next((mode for mode in ("leader", "follower") if f"Mode: {mode}" in said), None)
 
 
 class Ensemble:
@@ -109,5 +114,6 @@ class Ensemble:
 
     def stop(self):
         """In the order that the guide gives."""
+        self.last_zxid = need(re.search(r"Zxid: (\w+)", self.leader.srvr()), "the leader shows no zxid")[1]
         for member in [*self.followers, self.leader]:
             member.stop()

@@ -9,7 +9,7 @@ use stratum_kv::Kv;
 use stratum_kv::machine::{Command, Record};
 use stratum_kv::pb::{self, watch_request::Request};
 use stratum_serving::testing::serve_alone;
-use stratum_stack::{Format, Read};
+use stratum_stack::{Format, Handle, Read};
 use tonic::Code::Unavailable;
 
 use crate::watches::{next, revisions, watch};
@@ -24,6 +24,7 @@ struct Source {
     records: Vec<Record>,
     summary: Summary,
     importer: Importer<Kv>,
+    kv: Handle<Kv>,
 }
 
 impl Source {
@@ -46,7 +47,7 @@ impl Source {
         records.iter().for_each(|it| summary.add(it));
         let kv = rig.shard.database::<Kv>(1);
         let importer = Importer::new(serve_alone(kv.host(), rig.shard.peers(1), kv.clone()));
-        Self { records, summary, importer }
+        Self { records, summary, importer, kv }
     }
 
     /// Every step is sent twice, and one that would publish comes too soon.
@@ -55,7 +56,7 @@ impl Source {
         for (records, first) in self.records.chunks(500).zip((0..).step_by(500)) {
             let stage = Step::Stage { source, first, records: records.into() };
             for step in [Step::Begin(source), self.publication(), stage.clone(), stage] {
-                self.importer.take(step).await.unwrap();
+                self.kv.propose(&Command::Import(step)).await.unwrap().unwrap();
             }
         }
         let (mut found, mut cursor) = (Summary::default(), Some(Bytes::new()));
@@ -174,7 +175,7 @@ async fn import_and_outlive(rig: &Rig) -> i64 {
     let source = Source::new(rig);
     source.stage().await;
     let publish = Command::Import(source.publication());
-    let published = rig.shard.database::<Kv>(1).propose(&publish).await.unwrap().unwrap();
+    let published = source.kv.propose(&publish).await.unwrap().unwrap();
     rig.sim.sleep(TTL / 2).await;
     assert_has_values(rig, 0).await;
     rig.sim.sleep(3 * TTL).await;

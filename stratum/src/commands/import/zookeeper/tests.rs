@@ -110,6 +110,17 @@ fn a_missing_log_is_shown_by_the_digest_or_by_the_last_zxid() {
 }
 
 #[test]
+fn a_last_log_is_missed_though_the_one_before_goes_past_the_snapshot() {
+    let mut lone = Folder::copy("lone");
+    let expected = lone.read("").unwrap();
+    // A snapshot is named for the last transaction that was applied, and more may be logged by then.
+    fs::rename(lone.file("snapshot.8"), lone.file("snapshot.7")).unwrap();
+    assert_eq!(lone.read(""), Ok(expected));
+    lone.remove(&["log.9"]);
+    lone.assert_refused("", "the last may be missing");
+}
+
+#[test]
 fn a_gap_within_a_log_is_refused() {
     let mut lone = Folder::copy("lone");
     let mut log = fs::read(lone.file("log.9")).unwrap();

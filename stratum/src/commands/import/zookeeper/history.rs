@@ -39,7 +39,15 @@ impl History {
     /// It begins with a snapshot at `first`, and must pass each later zxid that is `known`.
     pub fn new(first: Zxid, known: impl Iterator<Item = Zxid>) -> Self {
         let awaited = known.filter(|&it| it > first && counter_of(it) > 0).collect();
-        Self { last: first, digest: None, first, before_log: first, awaited, doubt: None, spans_epochs: false }
+        Self {
+            last: first,
+            digest: None,
+            first,
+            before_log: first,
+            awaited,
+            doubt: None,
+            spans_epochs: false,
+        }
     }
 
     pub fn begin_log_at(&mut self, zxid: Zxid) {
@@ -49,7 +57,8 @@ impl History {
     /// ZooKeeper begins a log with each snapshot, though under load their zxids differ a little. So
     /// a snapshot that is nearer to the last log's end than to its start may have had a later log.
     fn may_lack_last_log(&self) -> bool {
-        self.last.0.abs_diff(self.first.0) <= self.first.0.abs_diff(self.before_log.min(self.first).0)
+        self.last.0.abs_diff(self.first.0)
+            <= self.first.0.abs_diff(self.before_log.min(self.first).0)
     }
 
     /// Says whether this transaction is a new one.

@@ -7,6 +7,8 @@ that its clients see, and revisions must go on above its own.
 
 etcd 3.7.5 wrote the snapshot. It took five keys, was restored with N = 1000000000, took a sixth, and was compacted.
 """
+import os
+
 from lib import Cluster, say, verdict
 from lib.import_sources import contents
 
@@ -15,7 +17,7 @@ REVISION = 1_000_000_003
 EXPECTED = {b"/config/%d" % k: (b"a value", 2, 2, 1, 0) for k in range(5)} | {b"/config/new": (b"since the restore", REVISION, REVISION, 1, 0)}
 
 cluster = Cluster(nodes=3)
-code, text = cluster.cli("import", "etcd", "--snapshot", "stratum/tests/etcd/bumped.db")
+code, text = cluster.cli("import", "etcd", "--snapshot", os.path.abspath("stratum/tests/etcd/bumped.db"))
 say(text)
 found, now = contents(cluster._address(None, "etcd")) or ({}, 0)
 verdict([code != 0 and f"the import says: {text}", code == 0 and found != EXPECTED and "the keys differ from etcd's",

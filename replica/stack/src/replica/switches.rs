@@ -96,7 +96,8 @@ impl Replica {
     /// The turn that a switch of this layer would take now.
     pub async fn next_turn(&self, layer: &str) -> Result<u64, Failure> {
         let view = self.shared.barrier().await?.of(Switches::TAG);
-        Ok(Switches::last_turn(&view, Tag::of(layer))? + 1)
+        let layer = Tag::of(layer);
+        Ok(self.shared.peers.host().unblock(move || Switches::last_turn(&view, layer)).await? + 1)
     }
 
     /// Changes nothing if that [turn](Self::next_turn) has been taken, so a switch that arrives late

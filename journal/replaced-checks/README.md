@@ -32,3 +32,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Two checks of recoveries depended on chance](recoveries-by-chance.md)
 - [`repair_among_old_spares` required the early raise that caused its bug](repair-among-old-spares.md)
 - [Checks that expected a damaged store to pass for an empty one](stores-that-will-not-open.md)
+- [A scene that ended a segment without sealing it](a-chain-forged-without-a-seal.md)

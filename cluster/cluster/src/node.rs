@@ -268,7 +268,7 @@ impl Node {
         &self.0.stalls
     }
 
-    pub(crate) fn loglets(&self) -> &Arc<Loglets> {
+    pub fn loglets(&self) -> &Arc<Loglets> {
         &self.0.loglets
     }
 

@@ -23,3 +23,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`ns lock` let a logout end a job that ran under `nohup`](ns-lock-defeated-nohup.md)
 - [`ns watch` fell silent after one reconnect](ns-watch-deaf-after-a-reconnect.md)
 - [`ns get` succeeded though its output was lost](ns-get-lost-its-output.md)
+- [`ns lock --wait` hung for as long as the cluster stalled](lock-overstayed-its-wait.md)

@@ -19,3 +19,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Text that looked like NULL was dropped](import-drops-quoted-null-text.md)
 - [A row of spaces was dropped, and a second header became a row](import-misjudges-blank-and-header-rows.md)
 - [Two rows with one key passed if a chunk ended between them](import-repeated-key-unnoticed.md)
+- [Four more imports that lost rows or nodes in silence](four-holes-in-the-fixes.md)

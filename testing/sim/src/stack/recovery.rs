@@ -18,7 +18,8 @@ use stratum_cluster::{AdminError, Consent, Node, Purpose, Recovered};
 use stratum_host::WallTime;
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_log::{
-    Chain, Change, MetaStore, Offset, REGISTER_BYTES_MAX, SegmentNumber, VirtualLog, chain_key,
+    Chain, Change, LogletId, LogletProvider, MetaStore, Offset, REGISTER_BYTES_MAX, SegmentNumber,
+    VirtualLog, chain_key,
 };
 use stratum_loglets::{Holding, native};
 use stratum_net::{CallError, Message, Request, Responder};
@@ -3176,13 +3177,17 @@ impl Scene {
         let (log, meta) =
             (self.node(SECOND_FIVE[0]).log(SHARD), self.node(MEMBERS[0]).meta().clone());
         let log = log.expect("it is open");
-        let (chain, end) = (log.chain(), log.barrier().await.expect("all run"));
+        let chain = log.chain();
         drop(log);
+        // Only a seal says where a segment ends.
+        let live = LogletId { log: SHARD, segment: chain.live().number };
+        let loglet = self.node(SECOND_FIVE[0]).loglets().open(live, &chain.live().config);
+        let end = loglet.expect("it is native").seal(None).await.expect("all run");
         let dead = chain.live().config.sequencer.expect("it is native");
         let padded = |count: usize| {
             let many = SECOND_FIVE.into_iter().chain((1 << 20..).map(NodeId).take(count));
             let long = native::founding(many.collect(), dead);
-            let chain = chain.extended(chain.live().offset(end), long, "", chain.live().salt);
+            let chain = chain.extended(end, long, "", chain.live().salt);
             chain
                 .extended(
                     Offset::ZERO,

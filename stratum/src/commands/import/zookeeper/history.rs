@@ -106,19 +106,24 @@ impl History {
 
     /// The server had begun the epoch of `elected`. The operator has `stated` the source's last zxid.
     pub fn check_end(&self, elected: Zxid, stated: Option<Zxid>) -> anyhow::Result<()> {
-        let end = self.last.max(elected);
+        let end = self.last;
         let ends = format!("these files end at zxid {:#x}", end.0);
         let confirm =
             "If that is the source's last zxid, as `srvr` shows it, give it as --last-zxid";
         match (stated, &self.doubt) {
             (Some(stated), _) if stated == end => Ok(()),
+            (Some(stated), _) if stated > end && counter_of(stated) == 0 => bail!(
+                "{:#x} is an election's zxid, which does not say where the transactions before it \
+                 end, and {ends}. Give the highest that this message shows for any server's folder",
+                stated.0
+            ),
             (Some(stated), _) if stated > self.last => bail!(
                 "{ends}, and lack {:#x}: a log is missing or cut short, or this server was behind \
                  its leader",
                 stated.0
             ),
             (_, Some(doubt)) => bail!("{doubt}, so it may be a bad copy; {ends}. {confirm}"),
-            (None, _) if epoch_of(end) > 0 => bail!(
+            (None, _) if epoch_of(end.max(elected)) > 0 => bail!(
                 "one server of an ensemble may be behind the others, and {ends}. Give the leader's \
                  last zxid as --last-zxid: that of `srvr`, or the highest that this message shows \
                  for any server's folder"

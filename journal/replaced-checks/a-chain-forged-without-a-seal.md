@@ -1,0 +1,8 @@
+# A scene that ended a segment without sealing it
+
+`a_shard_whose_chain_fills_during_a_split_comes_back` failed on seed 1 after an unrelated change of timing. The scene writes a full chain into the MetaStore itself.
+It ended the live segment at the position of a barrier. On that seed the split committed two more entries, and the nodes rightly raised the alarm of lost entries.
+
+The scene now seals the segment, and ends it where the seal says. Its seeds and assertions are as they were.
+
+`a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it` now raises the format itself, as a cluster does, since replicas no longer agree on one among themselves.

@@ -16,6 +16,7 @@ use super::engine::IndexParts;
 use super::increments::Increments;
 use super::merging::Merging;
 use super::read_watch::ReadWatch;
+use super::root::remove_later;
 use super::trailer::{self, Tag};
 use super::{RocksEngine, pending};
 use crate::contract::PASSED_AT_ONCE_MAX;
@@ -201,11 +202,7 @@ impl Drop for Generation {
     fn drop(&mut self) {
         // The last reader may be a thread that must not wait for gigabytes to be removed.
         if let Some(db) = self.db.take_if(|_| self.retired.load(Relaxed)) {
-            std::thread::spawn(move || {
-                let folder = db.path().to_owned();
-                drop(db);
-                let _ = fs::remove_dir_all(folder); // else the next start removes it
-            });
+            remove_later(db.path().to_owned(), db);
         }
     }
 }

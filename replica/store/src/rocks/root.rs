@@ -90,9 +90,31 @@ pub(super) fn number_of(path: &Path) -> Option<u64> {
     path.file_stem()?.to_str()?.rsplit_once('-')?.1.parse().ok()
 }
 
-/// Removes one of the [contents](Root::contents), unless the thread that was to do so has by now.
+/// Has another thread drop the folder's `user`, and remove it. The next open removes what this cannot.
+///
+/// The folder is locked meanwhile, so that the next open waits, and does not use its name again too soon.
+pub(super) fn remove_later(folder: PathBuf, user: impl Send + 'static) {
+    let Ok(lock) = lock_folder(&folder) else { return };
+    std::thread::spawn(move || {
+        drop(user);
+        let _ = fs::remove_dir_all(folder);
+        drop(lock);
+    });
+}
+
+fn lock_folder(path: &Path) -> io::Result<File> {
+    let folder = File::open(path)?;
+    flock(&folder, FlockOperation::LockExclusive)?;
+    Ok(folder)
+}
+
+/// Removes one of the [contents](Root::contents), unless [another thread](remove_later) does.
 pub(super) fn remove(path: &Path) -> io::Result<()> {
-    match if is_sorted_file(path) { fs::remove_file(path) } else { fs::remove_dir_all(path) } {
+    let removed = match is_sorted_file(path) {
+        true => fs::remove_file(path),
+        false => lock_folder(path).and_then(|_lock| fs::remove_dir_all(path)),
+    };
+    match removed {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed,
     }

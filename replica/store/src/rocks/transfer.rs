@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::generation::Generation;
 use super::increments::Backlog;
+use super::root::remove_later;
 use super::{RocksStore, ingest};
 use crate::{Checkpoint, CheckpointFile, Incoming, Snapshot, StoreError};
 
@@ -34,7 +35,7 @@ impl Scratch {
 impl Drop for Scratch {
     fn drop(&mut self) {
         if let Some(folder) = self.0.take() {
-            std::thread::spawn(|| fs::remove_dir_all(folder)); // else the next start removes it
+            remove_later(folder, ());
         }
     }
 }
@@ -95,7 +96,6 @@ impl Checkpoint for LinkedFiles {
 }
 
 pub(super) struct ArrivingFiles {
-    store: RocksStore,
     number: u64,
     /// Where files arrive: the new generation's folder, and another once that is open.
     folder: Scratch,
@@ -106,6 +106,8 @@ pub(super) struct ArrivingFiles {
     unsynced_bytes: usize,
     /// The files are links to ones in use here, so reading them all would show nothing new.
     are_linked: bool,
+    /// Last, so that the store stays locked until the removal of these folders has begun.
+    store: RocksStore,
 }
 
 impl ArrivingFiles {

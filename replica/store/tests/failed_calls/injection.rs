@@ -6,8 +6,9 @@ use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::RwLock;
 use rustix::io::Errno;
 
 const RTLD_NEXT: isize = -1;
@@ -29,34 +30,29 @@ pub struct Fault {
 struct Armed {
     fault: Fault,
     folder: PathBuf,
-    calls: u32,
+    calls: AtomicU32,
 }
 
-static ARMED: Mutex<Option<Armed>> = Mutex::new(None);
-
-/// There is one fault at a time.
-pub fn exclusive() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock()
-}
+/// Trials run side by side, each in a folder of its own.
+static ARMED: RwLock<Vec<Armed>> = RwLock::new(Vec::new());
 
 impl Fault {
     /// Begins to count the calls on files in `folder`, from any thread.
     pub fn arm(self, folder: &Path) {
-        *ARMED.lock() = Some(Armed { fault: self, folder: folder.to_owned(), calls: 0 });
+        ARMED.write().push(Armed { fault: self, folder: folder.to_owned(), calls: 0.into() });
     }
 }
 
-/// Returns how many calls there were.
-pub fn disarm() -> u32 {
-    ARMED.lock().take().unwrap().calls
+/// Ends the fault that was armed within `folder`. Returns how many calls there were.
+pub fn disarm(folder: &Path) -> u32 {
+    let armed = ARMED.write().extract_if(.., |it| it.folder.starts_with(folder)).next();
+    armed.unwrap().calls.into_inner()
 }
 
-fn fault_for(file: impl FnOnce() -> PathBuf) -> Option<Fault> {
-    let mut armed = ARMED.lock();
-    let armed = armed.as_mut().filter(|it| file().starts_with(&it.folder))?;
-    armed.calls += 1;
-    ((armed.calls - 1).checked_sub(armed.fault.first)? < armed.fault.count).then_some(armed.fault)
+fn fault_for(file: &Path) -> Option<Fault> {
+    let armed = ARMED.read();
+    let Armed { fault, calls, .. } = armed.iter().find(|it| file.starts_with(&it.folder))?;
+    (calls.fetch_add(1, Relaxed).checked_sub(fault.first)? < fault.count).then_some(*fault)
 }
 
 fn descriptor(argument: usize) -> PathBuf {
@@ -82,7 +78,7 @@ macro_rules! intercept {
                 let real = REAL.get_or_init(|| {
                     std::mem::transmute::<*const c_void, Call>(dlsym(RTLD_NEXT, name))
                 });
-                let Some(fault) = fault_for(|| $file([a, b][$place])) else { return real(a, b, c, d, e, f) };
+                let Some(fault) = fault_for(&$file([a, b][$place])) else { return real(a, b, c, d, e, f) };
                 if fault.takes_effect {
                     let result = real(a, b, c, d, e, f);
                     release(stringify!($name), result);

@@ -74,24 +74,31 @@ fn copy(checkpoint: &dyn Checkpoint, incoming: &mut dyn Incoming) -> Result<(), 
 }
 
 /// `operation` arms the fault once it has set the scene.
-fn fail_each_call(operation: impl Fn(&mut Trial)) {
-    let _alone = injection::exclusive();
-    let engine = RocksEngine::new(1 << 20);
+fn fail_each_call(operation: fn(&mut Trial)) {
     let errors = [(Errno::IO, 1), (Errno::NOSPC, 1), (Errno::MFILE, 1), (Errno::IO, u32::MAX)];
-    for ((error, count), takes_effect) in errors.iter().flat_map(|&it| [(it, false), (it, true)]) {
-        for first in 0.. {
-            // In memory, since there are a hundred thousand syncs.
-            let folder = tempfile::tempdir_in(Path::new("/dev/shm")).unwrap();
-            let fault = Fault { first, count, error, takes_effect };
-            let mut trial =
-                Trial { engine: engine.clone(), folder, fault, allowed: vec!["".into()] };
-            operation(&mut trial);
-            let calls = injection::disarm();
-            trial.check();
-            if calls <= first {
-                assert!(calls > 10, "only {calls} calls were seen");
-                break;
+    std::thread::scope(|scope| {
+        for (error, count) in errors {
+            for takes_effect in [false, true] {
+                let fault = Fault { first: 0, count, error, takes_effect };
+                scope.spawn(move || fail_each_call_with(fault, operation));
             }
+        }
+    });
+}
+
+fn fail_each_call_with(fault: Fault, operation: fn(&mut Trial)) {
+    let engine = RocksEngine::new(1 << 20);
+    for first in 0.. {
+        // In memory, since there are a hundred thousand syncs.
+        let folder = tempfile::tempdir_in(Path::new("/dev/shm")).unwrap();
+        let fault = Fault { first, ..fault };
+        let mut trial = Trial { engine: engine.clone(), folder, fault, allowed: vec!["".into()] };
+        operation(&mut trial);
+        let calls = injection::disarm(trial.folder.path());
+        trial.check();
+        if calls <= first {
+            assert!(calls > 10, "only {calls} calls were seen");
+            break;
         }
     }
 }

@@ -178,6 +178,14 @@ impl<S: Service> Context<S> {
         Ok(())
     }
 
+    /// Waits until this replica shows all that its store has now, which may be an apply batch more.
+    pub async fn until_store_is_shown(&self) -> Result<(), String> {
+        let store = self.store();
+        let stored = self.host().unblock(move || View::at_cursor(store.snapshot())).await;
+        let position = stored.map_err(|fault| fault.to_string())?.position();
+        self.shared.catch_up_to(position).await.map(drop).map_err(|why| why.message)
+    }
+
     /// Whether any layer that is on has a part in [`examine`](Self::examine).
     pub fn has_examiner(&self) -> bool {
         let levels = self.shared.levels.get().and_then(Weak::upgrade);

@@ -181,7 +181,8 @@ impl Donor {
         let cutting = move || store.flush().and_then(|()| earlier.increment());
         let increment = self.context.host().unblock(cutting).await;
         let increment: Arc<dyn Checkpoint> = increment.map_err(|error| error.to_string())?.into();
-        self.context.barrier().await.map_err(|why| why.message)?;
+        // A barrier would take as long as this replica lags, and leave the receiver twice as far behind.
+        self.context.until_store_is_shown().await?;
         self.context.examine_writes().await?;
         let manifest = manifest_of(&*increment, id, position);
         self.using(receiver, id, |it| {

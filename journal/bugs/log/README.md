@@ -17,3 +17,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A shard with a full chain could not be trimmed](full-chain-of-a-shard.md)
 - [A node opened its logs on an old chain](stale-chain-at-start.md)
 - [An untrimmed log gained an open file every four seconds](untrimmed-log-open-files.md)
+- [A server that was down while its log moved kept the records for good](absent-server-kept-a-moved-log.md)
+- [A seal below the trim point ended the node](seal-below-the-trim-point.md)

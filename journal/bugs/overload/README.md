@@ -25,3 +25,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [One writer of a table with many shards filled a node's memory](write-buffers-grew-with-shards.md)
 - [`h2`'s limits closed ordinary clients' connections, and renewed leases expired](h2-closed-ordinary-connections.md)
 - [Two dead nodes of five expired 6,000 live sessions](fixed-cap-of-connections.md)
+- [A replica that had caught up in rounds stayed 590 ms behind](last-round-waited-for-a-barrier.md)

@@ -35,3 +35,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Writes were stamped early, by up to a round trip](stamps-early-by-a-round-trip.md)
 - [Three restarted nodes served late, because they replayed up to a minute of log](replay-after-repeated-restarts.md)
 - [A late fork's cursor had no salt](late-fork-had-no-salt.md)
+- [A failed sync, or a want of files, cost a sound store](store-given-up-on-a-guess.md)

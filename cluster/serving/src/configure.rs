@@ -21,6 +21,8 @@ use crate::datasets::{check_revision, no_such_dataset};
 use crate::fan_out::{Covered, OnSlice};
 use crate::job::Job;
 
+/// Calls that change nothing renew a revision only so often, or no real change could name it in time.
+const RENEWAL_GAP_MS: u64 = 1000;
 /// How often a node looks for changes that were cut short.
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 /// Settings are part of the map, which every node holds.
@@ -108,12 +110,17 @@ impl<D: Configurable> Served<D> {
                     return Err(no_such_dataset::<D>(name));
                 }
                 let said = edit(&mut new)?;
-                if self.if_revision.is_some() && new != dataset.notes.configuration {
+                let now = self.host().wall_time().0;
+                if new == dataset.notes.configuration {
+                    if new.revision.abs_diff(now) < RENEWAL_GAP_MS {
+                        return self.settle(name, &dataset, new).await.map(|()| said);
+                    }
+                } else if self.if_revision.is_some() {
                     // It is read after `dataset`, and the swap fails if that has changed since.
                     check_revision(self.if_revision, self.revision(name).await?)?;
                 }
                 // After `stratum recover` the map may be behind its shards. Time gets it ahead.
-                new.revision = (new.revision + 1).max(self.host().wall_time().0);
+                new.revision = (new.revision + 1).max(now);
                 has_swapped = true;
                 if self.note_unsettled(name, &dataset, new.clone()).await? {
                     self.host().mark("serving.change_noted");

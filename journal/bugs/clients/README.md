@@ -24,3 +24,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`ns watch` fell silent after one reconnect](ns-watch-deaf-after-a-reconnect.md)
 - [`ns get` succeeded though its output was lost](ns-get-lost-its-output.md)
 - [`ns lock --wait` hung for as long as the cluster stalled](lock-overstayed-its-wait.md)
+- [Calls that changed nothing kept a real change of a table out](idle-changes-starved-a-real-one.md)

@@ -11,8 +11,8 @@ These calls were called "safe to repeat" because they are idempotent. That holds
 
 ## Fix
 A table's name has a revision: the version of its register in the MetaStore, which a drop keeps. A request may carry `if_revision`. If it would change something and
-the name has another revision, it changes nothing and is told the present one. The three clients send 0 first, and then what they are told. A change that is
-acknowledged moves the revision even if it changed nothing, so each earlier try is void from then on.
+the name has another revision, it changes nothing and is told the present one. The three clients send 0 first, and then what they are told. A try that would change something
+at its revision is void once a retry has succeeded, since the retry or another change has moved it.
 
 If a try got no answer, and the next finds another revision and something still to do, the first may have been carried out and undone by someone else. The client
 then says that the outcome is unknown, and does not do it a second time.

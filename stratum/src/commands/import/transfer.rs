@@ -111,7 +111,8 @@ impl<D: Importable> Transfer<D> {
                     it.phase.is_some() || last_token <= it.highest_token,
                     not_empty(
                         "these records were imported before, but the source may have given out \
-                         higher revisions or zxids since. Empty the database, and import again"
+                         higher revisions or zxids since. If no client uses this copy yet, empty it and \
+                         import again"
                     )
                 );
                 Ok(it.phase.map(|_| it.staged))

@@ -26,6 +26,7 @@ restore, builder = ("restore", folder, *at(cluster.nodes[0]), "--nodes", 5), clu
 first = cluster.spawn(STRATUM, *restore, output="restore.log")
 need(wait_for(lambda: os.path.exists(f"{builder.data}/stores/s1"), 30, pause=0.001), "the restore did not begin")
 cluster.kill(builder)
+first.terminate()
 need(first.wait(60) != 0, "the restore was not cut short")
 if CONTROL:
     builder.start()

@@ -75,7 +75,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     async fn refresh(&self) -> Result<(), Failure> {
-        self.refresh_own_map()
+        self.refresh_whole_map()
             .await
             .map_err(|why| FailureKind::Unavailable.because(why.to_string()))
     }

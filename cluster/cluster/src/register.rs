@@ -82,6 +82,12 @@ impl Node {
         self.check_seeds(&self.map()).map_err(AdminError::Unavailable)
     }
 
+    /// The same, for a call that takes what the map lacks not to exist.
+    pub(crate) async fn refresh_whole_map(&self) -> Result<(), AdminError> {
+        self.refresh_own_map().await?;
+        self.map().check_is_whole().map_err(AdminError::Unavailable)
+    }
+
     /// Why this node could not tell a wrong data folder from its own, though it is not alone.
     pub(crate) fn unprotected(&self) -> Option<String> {
         self.meta().members_file_failure().filter(|_| self.map().nodes.len() > 1)

@@ -128,6 +128,7 @@ impl Node {
     pub async fn begin_drain(&self, node: NodeId) -> Result<(), AdminError> {
         let rooms = self.survey_rooms().await;
         self.amend_roll(node, |map, mut roll| {
+            map.check_holds_nothing_unfinished(node).map_err(AdminError::Invalid)?;
             if roll.draining.insert(node) {
                 check_drain(map, &roll, node, &self.meta().status().members)?;
                 for (&shard, record) in &map.shards {

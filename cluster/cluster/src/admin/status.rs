@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stratum_host::WallTime;
 use stratum_log::{Awaited, Chain, LogletConfig, SegmentNumber, Versioned};
 use stratum_loglets::native;
 use stratum_stack::{Priority, StuckEntry};
@@ -31,6 +32,8 @@ pub struct Overview {
     pub meta_store_down: Option<String>,
     /// Why the node that was asked could not tell a wrong data folder from its own.
     pub unprotected: Option<String>,
+    /// The moment of a restore that has not ended.
+    pub restoring_to: Option<WallTime>,
     /// The number of the cluster's format.
     #[serde(default)]
     pub format: u32,
@@ -171,7 +174,9 @@ impl Node {
         shards.iter_mut().for_each(|it| it.awaited = waits.remove(&it.id).unwrap_or_default());
         let (controller, leader_zone) =
             (self.settings().controller, self.settings().leader_zone.clone());
+        let restoring_to = self.map().restoring_to();
         Overview {
+            restoring_to,
             format: self.format().number(),
             nodes,
             meta_store,

@@ -11,7 +11,9 @@ use crate::map::Key;
 
 /// Leaves room for a thousand more recoveries.
 const REQUESTED_MAX: u64 = 8_000_000_000_000_000;
-const _: () = assert!(REQUESTED_MAX + 1000 * TokenFloor::STEP < TokenFloor::VALUE_MAX);
+/// Past this, only a recovery or a whole restore may raise the floor.
+const ROUTINE_MAX: u64 = REQUESTED_MAX + 5 * TokenFloor::STEP;
+const _: () = assert!(ROUTINE_MAX + 1000 * TokenFloor::STEP < TokenFloor::VALUE_MAX);
 
 /// Checks an operator's `--floor`, before anything is changed.
 pub fn check_requested_floor(requested: u64) -> Result<(), AdminError> {
@@ -24,6 +26,18 @@ pub fn check_requested_floor(requested: u64) -> Result<(), AdminError> {
 }
 
 impl Node {
+    /// The restore of an instance may be routine, and must not use up what a disaster will need.
+    pub(crate) fn check_has_tokens_to_spare(&self, found: TokenFloor) -> Result<(), AdminError> {
+        let last = self.map().token_floor.max(found).value;
+        if last > ROUTINE_MAX {
+            return Err(AdminError::Invalid(format!(
+                "the token floor has reached {last}, and the rest is kept for recoveries; restore \
+                 the whole backup onto other nodes instead, with `stratum restore`"
+            )));
+        }
+        Ok(())
+    }
+
     /// Chooses and records the floor for all shards of one recovery. `found` is the highest that any
     /// store has.
     pub(crate) async fn raise_token_floor(

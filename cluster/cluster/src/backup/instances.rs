@@ -24,7 +24,7 @@ pub struct InstanceRestoration {
 }
 
 impl Backups {
-    /// Clients reach the instance only once every replica has its store durably.
+    /// Clients reach the instance only once its shard is durable on a majority.
     pub async fn restore_instance(
         &self,
         restoration: InstanceRestoration,
@@ -38,6 +38,7 @@ impl Backups {
         let new = NewInstance { database: saved.database.clone(), name, port };
         let instance = self.node.check_new_instance(new).await?;
         let last_floor = point.map.token_floor.unwrap_or_default();
+        self.node.check_has_tokens_to_spare(last_floor)?;
         let floor = self.node.raise_token_floor(last_floor, requested_floor).await?;
         let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
         let fill = |shard| {

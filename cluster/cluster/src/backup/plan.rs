@@ -72,6 +72,7 @@ impl Backups {
                 "ship the log every {INTERVAL_MIN:?} to {SHIP_EVERY_MAX:?}, and snapshots no more often"
             )));
         }
+        self.node.refresh_whole_map().await?;
         let archive = self.archive(&plan.destination)?;
         let id = self.change_plan(|_| {}).await?;
         Vault::new(archive, id).claim().await?;

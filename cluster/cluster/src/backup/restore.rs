@@ -6,30 +6,27 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{Catalog, Vault};
 use stratum_stack::{Condition, DatasetId, Replica, TokenFloor, WallTime};
-use stratum_types::{LogId, Position};
+use stratum_types::{LogId, NodeId, Position};
 
 use super::map_copies::SavedShard;
 use super::{Backups, Contents, Destination};
 use crate::AdminError;
 use crate::access::GRANTS;
 use crate::admin::{check_requested_floor, unavailable};
-use crate::map::{DATASET_IDS_SKIPPED, Key, ShardRecord, to_json};
+use crate::map::{DATASET_IDS_SKIPPED, Key, RestoreRecord, RestoreRequest, ShardRecord, to_json};
 use crate::users::USERS;
 
-/// Tells this founding from any other, so that only a repeat of it is let through.
-const RESTORED: &str = "backup/restored-from";
-/// Written last. From then on the cluster has a history of its own, which no repeat may touch.
-const ENDED: &str = "backup/restore-ended";
 /// Room for the entries that a backup which still runs may add between two attempts.
 pub(super) const POSITIONS_SKIPPED: u64 = 1_000_000;
 /// A node that dies is given up on much sooner.
 const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const OPEN_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,20 +71,24 @@ impl Request for Rebuild {
 }
 
 impl Backups {
-    /// In place of founding. Returns once every replica has its store durably.
+    /// In place of founding. Returns once each shard is durable on a majority.
     pub async fn restore(&self, restoration: Restoration) -> Result<Restored, AdminError> {
         let Restoration { source, time, nodes, floor } = restoration;
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
         let point = Contents::read(self.archive(&source)?).await?.at(time)?;
         let map = &point.map;
-        // These must be the same at each attempt, though the backup may have gone on.
-        let registers = vec![
-            (RESTORED.to_owned(), to_json(&(point.vault.id(), time, requested_floor))),
-            (Key::Cluster.to_string(), to_json(&map.cluster)),
-        ];
-        self.node.found_with(registers, nodes).await?;
-        if self.node.meta().read(ENDED).await.map_err(unavailable)?.version > Version::ZERO {
+        let request = RestoreRequest { backup: point.vault.id(), time, floor: requested_floor };
+        if !self.is_founded_for(request) {
+            // These must be the same at each attempt, though the backup may have gone on.
+            let record = RestoreRecord { request, floor: None, has_ended: false };
+            let registers = vec![
+                (Key::Restore.to_string(), to_json(&record)),
+                (Key::Cluster.to_string(), to_json(&map.cluster)),
+            ];
+            self.node.found_with(registers, nodes).await?;
+        }
+        if self.note_progress(|_| {}).await?.has_ended {
             return Ok(Restored::Earlier);
         }
         // The users come before the data, since they may close etcd's port.
@@ -105,6 +106,8 @@ impl Backups {
             .map_err(unavailable)?;
         let last_floor = map.token_floor.unwrap_or_default();
         let floor = self.node.record_token_floor_after(last_floor, requested_floor).await?;
+        let progress = self.note_progress(|it| it.floor = it.floor.or(Some(floor))).await?;
+        let floor = progress.floor.expect("it was just noted");
 
         let mut rebuilds = Vec::new();
         for (&shard, record) in &map.shards {
@@ -129,16 +132,58 @@ impl Backups {
                 .await
                 .map_err(unavailable)?;
         }
-        let ending = self.node.meta().swap(ENDED, Version::ZERO, to_json(&true));
-        ending.await.map(|_| Restored::Now).map_err(unavailable)
+        self.note_progress(|it| it.has_ended = true).await.map(|_| Restored::Now)
     }
 
-    /// Has one replica build the shard's store, and waits until all have it.
+    /// A founding needs every member, and the rest of a restore does not.
+    fn is_founded_for(&self, request: RestoreRequest) -> bool {
+        let map = self.node.map();
+        map.restore.is_some_and(|it| it.request == request && it.floor.is_some())
+    }
+
+    /// Returns the record as it is then.
+    async fn note_progress(
+        &self,
+        change: impl Fn(&mut RestoreRecord),
+    ) -> Result<RestoreRecord, AdminError> {
+        let mut after = None;
+        let update = |before: Option<RestoreRecord>| {
+            change(after.insert(before?));
+            after.filter(|_| after != before)
+        };
+        self.node.update(Key::Restore, update).await.map_err(unavailable)?;
+        after.ok_or_else(|| unavailable("the MetaStore has no record of this restore"))
+    }
+
+    /// Has one replica build the shard's store. Waits until a majority has that durably, and every
+    /// other that is up.
     pub(super) async fn fill(&self, rebuild: Rebuild) -> Result<(), AdminError> {
         let replicas = self.node.replicas_of(rebuild.shard).await?;
-        let builder = replicas[rebuild.shard.0 as usize % replicas.len()];
+        let builder = self.choose_builder(rebuild.shard, &replicas).await?;
         self.node.peers().call(builder, &rebuild, REBUILD_WAIT).await.map_err(unavailable)??;
-        self.node.until_settled(rebuild.shard, &replicas).await
+        let settle =
+            async |&node: &NodeId| match self.node.until_settled(rebuild.shard, &[node]).await {
+                Err(why) if self.node.peers().health(node).is_down() => Ok(Some(why)),
+                settled => settled.map(|()| None),
+            };
+        let absent = try_join_all(replicas.iter().map(settle)).await?;
+        let absent_max = (replicas.len() - 1) / 2;
+        absent.into_iter().flatten().nth(absent_max).map_or(Ok(()), Err)
+    }
+
+    /// Shards take turns, and a repeat finds the same builder for as long as that answers.
+    async fn choose_builder(
+        &self,
+        shard: LogId,
+        replicas: &[NodeId],
+    ) -> Result<NodeId, AdminError> {
+        let (before, after) = replicas.split_at(shard.0 as usize % replicas.len());
+        for &node in after.iter().chain(before) {
+            if self.node.is_sound(node, ANSWER_WAIT).await {
+                return Ok(node);
+            }
+        }
+        Err(unavailable(format!("no replica of {shard} answers, and can write")))
     }
 
     /// Returns where its log begins, which an earlier attempt may have chosen.

@@ -40,7 +40,7 @@ impl Node {
             Ok(ShardRecord { stage: Stage::Dropped, ..record })
         };
         drop(self.map().shards.get(&shard).cloned())?;
-        // The grants go first, so that no namesake inherits them if this is cut short.
+        // The grants go first, since nothing is left to repeat once the instance has gone.
         self.revoke_grants_on(&instance.qualified_name).await?;
         self.amend(Key::Shard(shard), |_, record| drop(record)).await?;
         Ok(InstanceChange {
@@ -49,7 +49,7 @@ impl Node {
         })
     }
 
-    async fn revoke_grants_on(&self, on: &str) -> Result<(), AdminError> {
+    pub(super) async fn revoke_grants_on(&self, on: &str) -> Result<(), AdminError> {
         for (client, grants) in self.grants().await? {
             if grants.iter().any(|grant| grant.on == on) {
                 self.change_grants(&client, |grants| grants.retain(|it| it.on != on)).await?;

@@ -68,7 +68,7 @@ impl Node {
             let why = format!("{database:?} has no instances; name {}", databases.join(" or "));
             return Err(AdminError::Invalid(why));
         }
-        self.refresh_own_map().await?;
+        self.refresh_whole_map().await?;
         self.check_builds_know_instances()?;
         let port_offset = self.map().port_offset(port);
         let port_offset = port_offset.ok_or_else(|| unavailable("no node has joined yet"))?;
@@ -120,6 +120,10 @@ impl Node {
         let shard = self.record_preparing(instance, start).await?;
         let opening = async {
             self.displace_rivals(shard, instance).await?;
+            if !instance.is_default() {
+                // One that was checked before a namesake was dropped may have been saved since.
+                self.revoke_grants_on(&instance.qualified_name()).await?;
+            }
             fill(shard).await?;
             let own = [shard];
             self.retry_for(START_WAIT, || self.switch_unused_shards(&own)).await?;

@@ -112,6 +112,18 @@ impl Map {
         open.map(|(shard, instance, _)| (shard, instance.clone())).chain(default).collect()
     }
 
+    /// An instance is not moved until it is open.
+    pub fn check_holds_nothing_unfinished(&self, node: NodeId) -> Result<(), String> {
+        let mut unfinished = self.instances().filter(|(.., stage)| !stage.is_open());
+        match unfinished.find(|&(shard, ..)| self.puts_log_on(shard, node)) {
+            None => Ok(()),
+            Some((shard, Instance { name, .. }, _)) => Err(format!(
+                "{node} holds {shard}, of the unfinished instance {name:?}. Wait for the command \
+                 that makes it; if that was cut short, repeat it, or drop the instance"
+            )),
+        }
+    }
+
     /// Where clients reach an instance on a node.
     pub fn address_of(&self, instance: &Instance, node: NodeId) -> Option<String> {
         let record = self.nodes.get(&node)?;

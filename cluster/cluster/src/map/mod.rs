@@ -10,6 +10,7 @@ mod lineage;
 mod new_datasets;
 mod placing;
 mod records;
+mod restore;
 mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord, Switches};
 pub use self::records::{NodeRecord, Purpose};
+pub(crate) use self::restore::{RestoreRecord, RestoreRequest};
 pub(crate) use self::saved::Gist;
 use crate::access::GRANTS;
 
@@ -60,10 +62,11 @@ pub(crate) struct Map {
     pub logical_time: WallTime,
     /// That of the last recovery or restore.
     pub token_floor: TokenFloor,
+    pub restore: Option<RestoreRecord>,
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset, a grant or the format, and every instance that is dropped.
+    /// Grows with every change to a dataset, a grant, the format or the restore, and every instance that is dropped.
     catalog_changes: u64,
     /// What all of the above was read from, and the grants, which are here only to be saved.
     registers: BTreeMap<String, Versioned>,
@@ -142,6 +145,10 @@ impl Map {
             Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
             None if key.starts_with(GRANTS) => self.catalog_changes += 1,
+            Some(Key::Restore) => {
+                self.restore = Some(from_json(value)?);
+                self.catalog_changes += 1;
+            }
             Some(Key::Switches) => self.switches = from_json(value)?,
             Some(Key::TokenFloor) => self.token_floor = from_json(value)?,
             Some(Key::LastDatasetId | Key::Dropped | Key::RecoveryAttempt) | None => {}

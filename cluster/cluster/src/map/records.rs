@@ -189,6 +189,7 @@ pub(crate) enum Key<'a> {
     LogicalTime,
     /// Of the last recovery or restore.
     TokenFloor,
+    Restore,
     /// A random number that the latest `stratum recover` drew.
     RecoveryAttempt,
     /// Of the layers, for new shards.
@@ -215,6 +216,7 @@ impl<'a> Key<'a> {
             ["logical-time"] => Some(Self::LogicalTime),
             ["recovery-attempt"] => Some(Self::RecoveryAttempt),
             ["token-floor"] => Some(Self::TokenFloor),
+            ["restore"] => Some(Self::Restore),
             ["switches"] => Some(Self::Switches),
             _ => None,
         }
@@ -238,6 +240,7 @@ impl fmt::Display for Key<'_> {
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
             Self::RecoveryAttempt => write!(f, "{RECORDS}recovery-attempt"),
             Self::TokenFloor => write!(f, "{RECORDS}token-floor"),
+            Self::Restore => write!(f, "{RECORDS}restore"),
             Self::Switches => write!(f, "{RECORDS}switches"),
         }
     }

@@ -9,7 +9,9 @@ mod shards;
 mod tests;
 
 use std::fmt::Display;
+use std::time::{Duration, UNIX_EPOCH};
 
+use humantime_serde::re::humantime::format_rfc3339_millis;
 use serde::{Deserialize, Serialize};
 use stratum_cluster::Overview;
 use stratum_log::resume_command;
@@ -42,6 +44,12 @@ pub fn of(overview: &Overview) -> Vec<Finding> {
     findings.extend(overview.unprotected.clone().map(|why| {
         let what = "This node is not protected against a wrong data folder";
         Severity::Warning.finding(what, "See docs/operations.md#growing-from-one-node.").with([why])
+    }));
+    findings.extend(overview.restoring_to.map(|time| {
+        let at = format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0));
+        let advice =
+            format!("Unless it is still running, repeat `stratum restore` with `--at {at}`.");
+        Severity::Down.finding("The restore has not ended", &advice)
     }));
     findings.extend(placement::of(overview));
     findings.extend(frontends::of(overview));

@@ -26,3 +26,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A restore that was given again revived a revoked right](restore-revives-a-right.md)
 - [A snapshot never ended if S3 throttled now and then](throttled-snapshot-never-ended.md)
 - [A lost child made a restore without `--at` fail](lost-child-hid-the-latest-moment.md)
+- [Half a restore passed for a healthy cluster](unfinished-restore-looks-healthy.md)
+- [A whole restore never ended once a node had died](restore-needs-its-builder.md)
+- [An instance could not be restored while a node was dead](instance-restore-needs-every-node.md)
+- [Restores of instances made the whole backup unrestorable](instance-restores-use-up-the-tokens.md)

@@ -21,3 +21,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Only a name's first address was tried](only-first-address-was-tried.md)
 - [A command hung on a paused node](command-hung-on-a-paused-node.md)
 - [A store was left behind after a move](store-left-after-a-late-move.md), open
+- [An unfinished instance hung a drain](unfinished-instance-hangs-drain.md)

@@ -15,3 +15,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A connected recursive watch named nodes that its client could not list](live-recursive-watch-named-hidden-nodes.md)
 - [`access revoke` succeeded while a node kept the right](revoke-did-not-wait-for-nodes.md)
 - [Commands trusted a revoked node, or could not read the list](commands-trusted-a-revoked-node.md)
+- [A grant passed from a dropped instance to its namesake](grant-outlives-dropped-instance.md)

@@ -78,9 +78,19 @@ pub(super) async fn seek_second_opinion(
     let others = context.log().members().replicas.into_iter().filter(|&node| node != context.me());
     // They have been waited for already, and the last copy is in danger until it is passed on.
     let is_dead = |node| context.log().is_given_up(node) && context.peers().health(node).is_down();
-    let others = others.filter(|&node| !is_dead(node));
-    let mut digests: FuturesUnordered<_> =
-        others.map(|node| ask(context.peers(), node, question, LONE_PATIENCE)).collect();
+    let until_dead = async |node| {
+        while !is_dead(node) {
+            context.host().sleep(ASK_PAUSE_MAX).await;
+        }
+    };
+    let opinion_of = async |node| {
+        tokio::select! {
+            biased;
+            () = until_dead(node) => None,
+            digest = ask(context.peers(), node, question, LONE_PATIENCE) => digest,
+        }
+    };
+    let mut digests: FuturesUnordered<_> = others.map(|node| opinion_of(node)).collect();
     let mut is_disputed = false;
     while let Some(digest) = digests.next().await {
         if digest == Some(mine) {

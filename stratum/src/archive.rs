@@ -63,7 +63,10 @@ fn store(
             let retry = RetryConfig { retry_timeout, max_retries, ..RetryConfig::default() };
             let mut s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
             if let Some(endpoint) = endpoint {
-                s3 = s3.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
+                // This key wins over `with_endpoint`, and the environment may have set it.
+                s3 = s3
+                    .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
+                    .with_allow_http(endpoint.starts_with("http://"));
             }
             if let Some(region) = region {
                 s3 = s3.with_region(region);

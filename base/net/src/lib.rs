@@ -20,6 +20,7 @@ mod pings;
 mod strand;
 mod strangers;
 mod tunnel;
+mod wall_clock;
 
 pub use calls::{CallError, Responder};
 pub use handshake::Identity;
@@ -30,3 +31,4 @@ pub use message::{Lane, Message, Request};
 pub use peers::Peers;
 pub use strangers::Affiliation;
 pub use tunnel::{TUNNELS_MAX, Tunnel, TunnelHandler};
+pub use wall_clock::ReadNodeClock;

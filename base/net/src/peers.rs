@@ -100,6 +100,11 @@ impl Peers {
         Self { shared: self.shared.clone(), topic: log.0.wrapping_add(1) }
     }
 
+    /// The same peers, for the node as a whole.
+    pub fn about_node(&self) -> Self {
+        Self { shared: self.shared.clone(), topic: 0 }
+    }
+
     /// Like [`about`](Self::about), for messages whose handlers are told apart by a name.
     pub fn about_name(&self, name: &str) -> Self {
         let topic = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;

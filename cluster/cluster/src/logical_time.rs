@@ -10,9 +10,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use stratum_host::WallTime;
-use stratum_net::{Handler, Message, Request};
+use stratum_net::ReadNodeClock;
 use stratum_types::NodeId;
 
 use crate::Node;
@@ -24,24 +23,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const LAG_TOLERATED: Duration = Duration::from_secs(60);
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
-struct ReadWallClock;
-
-impl Message for ReadWallClock {
-    const NAME: &'static str = "cluster.read_wall_clock";
-    const IS_ROUTINE: bool = true;
-}
-
-impl Request for ReadWallClock {
-    type Reply = WallTime;
-}
-
 impl Node {
-    pub(crate) fn serve_wall_clock(&self) -> Handler {
-        let host = self.host().clone();
-        self.peers().serve(move |_, ReadWallClock, responder| responder.reply(&host.wall_time()))
-    }
-
     /// What one node learns here it passes to all, for good, so it takes most of the MetaStore's
     /// members. Its relays are asked first, so that a large cluster needs few further connections.
     async fn compare_wall_clocks(&self) {
@@ -81,7 +63,7 @@ impl Node {
     /// The times of those `nodes` that answer. The latest is first.
     async fn wall_clocks(&self, mut nodes: Vec<NodeId>) -> Vec<WallTime> {
         nodes.retain(|&node| node != self.id());
-        let read = |node| self.peers().call(node, &ReadWallClock, ANSWER_WAIT);
+        let read = |node| self.peers().call(node, &ReadNodeClock, ANSWER_WAIT);
         let answers = join_all(nodes.into_iter().map(read)).await;
         let mut times = Vec::from_iter(answers.into_iter().flatten());
         times.sort_by(|a, b| b.cmp(a));

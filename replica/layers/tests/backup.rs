@@ -126,10 +126,13 @@ impl Rig {
     fn assign(&self, node: u32) {
         let replica = self.shard.replica(node);
         let time = replica.layer::<Time>().unwrap();
-        let (vault, clock) = (self.vault.clone(), Arc::new(move || time.stamp()));
+        let (vault, clock) =
+            (self.vault.clone(), Arc::new(move || futures::FutureExt::boxed(time.clone().stamp())));
         let time = replica.layer::<Time>().unwrap();
         let latest_before = Arc::new(move |position| time.latest_before(position));
-        let job = Job { shard: SHARD, vault, schedule: self.schedule, clock, latest_before };
+        let time = replica.layer::<Time>().unwrap();
+        let lead = Arc::new(move || time.lead());
+        let job = Job { shard: SHARD, vault, schedule: self.schedule, clock, lead, latest_before };
         replica.service::<Backup>().unwrap().assign(Some(job));
     }
 

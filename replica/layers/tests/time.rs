@@ -246,6 +246,55 @@ fn a_running_clock_decides_between_two_wall_clocks_that_disagree() {
     });
 }
 
+#[test]
+fn a_stamp_is_not_ahead_of_wall_clocks_that_the_steady_clocks_outrun() {
+    with_replicas(3, async |sim, shard| {
+        for _ in 0..7 {
+            sim.sleep(SECOND).await;
+            (1..=3).for_each(|node| shard.machine(node).step_wall_clock(-10));
+        }
+        let stamp = send(&shard, 1, Cancel(0)).await;
+        let ahead = stamp.0.saturating_sub(sim.host().wall_time().0 - 70);
+        assert!(ahead <= 25, "rows would expire {ahead} ms early");
+    });
+}
+
+#[test]
+fn timers_keep_true_time_whatever_a_minority_of_clocks_does() {
+    with_replicas(5, async |sim, shard| {
+        let (first, mut due) = (sim.below(5), Vec::new());
+        let node = |index: u64| 1 + ((first + index) % 5) as u32;
+        for bell in 0..40 {
+            let wrong = shard.machine(node(sim.below(2)));
+            match sim.below(5) {
+                0 => wrong.step_wall_clock(*sim.pick(&[YEAR_MS, -YEAR_MS, 30_000, -30_000])),
+                1 => wrong.set_drift(*sim.pick(&[19_000, -19_000])),
+                2 => wrong.advance_clocks(SECOND * 7200),
+                3 => {
+                    wrong.advance_clocks(SECOND * 7200);
+                    wrong.step_wall_clock(-7_200_000);
+                }
+                _ => {
+                    wrong.freeze();
+                    sim.sleep(SECOND * 25).await;
+                    wrong.resume();
+                }
+            }
+            let life = SECOND * (1 + sim.below(300) as u32);
+            due.push(sim.host().wall_time() + life);
+            send(&shard, node(sim.below(5)), ring_after(bell, life)).await;
+            sim.sleep(*sim.pick(&[Duration::ZERO, SECOND, SECOND * 60])).await;
+            let now = send(&shard, node(sim.below(5)), Cancel(u64::MAX)).await;
+            assert!(now - sim.host().wall_time() <= SECOND / 40, "the log is ahead");
+        }
+        sim.sleep(SECOND * 302).await;
+        for (bell, due) in (0..).zip(due) {
+            let rang = rings(&shard, node(4), bell)[0];
+            assert!(due - rang <= SECOND / 40 && rang - due <= SECOND, "{rang:?} for {due:?}");
+        }
+    });
+}
+
 /// A known issue. They cannot tell whose wall clock is right, and the slow one would expire new rows.
 #[test]
 #[should_panic(expected = "wall clocks disagree")] // known issue

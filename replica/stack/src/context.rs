@@ -126,10 +126,13 @@ impl<L: Layer> Context<L> {
         self.shared.inbox.push_urgent(Proposal::of(self.tag, header))
     }
 
-    /// Waits, as commands do, for the layers that [delay the start](crate::Roles::delays_start).
+    /// Waits, as commands do, for the layers that [delay the start](crate::Roles::delays_start) or
+    /// [read the time](crate::Roles::reads_time).
     pub async fn until_ready(&self) {
         let levels = || self.shared.levels.get().and_then(Weak::upgrade);
-        while levels().is_some_and(|levels| levels.check_ready().is_err()) {
+        while let Some(levels) = levels()
+            && (levels.check_ready().is_err() || levels.read_time(None).await.is_err())
+        {
             self.host().sleep(READY_CHECK).await;
         }
     }

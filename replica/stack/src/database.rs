@@ -66,6 +66,12 @@ pub trait Database: Send + Sync + 'static {
         Priority::Data
     }
 
+    /// Whether a command counts a time to live from [`Txn::now`]. Its node then asks the others for
+    /// the time first, and refuses it unless they agree. Other commands' times may be behind.
+    fn starts_lifetime(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Sorts commands into a few kinds, such as puts and transactions. An overloaded shard is shared
     /// equally among the kinds that wait, so a flood of one does not hold up the others.
     fn kind_of(_command: &Self::Command) -> u8 {

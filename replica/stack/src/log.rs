@@ -105,6 +105,8 @@ pub struct Trimmed;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Members {
     pub replicas: Vec<NodeId>,
+    /// The nodes that store its live segment, if nodes do.
+    pub servers: Vec<NodeId>,
     /// Where appends are cheapest, and so the place for work that one replica does for all.
     /// It is a hint: for a moment, two nodes may each believe that they lead.
     pub leader: NodeId,

@@ -52,6 +52,7 @@ struct Subject {
     dataset: Option<DatasetId>,
     place: Option<Place>,
     command: Command,
+    starts_lifetime: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -128,14 +129,19 @@ impl Proposal {
         command: &D::Command,
         dataset: Option<DatasetId>,
     ) -> Self {
-        let place = D::place_of(command);
+        let (place, starts_lifetime) = (D::place_of(command), D::starts_lifetime(command));
         let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
         let command = Command::Intact(proposal.bytes().len());
-        proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, command });
+        proposal.0.subject =
+            Some(Subject { database: D::NAME, dataset, place, command, starts_lifetime });
         let Tag([high, low]) = const { Tag::of(D::NAME) };
         proposal.0.flow.kind = u32::from_be_bytes([0, high, low, 0]);
         proposal
+    }
+
+    pub(crate) fn starts_lifetime(&self) -> bool {
+        self.0.subject.is_some_and(|subject| subject.starts_lifetime)
     }
 
     /// The tag that the entry so far begins with.

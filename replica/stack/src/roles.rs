@@ -27,6 +27,7 @@ type List<F> = Vec<(usize, Box<F>)>;
 type Write = dyn Fn(&mut LayerTxn) -> Result<(), Fault> + Send + Sync;
 type Lengths = dyn Fn(&[u8]) -> Option<Vec<usize>> + Send + Sync;
 type ReadJobRows = dyn Fn(&[u8]) -> Option<JobRows> + Send + Sync;
+type ReadTime = dyn Fn(Option<Instant>) -> BoxFuture<'static, Result<(), String>> + Send + Sync;
 type Start<T> = dyn Fn() -> BoxFuture<'static, T> + Send + Sync;
 
 /// The roles of all of a stack's layers and services.
@@ -44,6 +45,7 @@ pub(crate) struct Hooks {
     pub is_current: List<dyn Fn() -> bool + Send + Sync>,
     pub barrier: List<Start<Option<Position>>>,
     pub check_ready: List<dyn Fn() -> Result<(), String> + Send + Sync>,
+    pub read_time: List<ReadTime>,
     pub examine: List<Start<Result<(), String>>>,
     pub examine_writes: List<Start<Result<(), String>>>,
 }
@@ -164,6 +166,19 @@ impl<L: Layer> Roles<'_, L> {
     pub fn delays_start(&mut self, check_ready: fn(&L) -> Result<(), String>) -> &mut Self {
         let owner = self.owner.clone();
         self.hooks.check_ready.push((self.level, Box::new(move || check_ready(&owner))));
+        self
+    }
+
+    /// Is awaited before proposals pass the layer, and told when the last of them was made that
+    /// [starts a lifetime](crate::Database::starts_lifetime). An error says why it has no time for them.
+    pub fn reads_time<F: Future<Output = Result<(), String>> + Send + 'static>(
+        &mut self,
+        read: fn(Arc<L>, Option<Instant>) -> F,
+    ) -> &mut Self {
+        let owner = self.owner.clone();
+        self.hooks
+            .read_time
+            .push((self.level, Box::new(move |it| read(owner.clone(), it).boxed())));
         self
     }
 

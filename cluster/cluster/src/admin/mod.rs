@@ -60,7 +60,7 @@ impl Node {
             self.speak_for_group(),
             self.serve_presence(),
             self.serve_fitness(),
-            self.serve_wall_clock(),
+            self.peers().serve_wall_clock(),
             self.serve_inspections(),
             self.serve_address_lists(),
             self.serve_disk_surveys(),

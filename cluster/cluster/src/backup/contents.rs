@@ -16,6 +16,8 @@ use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory, SavedMap};
 
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 const SHARDS_AT_ONCE: usize = 4;
+/// Names the moments that `backup wait` has printed, which are by the shards' own time.
+pub(super) const PROMISED: &str = "moments";
 
 type Span = RangeInclusive<WallTime>;
 
@@ -24,6 +26,7 @@ pub struct Contents {
     epochs: Vec<Epoch>,
     newest_map_loss: Option<BackupError>,
     shards: BTreeMap<LogId, Catalog>,
+    promised: Vec<[u64; 1]>,
 }
 
 /// All that it takes to restore one moment.
@@ -46,7 +49,8 @@ impl Contents {
             async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
         };
         let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        Ok(Self { vault, epochs, newest_map_loss, shards })
+        let promised = vault.list(PROMISED).await?;
+        Ok(Self { vault, epochs, newest_map_loss, shards, promised })
     }
 
     /// Keeps only the shard of the named instance, at the moments when there was one.
@@ -97,9 +101,24 @@ impl Contents {
         latest.ok_or_else(none)
     }
 
+    /// Fails if `time` may have been read from a wall clock, and a shard's time was another then.
+    pub fn check_unambiguous(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
+        if self.promised.contains(&[time.0]) {
+            return Ok(());
+        }
+        self.check_not_jumped_over(time, now)?;
+        let leads = self.shards.iter().filter_map(|(id, it)| Some((it.lead_at(time)?, id)));
+        let Some((lead, shard)) = leads.max() else { return Ok(()) };
+        Err(BackupError::Refused(format!(
+            "the time of {shard} was {lead:.1?} ahead of the wall clocks then, so its last writes \
+             would be missing. Add that to a true time, and give --shard-time; see \"A wrong wall \
+             clock\" in docs/runbook.md"
+        )))
+    }
+
     /// Fails if `time` is a true time, and a shard's clock has jumped over it into what is still
     /// the future. It would find the state from before the jump, which may be far older.
-    pub fn check_not_jumped_over(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
+    fn check_not_jumped_over(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
         let next = self.shards.values().filter_map(|catalog| catalog.next_reach(time)).max();
         match next.map(|next| next - now).filter(|&ahead| time <= now && ahead > CLOCK_ERROR_MAX) {
             None => Ok(()),

@@ -225,7 +225,9 @@ impl Backups {
             Some(&[number]) => Some((number, unless_damaged(MapCopy::read(vault, number).await)?)),
             None => None,
         };
-        let (Some(before), Some(map), Some(after)) = (clock(), self.look().await?, clock()) else {
+        let (Some(before), Some(map), Some(after)) =
+            (clock().await, self.look().await?, clock().await)
+        else {
             return Ok(false);
         };
         // If it was paused meanwhile, the number that it has in mind may be a successor's by now.

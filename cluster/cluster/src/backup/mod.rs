@@ -76,7 +76,9 @@ impl Backups {
             let (shard, vault) = (replica.shard(), vault.clone());
             let time = replica.layer::<Time>()?;
             let latest_before = Arc::new(move |position| time.latest_before(position));
-            Some(Job { shard, vault, schedule, clock: clock_of(replica)?, latest_before })
+            let time = replica.layer::<Time>()?;
+            let lead = Arc::new(move || time.lead());
+            Some(Job { shard, vault, schedule, clock: clock_of(replica)?, lead, latest_before })
         };
         let assigning = async {
             let mut hosted = self.node.hosted().subscribe();
@@ -105,7 +107,7 @@ impl Backups {
 /// Backups tell time as the log does, which one wrong wall clock cannot move.
 fn clock_of(replica: &Replica) -> Option<Clock> {
     let time = replica.layer::<Time>()?;
-    Some(Arc::new(move || time.stamp()))
+    Some(Arc::new(move || Box::pin(time.clone().stamp())))
 }
 
 impl From<BackupError> for AdminError {

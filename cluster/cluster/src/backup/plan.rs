@@ -11,7 +11,7 @@ use stratum_stack::WallTime;
 use stratum_types::LogId;
 
 use super::Backups;
-use super::contents::clear_of_splits;
+use super::contents::{PROMISED, clear_of_splits};
 use super::map_copies::MapCopy;
 use crate::AdminError;
 use crate::admin::unavailable;
@@ -52,7 +52,7 @@ pub struct BackupStatus {
     pub map: Option<WallTime>,
     /// Up to when each shard is.
     pub shards: BTreeMap<LogId, Option<WallTime>>,
-    /// By the clock of the node that answered, before it looked.
+    /// By a shard of the node that answered, or else by its wall clock, before it looked.
     pub now: WallTime,
 }
 
@@ -84,9 +84,9 @@ impl Backups {
     }
 
     /// As the archive shows it, so that it is no node's mere belief. Given a `restorable` moment,
-    /// it also lists the archive, and fails unless all that the moment needs is there.
+    /// it also lists the archive, fails unless all that the moment needs is there, and notes it.
     pub async fn status(&self, restorable: Option<WallTime>) -> Result<BackupStatus, AdminError> {
-        let now = self.node.host().logical_time();
+        let now = self.node.log_time().await;
         self.node.refresh_own_map().await?;
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
         let Some((vault, plan)) = self.vault_of(PlanRecord::decode(&register)?)? else {
@@ -101,6 +101,7 @@ impl Backups {
         if let Some(time) = restorable {
             let checking = check_listed(vault.clone(), shards.keys().copied().collect(), time);
             self.node.host().for_clients().run(checking).await?;
+            promise(&vault, time, plan.schedule.keep).await?;
         }
         let reach = |shard: LogId| {
             let vault = vault.clone();
@@ -143,6 +144,15 @@ impl Backups {
             }
         }
     }
+}
+
+async fn promise(vault: &Vault, time: WallTime, keep: Duration) -> Result<(), BackupError> {
+    let promised = vault.list(PROMISED).await?.into_iter();
+    // Two for each new one, so that a bucket which refuses deletes holds nothing up.
+    for [expired] in Vec::from_iter(promised.filter(|&[it]| time - WallTime(it) > keep).take(2)) {
+        let _ = vault.delete(&Vault::name(PROMISED, &[expired])).await;
+    }
+    vault.put(&Vault::name(PROMISED, &[time.0]), &()).await
 }
 
 /// One shard at a time, since a listing may be long.

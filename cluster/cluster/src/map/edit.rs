@@ -201,7 +201,7 @@ impl Node {
             admitting.await.map_err(|why| MetaError(why.to_string()))?;
             let is_successor = register.version > Version::ZERO;
             let spread = Dataset::spread(DatasetId(id), &shards);
-            let (created_at, made_on_children) = (self.log_time(), children.clone());
+            let (created_at, made_on_children) = (self.log_time().await, children.clone());
             let dataset = Dataset { is_successor, created_at, made_on_children, ..spread };
             (register, is_created) =
                 match self.meta().swap(&key, register.version, to_json(&dataset)).await? {
@@ -232,9 +232,10 @@ impl Node {
     }
 
     /// The time by a shard's clock, which one wrong wall clock cannot move, if this node has one.
-    fn log_time(&self) -> WallTime {
-        let of_shard = |hosted: &Hosted| hosted.replica.clone().ok()??.layer::<Time>()?.stamp();
+    pub(crate) async fn log_time(&self) -> WallTime {
+        let of_shard = |hosted: &Hosted| hosted.replica.clone().ok()??.layer::<Time>();
         let time = self.hosted().borrow().values().find_map(of_shard);
-        time.unwrap_or_else(|| self.host().wall_time())
+        let time = futures::future::OptionFuture::from(time.map(Time::stamp)).await;
+        time.flatten().unwrap_or_else(|| self.host().wall_time())
     }
 }

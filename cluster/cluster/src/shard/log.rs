@@ -136,7 +136,12 @@ impl Log for ShardLog {
         let mut in_line = sequencer.into_iter().chain(up);
         let serving = in_line.clone().find(|&it| !self.node.has_stepped_down(self.log.id(), it));
         let leader = serving.or_else(|| in_line.next()).unwrap_or(NodeId(0));
-        Members { leader, quorum: quorum(live.servers.len(), replicas.len()), replicas }
+        Members {
+            leader,
+            quorum: quorum(live.servers.len(), replicas.len()),
+            replicas,
+            servers: live.servers.clone(),
+        }
     }
 }
 

@@ -43,6 +43,10 @@ impl Database for Namespace {
     type Rejection = Rejection;
     type Event = Event;
 
+    fn starts_lifetime(command: &Command) -> bool {
+        matches!(command, Command::Write { steps, .. } if steps.iter().any(Step::has_ttl))
+    }
+
     fn look_ahead(mut command: Upcoming<Self>) {
         let Some(Command::Write { steps, .. }) = command.decode() else { return };
         for step in &steps {

@@ -74,6 +74,16 @@ impl Database for Table {
         }
     }
 
+    fn starts_lifetime(command: &Command) -> bool {
+        let has_ttl = |it: &Mutation| {
+            matches!(
+                it.change,
+                Some(Change::PutFor { .. } | Change::Update { ttl_ms: Some(1..), .. })
+            )
+        };
+        matches!(command, Command::Write { mutations, .. } if mutations.iter().any(has_ttl))
+    }
+
     /// Writes of several rows are one kind, and so are those that read their row.
     fn kind_of(command: &Command) -> u8 {
         let Command::Write { mutations, .. } = command else { return 0 };

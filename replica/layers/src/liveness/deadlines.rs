@@ -13,6 +13,8 @@ use super::clock::{Clock, Delay, Reading, TICK_MAX};
 /// So many stalls in one silence give a full timeout anew. With no limit, nothing would expire on a
 /// log that is merely uneven.
 const RESTARTS_MAX: u32 = 6;
+/// The leader's steady clock may gain one part in so many.
+const DRIFT_DIVISOR: u32 = 50;
 const EXPIRIES_PER_TICK_MAX: usize = 256;
 const CHECKS_PER_TICK_MAX: usize = 4096;
 
@@ -116,7 +118,8 @@ impl Deadlines {
         let (mut overdue, mut put_off) = (Vec::new(), Vec::new());
         let due = self.checks.iter().take(CHECKS_PER_TICK_MAX).take_while(|(at, _)| *at <= reading);
         for &(_, key) in due {
-            match self.watched[&key].deadline + TICK_MAX {
+            let Watched { deadline, timeout, .. } = self.watched[&key];
+            match deadline + TICK_MAX + timeout / DRIFT_DIVISOR {
                 end if end > reading => put_off.push((end, key)),
                 _ if overdue.len() == EXPIRIES_PER_TICK_MAX => break,
                 _ => overdue.push(key),

@@ -1,148 +1,169 @@
-//! What time one node puts on the entries that it proposes.
+//! What time one node puts on the entries that it proposes. It does no I/O.
 //!
-//! It does not trust its own wall clock for that. It counts on by its steady clock from the later
-//! of two readings: the middle one of the replicas' wall clocks, and the log's own time.
+//! It trusts neither of its own clocks. It counts on from its last [poll](super::poll) for a moment
+//! only, and only while those two agree on how long ago that was.
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
-use stratum_host::{Instant, WallTime};
-use stratum_net::{Message, Peers, Request};
-use stratum_types::NodeId;
+use stratum_host::{Host, Instant, WallTime};
 
-const POLL_WAIT: Duration = Duration::from_millis(200);
-/// Writes wait for the first poll, so it has to succeed on a busy machine too.
-const FIRST_POLL_WAIT: Duration = Duration::from_secs(1);
-/// Enough to outvote one wrong wall clock, and no more than must be up for a log to work.
-const FIRST_READINGS: usize = 3;
-/// How far a wall clock that has no other to check it can move a running clock, in one poll.
+use super::vote::Polled;
+
+/// How long a poll serves. One that is in use is repeated after half of that.
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// How far a node's two clocks may part meanwhile.
+const PARTING_MAX: Duration = Duration::from_millis(10);
+/// How far a wall clock that has no other to check it can move the time, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
-/// Of two wall clocks that are further apart one is wrong, and they cannot say which.
-const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct ReadWallClock;
-
-impl Message for ReadWallClock {
-    const NAME: &'static str = "time.read_wall_clock";
+/// Both of this node's clocks.
+#[derive(Clone, Copy)]
+pub(super) struct Local {
+    steady: Instant,
+    wall: WallTime,
 }
 
-impl Request for ReadWallClock {
-    type Reply = WallTime;
+impl Local {
+    pub fn read(host: &Host) -> Self {
+        Self { steady: host.now(), wall: host.wall_time() }
+    }
 }
 
-/// Asks what a replica last made of the wall clocks, counted on by its steady clock.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ReadRunningClock;
-
-impl Message for ReadRunningClock {
-    const NAME: &'static str = "time.read_running_clock";
+/// Its times count from 1970. They keep fractions of a millisecond, since polls may be that close.
+#[derive(Clone, Copy)]
+struct LastPoll {
+    began: Instant,
+    ended: Local,
+    by_wall_clocks: Duration,
+    /// The log's own time, counted on.
+    by_log: Duration,
+    is_sure: bool,
+    /// The greatest age at which it was seen to serve.
+    served: Duration,
 }
 
-impl Request for ReadRunningClock {
-    type Reply = Option<WallTime>;
-}
+impl LastPoll {
+    /// There is none once it has ceased to serve.
+    fn age(&self, now: Local) -> Option<Duration> {
+        let (steady, wall) = (now.steady - self.ended.steady, now.wall - self.ended.wall);
+        (now.steady - self.began <= FRESH_FOR && steady.abs_diff(wall) <= PARTING_MAX)
+            .then_some(steady)
+    }
 
-/// What a wall clock said, and when.
-pub(super) type Reading = (WallTime, Instant);
+    fn after(&self, age: Duration) -> WallTime {
+        WallTime(0) + (self.by_wall_clocks + age).max(self.by_log + slowed(age))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Clock {
-    wall_clocks: Option<Reading>,
-    log: Option<Reading>,
+    last: Option<LastPoll>,
+    last_sure: Option<(Duration, Instant)>,
 }
 
 impl Clock {
-    /// There is none until the wall clocks or the log have been read.
-    pub fn read(&self, now: Instant) -> Option<WallTime> {
-        // A little slow, so that a log which has got ahead of the wall clocks comes back to them.
-        let by_log = self.log.map(|(time, then)| time + (now - then) / 16 * 15);
-        by_log.max(self.by_wall_clocks(now))
+    /// It stands still once the last poll has ceased to serve.
+    pub fn read(&self, now: Local) -> Option<WallTime> {
+        self.last.map(|last| last.after(last.age(now).unwrap_or(last.served)))
     }
 
-    pub fn by_wall_clocks(&self, now: Instant) -> Option<WallTime> {
-        self.wall_clocks.map(|(time, then)| time + (now - then))
+    /// By the steady clock alone. It says when to poll, and is never stamped.
+    pub fn estimate(&self, now: Instant) -> Option<WallTime> {
+        self.last.map(|last| last.after(now - last.ended.steady))
+    }
+
+    pub fn running(&self, now: Instant) -> Option<WallTime> {
+        self.last_sure.map(|(time, then)| WallTime(0) + (time + (now - then)))
+    }
+
+    pub fn lead(&self) -> Option<Duration> {
+        self.last.filter(|it| it.is_sure).map(|it| it.by_log.saturating_sub(it.by_wall_clocks))
     }
 
     pub fn is_set(&self) -> bool {
-        self.wall_clocks.is_some()
+        self.last.is_some()
     }
 
-    pub fn follow_log(&mut self, time: WallTime, now: Instant) {
-        // Starting over at every entry would lose the fractions of a millisecond, which are all
-        // that there is on a busy shard.
-        let log_alone = Self { wall_clocks: None, log: self.log };
-        if time > log_alone.read(now).unwrap_or_default() {
-            self.log = Some((time, now));
-        }
+    pub fn is_sure(&self) -> bool {
+        self.last.is_some_and(|last| last.is_sure)
     }
 
-    /// Takes the lower middle one, which a minority cannot push forward.
-    pub fn follow_wall_clocks(&mut self, readings: &[Reading], now: Instant) {
-        let mut times: Vec<_> = readings.iter().map(|&(time, then)| time + (now - then)).collect();
-        times.sort();
-        let mut middle = times[(times.len() - 1) / 2];
-        if let (&[_], Some((time, then))) = (readings, self.wall_clocks) {
-            middle = middle.min(time + (now - then) + LONE_STEP_MAX);
+    /// Says whether the last poll still serves. If so, no later [reading](Self::read) is before `now`.
+    pub fn advance(&mut self, now: Local) -> bool {
+        let Some(last) = &mut self.last else { return false };
+        last.age(now).map(|age| last.served = age).is_some()
+    }
+
+    pub fn has_polled_since(&self, then: Instant) -> bool {
+        self.last.is_some_and(|last| last.began >= then)
+    }
+
+    pub fn is_poll_due(&self, now: Local) -> bool {
+        let is_young = |last: LastPoll| now.steady - last.began <= FRESH_FOR / 2;
+        self.last.is_none_or(|last| last.age(now).is_none() || !is_young(last))
+    }
+
+    /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would
+    /// fire another's timers early. Says whether the count must begin anew, with a poll.
+    pub fn follow_stamp(&mut self, stamp: WallTime, now: Instant) -> bool {
+        let Some(last) = &mut self.last else { return false };
+        let (stamp, age) = (since_1970(stamp), now - last.ended.steady);
+        let counted = last.by_log + slowed(age);
+        let is_ahead = stamp.max(counted) > last.by_wall_clocks + age + FRESH_FOR;
+        let is_astray = is_ahead && stamp.abs_diff(counted) > FRESH_FOR;
+        if is_astray {
+            last.by_log = Duration::ZERO;
         }
-        self.wall_clocks = Some((middle, now));
+        is_astray
+    }
+
+    /// `log_time` is from before the poll began, so that it is ahead only if the log is.
+    pub fn follow_poll(
+        &mut self,
+        polled: Polled,
+        (began, now): (Instant, Local),
+        log_time: WallTime,
+        is_alone: bool,
+    ) {
+        let age = self.last.and_then(|last| last.age(now)).unwrap_or_default();
+        let mut time = match (polled, self.last) {
+            (Polled::Sure(time) | Polled::AtLeast(time), _) => since_1970(time),
+            (Polled::Unknown, Some(last)) => last.by_wall_clocks + slowed(age),
+            _ => return,
+        };
+        if let Some((sure, then)) = self.last_sure.filter(|_| is_alone) {
+            let since = now.steady - then;
+            if time > sure + since + PARTING_MAX {
+                time = time.min(sure + since + (since / 10).min(LONE_STEP_MAX));
+            }
+        }
+        // Either kind of clock may have jumped, so it counts only the time that both show.
+        let counted = self.last.map_or(Duration::ZERO, |last| {
+            let by_polls =
+                if last.is_sure { time.saturating_sub(last.by_wall_clocks) } else { age };
+            last.by_log + slowed(by_polls.min(now.steady - last.ended.steady).max(age))
+        });
+        let (by_log, is_sure) =
+            (counted.max(since_1970(log_time)), matches!(polled, Polled::Sure(_)));
+        self.last = Some(LastPoll {
+            began,
+            ended: now,
+            by_wall_clocks: time,
+            by_log,
+            is_sure,
+            served: Duration::ZERO,
+        });
+        if is_sure {
+            self.last_sure = Some((time, now.steady));
+        }
     }
 }
 
-/// The wall clocks of a majority of `replicas` at least, or fewer of many for a clock that is not
-/// set. If those are two that disagree, there must be a running clock to decide between them.
-pub(super) async fn poll(peers: &Peers, replicas: &[NodeId], is_set: bool) -> Option<Vec<Reading>> {
-    let mut readings = read_wall_clocks(peers, replicas, is_set).await?;
-    if let [(one, earlier), (other, later)] = readings[..]
-        && (one + (later - earlier)).0.abs_diff(other.0) > DISAGREEMENT_MAX.as_millis() as u64
-    {
-        peers.host().mark("time.two_disagree");
-        readings.push(latest_running_clock(peers, replicas).await?);
-    }
-    Some(readings)
+/// So that a log which has got ahead of the wall clocks comes back to them.
+fn slowed(elapsed: Duration) -> Duration {
+    elapsed / 16 * 15
 }
 
-/// A steady clock may have stood still, but does not jump ahead. So the latest is the best.
-async fn latest_running_clock(peers: &Peers, replicas: &[NodeId]) -> Option<Reading> {
-    let (host, began) = (peers.host(), peers.host().now());
-    let read = |&node| async move {
-        let time = peers.call(node, &ReadRunningClock, POLL_WAIT).await.ok()??;
-        Some((time, host.now())).filter(|&(_, then)| then - began <= POLL_WAIT)
-    };
-    join_all(replicas.iter().map(read)).await.into_iter().flatten().max()
-}
-
-async fn read_wall_clocks(
-    peers: &Peers,
-    replicas: &[NodeId],
-    is_set: bool,
-) -> Option<Vec<Reading>> {
-    let (host, majority) = (peers.host(), replicas.len() / 2 + 1);
-    let (wait, needed) = match is_set {
-        true => (POLL_WAIT, majority),
-        false => (FIRST_POLL_WAIT, majority.min(FIRST_READINGS)),
-    };
-    let began = host.now();
-    let read = |&node| async move {
-        let time = peers.call(node, &ReadWallClock, wait).await.ok()?;
-        // That clock has moved on by up to the round trip. This node's own says by how much, which
-        // is exact if the two agree. To assume nothing would stamp writes early, and shorten their TTLs.
-        let arrived = host.now();
-        let time = host.wall_time().clamp(time, time + (arrived - began));
-        // An answer that lay unread while this node was paused says too little.
-        (arrived - began <= wait).then_some((time, arrived))
-    };
-    let (mut answers, mut readings) =
-        (FuturesUnordered::from_iter(replicas.iter().map(read)), Vec::new());
-    loop {
-        // Once there are enough, a silent replica is not waited for beyond the usual time.
-        let left = if readings.len() < needed { wait } else { began + POLL_WAIT - host.now() };
-        match host.timeout(left, answers.next()).await {
-            Ok(Some(reading)) => readings.extend(reading),
-            _ => return (readings.len() >= needed).then_some(readings),
-        }
-    }
+fn since_1970(time: WallTime) -> Duration {
+    time - WallTime(0)
 }

@@ -1,7 +1,9 @@
 //! Gives every replica the same [`Txn::now`], and [timers](Timer) that fire in the log.
 
 mod clock;
+mod poll;
 mod queue;
+mod vote;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,15 +12,18 @@ use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
 use stratum_stack::{
     Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Proposal, Read,
     Roles, Rule, Tag, View, WallTime,
 };
 use stratum_types::wire;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
-use self::clock::{Clock, ReadRunningClock, ReadWallClock};
+use self::clock::{Clock, Local};
+use self::poll::{ReadRunningClock, ReadWallClock};
 use self::queue::Queue;
+use self::vote::Polled;
 
 const NOW: &[u8] = b"now";
 /// Followed by the asker and its key. The value is when the timer is due, and its command.
@@ -37,8 +42,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
 /// A timer may be set for any time at all, and a sleep may not.
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
-/// How often a node reads the wall clocks while it proposes anything.
-const POLL_PAUSE: Duration = Duration::from_secs(10);
+const NO_TIME: &str =
+    "too few nodes answer to tell this replica the time, or their wall clocks disagree";
 
 /// What a database may [ask](Txn::ask). Each database has keys of its own.
 #[derive(Clone, Debug)]
@@ -58,8 +63,8 @@ pub enum Timer {
 #[derive(Serialize, Deserialize)]
 pub enum Header {
     Stamp(WallTime),
-    /// One wall clock's word, from a node that knows no better. It counts only in a log with no
-    /// time.
+    /// One wall clock's word, which only nodes before format 4 give. It counts only in a log with
+    /// no time.
     Guess(WallTime),
     /// A stamp that also fires the timers that are due.
     Tick(WallTime),
@@ -70,7 +75,9 @@ pub struct Time {
     state: Mutex<State>,
     /// The first timer may be due sooner than was thought.
     rescheduled: Notify,
-    stamped: Notify,
+    poll_wanted: Notify,
+    /// The number of the last poll that has ended, and whether this node was cut off in it.
+    polled: watch::Sender<(u64, bool)>,
 }
 
 #[derive(Default)]
@@ -82,6 +89,9 @@ struct State {
     timers: Queue,
     /// This node's own, and no part of the replicated state.
     clock: Clock,
+    polls_begun: u64,
+    /// Whether this apply batch has had a stamp.
+    is_stamped: bool,
 }
 
 impl Time {
@@ -96,14 +106,20 @@ impl Time {
             context,
             state: Mutex::default(),
             rescheduled: Notify::new(),
-            stamped: Notify::new(),
+            poll_wanted: Notify::new(),
+            polled: watch::Sender::default(),
         }
     }
 
-    /// The time that this node would give a command now. After a start it has none until it has
-    /// read the wall clocks, since the log's own time has missed any outage.
-    pub fn stamp(&self) -> Option<WallTime> {
-        self.best_known().filter(|_| self.state.lock().clock.is_set())
+    /// The time that this node would give a command now. It has none while it cannot read the wall
+    /// clocks, since the log's own time misses any outage.
+    pub async fn stamp(self: Arc<Self>) -> Option<WallTime> {
+        self.refresh(None).await.ok().map(|()| self.best_known())
+    }
+
+    /// How far the last [stamp](Self::stamp) was ahead of the wall clocks, if those agreed.
+    pub fn lead(&self) -> Option<Duration> {
+        self.state.lock().clock.lead()
     }
 
     /// No entry before `position` has a later time than this. This replica must have applied them.
@@ -117,14 +133,29 @@ impl Time {
         view.get_value(NOW)
     }
 
-    fn best_known(&self) -> Option<WallTime> {
-        self.stamped.notify_one();
-        self.state.lock().clock.read(self.context.host().now())
+    fn best_known(&self) -> WallTime {
+        let (state, now) = (self.state.lock(), Local::read(self.context.host()));
+        if state.clock.is_poll_due(now) {
+            self.poll_wanted.notify_one();
+        }
+        state.clock.read(now).unwrap_or_default().max(state.now)
     }
 
-    fn follow_log(&self, state: &mut State) {
-        state.clock.follow_log(state.now, self.context.host().now());
-        self.context.host().advance_logical_time(state.now);
+    /// Polls, unless the last poll still serves. A lifetime takes one that began after it was
+    /// `asked` for, since nothing else shows that this node was frozen with both of its clocks.
+    async fn refresh(&self, asked: Option<Instant>) -> Result<(), String> {
+        let (is_fresh, begun) = {
+            let State { clock, polls_begun, .. } = &mut *self.state.lock();
+            let serves = clock.advance(Local::read(self.context.host()));
+            (serves && asked.is_none_or(|it| clock.has_polled_since(it)), *polls_begun)
+        };
+        let was_heard = is_fresh || {
+            self.poll_wanted.notify_one();
+            self.polled.subscribe().wait_for(|it| it.0 > begun).await.is_ok_and(|it| !it.1)
+        };
+        let clock = &self.state.lock().clock;
+        let is_known = if asked.is_some() { clock.is_sure() } else { clock.is_set() };
+        if was_heard && is_known { Ok(()) } else { Err(NO_TIME.into()) }
     }
 
     /// Each database has a turn, so none waits for another's timers. One that has a backlog also fires the
@@ -182,7 +213,8 @@ impl Time {
     fn until_tick(&self) -> Option<Duration> {
         let leads = self.leads();
         let state = self.state.lock();
-        let (due, now) = (state.timers.first()?.0, state.clock.read(self.context.host().now())?);
+        let (due, now) =
+            (state.timers.first()?.0, state.clock.estimate(self.context.host().now())?);
         // Waking when it is due shows whether this node has come to lead meanwhile.
         let on_time = due + LEADER_DELAY > now;
         Some(due + if leads || on_time { LEADER_DELAY } else { FALLBACK_DELAY } - now)
@@ -194,7 +226,14 @@ impl Time {
             match self.until_tick() {
                 None => self.rescheduled.notified().await,
                 Some(Duration::ZERO) => {
-                    let tick = Header::Tick(self.best_known().unwrap_or_default());
+                    if self.refresh(None).await.is_err() {
+                        host.sleep(RETRY_PAUSE).await;
+                        continue;
+                    }
+                    if self.until_tick() != Some(Duration::ZERO) {
+                        continue;
+                    }
+                    let tick = Header::Tick(self.best_known());
                     if self.context.propose(&tick).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                     }
@@ -209,23 +248,28 @@ impl Time {
     async fn keep_reading_wall_clocks(&self) {
         let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
         loop {
-            let replicas = self.context.log().members().replicas;
-            let is_set = self.state.lock().clock.is_set();
-            if let Some(readings) = clock::poll(self.context.peers(), &replicas, is_set).await {
-                self.state.lock().clock.follow_wall_clocks(&readings, host.now());
-                self.rescheduled.notify_one();
-                pause = POLL_PAUSE;
-                host.sleep(pause).await;
-                self.stamped.notified().await;
+            let (members, began) = (self.context.log().members(), host.now());
+            let log_time = {
+                let state = &mut *self.state.lock();
+                state.polls_begun += 1;
+                state.now
+            };
+            let polled = poll::poll(self.context.peers(), &members).await;
+            let (number, is_set) = {
+                let state = &mut *self.state.lock();
+                let is_alone = members.replicas.len().max(members.servers.len()) == 1;
+                state.clock.follow_poll(polled, (began, Local::read(host)), log_time, is_alone);
+                (state.polls_begun, state.clock.is_set())
+            };
+            self.polled.send_replace((number, matches!(polled, Polled::CutOff)));
+            self.rescheduled.notify_one();
+            if is_set {
+                self.poll_wanted.notified().await;
             } else {
-                if is_set {
-                    host.sleep(pause).await;
-                } else {
-                    // Commands that wait for it cut the pause short.
-                    host.sleep(HASTY_PAUSE).await;
-                    let _ = host.timeout(pause, self.stamped.notified()).await;
-                }
-                pause = pause.max((pause * 2).min(FALLBACK_DELAY));
+                // Commands that wait for it cut the pause short.
+                host.sleep(HASTY_PAUSE).await;
+                let _ = host.timeout(pause, self.poll_wanted.notified()).await;
+                pause = (pause * 2).min(FALLBACK_DELAY);
             }
         }
     }
@@ -242,8 +286,7 @@ impl Layer for Time {
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
-        let guess = || Header::Guess(self.context.host().wall_time());
-        let header = self.best_known().map_or_else(guess, Header::Stamp);
+        let header = Header::Stamp(self.best_known());
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
     }
 
@@ -254,6 +297,7 @@ impl Layer for Time {
             Header::Guess(time) if state.now == WallTime::default() => time,
             Header::Guess(_) => state.now,
         };
+        state.is_stamped = true;
         txn.set_now(state.now);
         drop(state);
         if let Header::Tick(_) = header {
@@ -273,7 +317,7 @@ impl Layer for Time {
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
         state.loaded = (view.position(), now);
-        self.follow_log(&mut state);
+        self.context.host().advance_logical_time(now);
         self.rescheduled.notify_one();
         Ok(())
     }
@@ -283,21 +327,29 @@ impl Layer for Time {
         if state.saved != state.now {
             txn.put_value(NOW, &state.now);
             state.saved = state.now;
-            self.follow_log(state);
+            self.context.host().advance_logical_time(state.now);
+        }
+        if std::mem::take(&mut state.is_stamped)
+            && state.clock.follow_stamp(state.now, self.context.host().now())
+        {
+            self.poll_wanted.notify_one();
         }
     }
 
     fn roles(roles: &mut Roles<Self>) {
         roles.delays_start(Self::check_ready).takes_asks(Self::serve_asks).runs(Self::run);
+        roles.reads_time(|time, asked| async move { time.refresh(asked).await });
     }
 }
 
 /// Its roles.
 impl Time {
     fn check_ready(&self) -> Result<(), String> {
-        let why = "this replica has just started, and too few others answer to tell it the time, \
-                   or their wall clocks disagree";
-        self.stamp().map(drop).ok_or_else(|| why.into())
+        if self.state.lock().clock.is_set() {
+            return Ok(());
+        }
+        self.poll_wanted.notify_one();
+        Err(format!("this replica has just started, and {NO_TIME}"))
     }
 
     fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
@@ -324,7 +376,7 @@ impl Time {
         });
         let time = self.clone();
         let _deciding = self.context.peers().serve(move |_, ReadRunningClock, responder| {
-            let running = time.state.lock().clock.by_wall_clocks(time.context.host().now());
+            let running = time.state.lock().clock.running(time.context.host().now());
             responder.reply(&running);
         });
         futures::join!(self.keep_ticking(), self.keep_reading_wall_clocks());

@@ -45,6 +45,10 @@ impl Database for Bells {
     type Rejection = ();
     type Event = ();
 
+    fn starts_lifetime(command: &Command) -> bool {
+        matches!(command, Command::Set { .. })
+    }
+
     fn apply(
         &self,
         txn: &mut Txn,

@@ -23,6 +23,8 @@ const PART_TIME_MIN: Duration = Duration::from_millis(125);
 const ROUNDS_PER_LISTING: u32 = 60;
 /// Each audit has every replica read its whole store, so one that keeps failing is tried seldom.
 const AUDIT_PAUSE_MAX: Duration = Duration::from_secs(300);
+/// By then a former leader has stopped, and a write that failed will not land.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
@@ -84,10 +86,13 @@ impl Backup {
         job.vault.check().await?;
         let span = progress.shipped.borrow().span;
         let (base, view) = self.audited_view(job, span).await?;
+        self.unfinished.lock().insert(base, self.context.host().now());
         let parts = self.ship_rows(job, base, view).await?;
         // A later leader goes on from the archive's end, and must skip no entry.
         let is_reached = |until: &Point| until.position() >= base.point.position();
         let _ = progress.shipped.subscribe().wait_for(is_reached).await;
+        base.check_first_parts(&job.vault, job.shard, parts).await?;
+        self.unfinished.lock().remove(&base);
         job.vault.put(&base.name(job.shard), &parts).await?;
         check_listing(job, base, progress).await?;
         self.context.host().mark("backup.base_shipped");
@@ -133,6 +138,24 @@ impl Backup {
             host.sleep_until(began + PART_TIME_MIN).await;
         }
         Ok(parts)
+    }
+
+    /// Their parts could otherwise leave no room for the next. Those of a base that may yet become
+    /// whole are spared for a while.
+    pub(super) async fn delete_unfinished(&self, job: &Job) -> Result<(), BackupError> {
+        let (vault, now) = (&job.vault, self.context.host().now());
+        let mut parts = Base::list_parts(vault, job.shard).await?;
+        let whole = Base::list(vault, job.shard).await?;
+        parts.retain(|(base, _)| !whole.contains(base));
+        {
+            let mut unfinished = self.unfinished.lock();
+            unfinished.retain(|base, _| parts.iter().any(|it| it.0 == *base));
+            parts.retain(|it| *unfinished.entry(it.0).or_insert(now + ABANDONED_AFTER) <= now);
+        }
+        for (base, part) in parts {
+            vault.delete(&base.part_name(job.shard, part)).await?;
+        }
+        Ok(())
     }
 
     /// A bucket may refuse deletes on purpose, and that harms no restore.

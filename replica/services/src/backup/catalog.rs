@@ -8,6 +8,7 @@ use stratum_stack::WallTime;
 use stratum_types::LogId;
 
 use super::heads::HeadCopy;
+use super::leads::Leads;
 use super::objects::{Base, Fork, Point, Reach, Shipment};
 use super::run::Run;
 use super::{BackupError, Recipe, Vault};
@@ -28,6 +29,7 @@ pub struct Catalog {
     /// Or why there is none, which matters only to a restore of the latest moment.
     pub(super) head: Result<Reach, BackupError>,
     pub(super) head_copy: Option<HeadCopy>,
+    pub(super) leads: Leads,
 }
 
 impl Catalog {
@@ -57,7 +59,8 @@ impl Catalog {
         let mut forks = BTreeMap::from_iter(standing);
         forks.extend(undone);
         let forks = forks.into_iter().map(fork).collect();
-        Ok(Self { head, head_copy, forks, ..listed })
+        let leads = Leads::list(vault, shard).await?;
+        Ok(Self { head, head_copy, forks, leads, ..listed })
     }
 
     /// Only the bases and the log.
@@ -66,7 +69,8 @@ impl Catalog {
         let shipments = Shipment::list(vault, shard).await?;
         let reaches = believed_reaches(&shipments);
         let head = Err(BackupError::Incomplete(Reach::name(shard)));
-        Ok(Self { shard, bases, shipments, reaches, forks: Vec::new(), head, head_copy: None })
+        let (forks, head_copy, leads) = Default::default();
+        Ok(Self { shard, bases, shipments, reaches, forks, head, head_copy, leads })
     }
 
     /// The moments to which the shard can be restored: a window for each base, in order.
@@ -81,8 +85,12 @@ impl Catalog {
 
     /// Fails if the latest that was shipped is no longer all there.
     pub fn check_end(&self) -> Result<(), BackupError> {
+        let is_new = matches!(self.bases[..], [base] if self.last_reach() <= base.time)
+            && self.head_copy.is_none();
         let missing = match (&self.head, self.bases.last().map(|&base| self.run(base))) {
             (Err(BackupError::Incomplete(_)), None) => return Ok(()),
+            // The first head is written in the round after the first base.
+            (Err(BackupError::Incomplete(_)), Some(_)) if is_new => return Ok(()),
             (Err(why), _) => return Err(why.clone()),
             (Ok(_), None) => format!("every snapshot of {}", self.shard),
             (Ok(head), Some(run)) if run.end() < head.point() => self.hole_after(&run),
@@ -157,6 +165,11 @@ impl Catalog {
             return Err(BackupError::Incomplete(self.hole_after(&run)));
         }
         base.check_parts(vault, self.shard).await
+    }
+
+    /// How far the shard's time was ahead when its wall clocks said `wall`, if it was.
+    pub fn lead_at(&self, wall: WallTime) -> Option<Duration> {
+        self.leads.at(wall)
     }
 
     /// The first time from `time` on at which the log is known to have been shipped.

@@ -12,6 +12,7 @@ mod bases;
 mod catalog;
 mod forks;
 mod heads;
+mod leads;
 mod objects;
 mod restore;
 mod resuming;
@@ -23,6 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
@@ -53,7 +55,10 @@ pub struct Schedule {
 }
 
 /// The time that an entry would be given now, once that is known.
-pub type Clock = Arc<dyn Fn() -> Option<WallTime> + Send + Sync>;
+pub type Clock = Arc<dyn Fn() -> BoxFuture<'static, Option<WallTime>> + Send + Sync>;
+
+/// How far that time is ahead of the wall clocks, if they agree.
+pub type Lead = Arc<dyn Fn() -> Option<Duration> + Send + Sync>;
 
 /// A time that no entry before that position is later than.
 pub type LatestBefore = Arc<dyn Fn(Position) -> WallTime + Send + Sync>;
@@ -65,6 +70,7 @@ pub struct Job {
     pub vault: Vault,
     pub schedule: Schedule,
     pub clock: Clock,
+    pub lead: Lead,
     pub latest_before: LatestBefore,
 }
 
@@ -86,13 +92,15 @@ pub struct Backup {
     due: Mutex<Option<Instant>>,
     /// Since when each other part that a restore needs has been failing.
     held_up: Mutex<BTreeMap<&'static str, Instant>>,
+    /// Bases that are not whole, and from when their parts may be deleted.
+    unfinished: Mutex<BTreeMap<objects::Base, Instant>>,
 }
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, held_up) = Default::default();
+        let (due, held_up, unfinished) = Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
-        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up }
+        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up, unfinished }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -174,7 +182,7 @@ impl Backup {
 
     async fn now(&self, job: &Job) -> WallTime {
         loop {
-            match (job.clock)() {
+            match (job.clock)().await {
                 Some(now) => return now,
                 None => self.context.host().sleep(TICK).await,
             }

@@ -8,6 +8,7 @@
 //! s1/forks/CHILD-TIME-UNTIL      the same, but the shard has lost that split, and had it no later than this
 //! s1/head                        the latest Reach, which moves on while the shard is idle too
 //! s1/heads/NUMBER-UNTIL-TIME     the same, as of the last round in which it was idle
+//! s1/leads/TIME-WALL-FROM        its time was ahead of the wall clocks, since they said FROM
 //! ```
 //!
 //! A name with a position ends with the rest of that [`Point`], as `-SPAN-SEGMENT-SALT`. In `log/` that
@@ -39,7 +40,7 @@ pub struct Reach {
 }
 
 /// Every row at `point`. None of it is from after `time`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Base {
     pub time: WallTime,
     pub point: Point,
@@ -130,7 +131,15 @@ impl Base {
 
     /// It goes by their names, and reads none.
     pub async fn check_parts(self, vault: &Vault, shard: LogId) -> Result<(), BackupError> {
-        let count = self.part_count(vault, shard).await?;
+        self.check_first_parts(vault, shard, self.part_count(vault, shard).await?).await
+    }
+
+    pub async fn check_first_parts(
+        self,
+        vault: &Vault,
+        shard: LogId,
+        count: u64,
+    ) -> Result<(), BackupError> {
         let listed = Self::list_parts(vault, shard).await?.into_iter();
         let mut own = listed.filter(|&(base, _)| base == self).map(|(_, part)| part);
         match (0..count).find(|&part| own.next() != Some(part)) {

@@ -28,6 +28,7 @@ impl Backup {
     /// Goes on from what the archive has, or starts afresh if the log no longer joins on to that.
     pub(super) async fn ship(&self, job: &Job) -> Result<Infallible, BackupError> {
         job.vault.check().await?;
+        let _a_bucket_may_refuse_deletes = self.delete_unfinished(job).await;
         let catalog = Catalog::read(&job.vault, job.shard).await?;
         let from = self.starting_point(job, &catalog).await?;
         if catalog.end() != Some(from) {
@@ -45,7 +46,7 @@ impl Backup {
         tokio::select! {
             biased;
             failed = self.keep_shipping_bases(job, latest, &progress) => failed,
-            failed = self.keep_shipping_log(job, from, forks, catalog.head_copy, &progress) => failed,
+            failed = self.keep_shipping_log(job, from, forks, catalog, &progress) => failed,
         }
     }
 
@@ -63,13 +64,15 @@ impl Backup {
         job: &Job,
         from: Point,
         mut forks: NotedForks,
-        mut head_copy: Option<HeadCopy>,
+        catalog: Catalog,
         progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         let (host, log) = (self.context.host(), self.context.log());
         let help = "When this replica last had the shard's backup up to date, in Unix seconds";
         let up_to_date = self.context.metrics().gauge("backup_shipped_time", help);
         let mut shipped = Reach::new(from, WallTime::default());
+        let (mut last_round, Catalog { mut head_copy, mut leads, .. }) =
+            (catalog.last_reach(), catalog);
         self.tell_replicas(shipped);
         loop {
             let (began, time) = (host.now(), self.now(job).await);
@@ -82,6 +85,7 @@ impl Backup {
             let catching_up = async {
                 // A folder that is no longer mounted takes writes as before.
                 job.vault.check().await?;
+                leads.note(job, std::mem::replace(&mut last_round, time), time).await?;
                 self.note_forks(job, &mut forks, goal.until, time).await?;
                 while shipped.until < goal.until {
                     shipped = self.ship_entries(job, shipped, goal).await?;

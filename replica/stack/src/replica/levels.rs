@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use stratum_host::Instant;
 use stratum_types::wire;
 use tokio::sync::Notify;
 
@@ -66,6 +67,19 @@ impl Levels {
     /// Those of one role's hooks whose levels are on.
     pub fn switched_on<'a, F>(&'a self, hooks: &'a [(usize, F)]) -> impl Iterator<Item = &'a F> {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
+    }
+
+    pub async fn read_time(&self, lifetime_asked: Option<Instant>) -> Result<(), String> {
+        for (level, read) in &self.hooks.read_time {
+            if self[*level].is_on() {
+                read(lifetime_asked).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_time_read_below(&self, depth: usize) -> bool {
+        self.hooks.read_time.iter().any(|(level, _)| *level < depth)
     }
 
     pub fn check_ready(&self) -> Result<(), String> {

@@ -24,10 +24,19 @@ const LEADER_CHECK: Duration = Duration::from_millis(500);
 impl Replica {
     pub(super) async fn keep_proposing_urgent(self) {
         loop {
+            let mut timed = Vec::new();
             for proposal in self.shared.inbox.take_urgent() {
                 // A layer's own entry passes the layers below it, and a service's passes none.
                 let own = proposal.first_tag().and_then(|tag| self.levels.find(tag).ok());
-                let depth = own.map_or(0, |(index, _)| index);
+                match own.map_or(0, |(index, _)| index) {
+                    depth if self.levels.is_time_read_below(depth) => timed.push((proposal, depth)),
+                    depth => self.send_down(vec![proposal], depth, Class::Urgent),
+                }
+            }
+            if !timed.is_empty() {
+                let _then_it_has_the_last_time_known = self.levels.read_time(None).await;
+            }
+            for (proposal, depth) in timed {
                 self.send_down(vec![proposal], depth, Class::Urgent);
             }
             self.shared.inbox.urgent_waits.notified().await;
@@ -51,7 +60,8 @@ impl Replica {
                 leader_check_due = now + LEADER_CHECK;
             }
             match inbox.next_step(now) {
-                Step::Send(Batch { class, commands }) => {
+                Step::Send(Batch { class, mut commands }) => {
+                    self.read_time_for(&mut commands).await;
                     self.send_down(commands, self.levels.len(), class);
                     stratum_host::yield_now().await;
                 }
@@ -81,6 +91,29 @@ impl Replica {
                 waiting_since = None;
             }
             let _ = host.timeout(READY_CHECK, inbox.stirred.notified()).await;
+        }
+    }
+
+    /// Refuses those of `commands` for which the time is not known well enough.
+    async fn read_time_for(&self, commands: &mut Vec<Proposal>) {
+        let host = self.shared.peers.host();
+        let began = host.now();
+        while let Err(why) = self.levels.read_time(None).await {
+            let late = (host.now() - began >= READY_WAIT_MAX)
+                .then(|| FailureKind::Unavailable.because(why));
+            if let Some(why) = self.check_writable().err().or(late) {
+                commands.drain(..).for_each(|it| it.into_reply_to().send(Err(why.clone())));
+                return self.shared.inbox.refuse_commands(&why);
+            }
+            host.sleep(READY_CHECK).await;
+        }
+        let asked = commands.iter().filter(|it| it.starts_lifetime()).map(|it| it.0.made).max();
+        if asked.is_some()
+            && let Err(why) = self.levels.read_time(asked).await
+        {
+            let why = FailureKind::Unavailable.because(why);
+            let refused = commands.extract_if(.., |it| it.starts_lifetime());
+            refused.for_each(|it| it.into_reply_to().send(Err(why.clone())));
         }
     }
 

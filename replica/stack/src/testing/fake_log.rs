@@ -56,6 +56,7 @@ impl FakeLog {
     pub fn new(replicas: u32) -> Self {
         let members = Members {
             replicas: (1..=replicas).map(NodeId).collect(),
+            servers: Vec::new(),
             leader: NodeId(1),
             quorum: replicas as usize / 2 + 1,
         };

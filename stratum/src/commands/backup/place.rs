@@ -29,6 +29,9 @@ pub struct Moment {
     /// Such as 2027-01-31T09:30:00.250Z; in UTC unless it ends like +02:00 [default: the latest that there is]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<WallTime>,
+    /// Take --at by the shards' own time, even if that was ahead of the wall clocks
+    #[arg(long, requires = "at")]
+    shard_time: bool,
 }
 
 impl Place {
@@ -61,7 +64,9 @@ impl Moment {
         let refusal = |why| anyhow!("{why}.\n{}", windows(contents).trim_end());
         let time = self.at.map_or_else(|| contents.latest(), Ok).map_err(refusal)?;
         let now = WallTime(0) + SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
-        self.at.map_or(Ok(()), |at| contents.check_not_jumped_over(at, now)).map_err(refusal)?;
+        if self.at.is_some() && !self.shard_time {
+            contents.check_unambiguous(time, now).map_err(refusal)?;
+        }
         let point = contents.at(time).map_err(refusal)?;
         runtime()?.block_on(point.verify())?;
         println!("The backup is sound for {}: {} shards.", shown(time), point.shard_count());

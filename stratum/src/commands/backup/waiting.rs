@@ -3,6 +3,7 @@
 //! The moments around a split cannot be restored, nor those before a shard's first snapshot. So it
 //! takes two goals in a row, with the same shards from before the first until after the second.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stratum_cluster::backup::{BackupStatus, MARGIN};
@@ -13,12 +14,16 @@ use super::parts;
 
 /// Clocks are a little apart, and the moments just after a split cannot be restored.
 const CLOCK_ALLOWANCE: Duration = MARGIN.saturating_add(Duration::from_millis(100));
+/// The second time may be of a round that was under way at the first look. The third is not.
+const TIMES_SEEN_MIN: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Waiting {
     shards: Vec<LogId>,
     goal: Option<WallTime>,
     has_met_a_goal: bool,
+    /// The first few times up to which each shard was seen to be saved.
+    seen: BTreeMap<LogId, Vec<Option<WallTime>>>,
 }
 
 impl Waiting {
@@ -27,8 +32,17 @@ impl Waiting {
         if !status.shards.keys().eq(&self.shards) {
             *self = Self { shards: status.shards.keys().copied().collect(), ..Self::default() };
         }
-        // The answering node's clock may be behind the one that timed the map.
-        let now = status.map.map_or(status.now, |saved| saved.max(status.now));
+        for (&shard, &time) in &status.shards {
+            let seen = self.seen.entry(shard).or_default();
+            if seen.len() < TIMES_SEEN_MIN && seen.last() != Some(&time) {
+                seen.push(time);
+            }
+        }
+        // A shard's time may be ahead of any other clock. The first goal outlasts a whole round of
+        // each, whose time is then past all that it had stamped.
+        let latest = parts(status).filter_map(|(_, time)| time).max();
+        let saved = if self.has_met_a_goal { latest } else { status.map };
+        let now = saved.map_or(status.now, |saved| saved.max(status.now));
         let goal = *self.goal.get_or_insert(now + CLOCK_ALLOWANCE);
         // A split that begins later still takes a margin off the end of what was saved before it.
         let needed = if self.has_met_a_goal { goal + MARGIN } else { goal };
@@ -37,6 +51,9 @@ impl Waiting {
         }
         if self.has_met_a_goal {
             return Ok(goal);
+        }
+        if let Some((shard, _)) = self.seen.iter().find(|(_, it)| it.len() < TIMES_SEEN_MIN) {
+            return Err(format!("{shard} is not saved yet"));
         }
         (self.goal, self.has_met_a_goal) = (None, true);
         Err("the shards have not stayed the same for long enough".into())

@@ -1,0 +1,118 @@
+//! Reads the clocks of a shard's nodes, for a [vote](super::vote) on the time.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use stratum_host::{Instant, WallTime};
+use stratum_net::{Message, Peers, ReadNodeClock, Request};
+use stratum_stack::Members;
+use stratum_types::NodeId;
+
+use super::vote::{self, Ballot, Polled};
+
+/// Writes wait for a majority's answers, so those have to be in time on a busy machine too.
+const MAJORITY_WAIT: Duration = Duration::from_secs(1);
+const OTHERS_WAIT: Duration = Duration::from_millis(200);
+/// If a poll takes longer, this node was paused or its steady clock has leapt.
+const POLL_TIME_MAX: Duration = MAJORITY_WAIT.saturating_add(OTHERS_WAIT);
+/// Enough to outvote one wrong wall clock.
+const VOTERS_MIN: usize = 3;
+/// A majority that is this close, beyond its round trips, spares the wait for the others.
+const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(5);
+
+/// Nodes of format 3 ask each replica this.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadWallClock;
+
+impl Message for ReadWallClock {
+    const NAME: &'static str = "time.read_wall_clock";
+}
+
+impl Request for ReadWallClock {
+    type Reply = WallTime;
+}
+
+/// Asks for the last time that a replica was sure of, counted on by its steady clock.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadRunningClock;
+
+impl Message for ReadRunningClock {
+    const NAME: &'static str = "time.read_running_clock";
+}
+
+impl Request for ReadRunningClock {
+    type Reply = Option<WallTime>;
+}
+
+/// What a node's clock said, and when that was heard. It has moved on by up to the round trip.
+type Reading = (NodeId, WallTime, Instant);
+
+pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
+    // Most of the servers are up whenever the log works. That is not so of the replicas.
+    let asks_servers = members.servers.len() >= VOTERS_MIN;
+    let voters = if asks_servers { &members.servers } else { &members.replicas };
+    let (host, majority) = (peers.host(), voters.len() / 2 + 1);
+    let began = host.now();
+    let readings = read_wall_clocks(peers, voters).await;
+    if readings.len() < majority {
+        return if asks_servers { Polled::CutOff } else { Polled::Unknown };
+    }
+    let count = |running: &[Reading]| {
+        let now = host.now();
+        let ballot = |&(node, time, heard): &Reading| Ballot {
+            wall: time + (now - heard),
+            running: running.iter().find(|it| it.0 == node).map(|it| it.1 + (now - it.2)),
+        };
+        let ballots = Vec::from_iter(readings.iter().map(ballot));
+        if now - began > POLL_TIME_MAX { Polled::CutOff } else { vote::count(&ballots, majority) }
+    };
+    if let polled @ (Polled::Sure(_) | Polled::CutOff) = count(&[]) {
+        return polled;
+    }
+    host.mark("time.clocks_disagree");
+    let read = |node| async move {
+        let time = peers.call(node, &ReadRunningClock, OTHERS_WAIT).await.ok()??;
+        Some((node, time, host.now()))
+    };
+    let running = join_all(Vec::from_iter(readings.iter().map(|it| read(it.0)))).await;
+    count(&Vec::from_iter(running.into_iter().flatten()))
+}
+
+async fn read_wall_clocks(peers: &Peers, voters: &[NodeId]) -> Vec<Reading> {
+    let (host, began) = (peers.host(), peers.host().now());
+    let read = |&node| async move {
+        let time = peers.about_node().call(node, &ReadNodeClock, MAJORITY_WAIT).await;
+        // An answer that lay unread while this node was paused says too little.
+        Some((node, time.ok()?, host.now())).filter(|it| it.2 - began <= MAJORITY_WAIT)
+    };
+    let mut answers = FuturesUnordered::from_iter(voters.iter().map(read));
+    let mut readings = Vec::<Reading>::new();
+    loop {
+        let mut wait = MAJORITY_WAIT;
+        if readings.len() > voters.len() / 2 {
+            let times = sorted(&readings, host.now());
+            let spread_max = SPREAD_NEGLIGIBLE + (host.now() - began);
+            let is_close = |most: &[WallTime]| most[most.len() - 1] - most[0] <= spread_max;
+            let is_awaited = |&node: &NodeId| {
+                readings.iter().all(|it| it.0 != node) && !peers.health_if_watched(node).is_down()
+            };
+            if times.windows(voters.len() / 2 + 1).any(is_close) || !voters.iter().any(is_awaited) {
+                return readings;
+            }
+            wait = OTHERS_WAIT;
+        }
+        match host.timeout_at(began + wait, answers.next()).await {
+            Ok(Some(reading)) => readings.extend(reading),
+            _ => return readings,
+        }
+    }
+}
+
+fn sorted(readings: &[Reading], now: Instant) -> Vec<WallTime> {
+    let mut times = Vec::from_iter(readings.iter().map(|&(_, time, heard)| time + (now - heard)));
+    times.sort();
+    times
+}

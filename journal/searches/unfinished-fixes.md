@@ -33,8 +33,7 @@ It has code for twelve bugs, among them `etcd_json_deletion_is_a_put`, `etcd_ope
 The program builds, and nothing was run. Its guard of the HTTP port answers 503 until a node has heard the users, which may keep an operator out while the MetaStore is down.
 
 ## Time: `git show a78ff039`
-A draft that does not compile. A node polls a majority of the log's servers, and trusts that for 500 ms. A write with a time to live waits for a poll of its own, and leases get 2% more.
-Its rule has no model yet, and it touches the hot path. Two things were learned by reading:
+This draft [has since been finished](../decisions/replica/time-by-a-majoritys-poll.md). Two things were learned by reading:
 - The expected failure for two fresh replicas whose clocks disagree contradicts `two_replicas_that_start_with_wall_clocks_that_disagree_wait_for_a_third`.
 - To refuse the moments at which a shard was ahead leaves a busy one with no moment to restore for 16 times the error. Noting the lead at each shipment, and shifting the moment, would not.
 

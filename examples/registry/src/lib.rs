@@ -89,6 +89,10 @@ impl Database for Registry {
         }
     }
 
+    fn starts_lifetime(command: &Command) -> bool {
+        matches!(command.action, Action::Register(_) | Action::Renew)
+    }
+
     fn place_of(command: &Command) -> Option<Place> {
         Some(command.service.place())
     }

@@ -64,6 +64,10 @@ impl Database for Queues {
         Ok(job)
     }
 
+    fn starts_lifetime(command: &Command) -> bool {
+        matches!(command.action, Action::Claim { .. })
+    }
+
     fn place_of(command: &Command) -> Option<Place> {
         Some(command.queue.place())
     }

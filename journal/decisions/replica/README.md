@@ -6,6 +6,7 @@
 - [Mixing leases with follower reads](leases-and-follower-reads.md)
 - [Sessions](sessions.md)
 - [Replicated time](replicated-time.md)
+- [Time by a majority's poll](time-by-a-majoritys-poll.md)
 - [Liveness](liveness.md)
 - [One clock for expiry](one-clock-for-expiry.md)
 - [Checksums](checksums.md)

@@ -120,6 +120,19 @@ fn timers_fire_and_time_recovers_after_all_wall_clocks_step_back() {
 }
 
 #[test]
+fn no_write_is_stamped_before_a_time_that_a_backup_was_given_while_the_log_was_ahead() {
+    with_replicas(3, async |sim, shard| {
+        let mut given = send(&shard, 2, Cancel(0)).await;
+        (1..=3).for_each(|node| shard.machine(node).step_wall_clock(-30_000));
+        for _ in 0..12 {
+            sim.sleep(SECOND).await;
+            given = shard.replica(1).layer::<Time>().unwrap().stamp().await.unwrap();
+        }
+        assert!(send(&shard, 2, Cancel(0)).await >= given);
+    });
+}
+
+#[test]
 fn time_runs_on_when_entries_are_less_than_a_millisecond_apart() {
     with_replicas(3, async |sim, shard| {
         send(&shard, 1, Cancel(0)).await;

@@ -10,7 +10,7 @@ use stratum_host::{Host, Instant, WallTime};
 use super::vote::Polled;
 
 /// How long a poll serves. One that is in use is repeated after half of that.
-const FRESH_FOR: Duration = Duration::from_millis(500);
+pub(super) const FRESH_FOR: Duration = Duration::from_millis(500);
 /// How far a node's two clocks may part meanwhile.
 const PARTING_MAX: Duration = Duration::from_millis(10);
 /// How far a wall clock that has no other to check it can move the time, in one poll.

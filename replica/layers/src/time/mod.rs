@@ -20,7 +20,7 @@ use stratum_stack::{
 use stratum_types::wire;
 use tokio::sync::{Notify, watch};
 
-use self::clock::{Clock, Local};
+use self::clock::{Clock, FRESH_FOR, Local};
 use self::poll::{ReadRunningClock, ReadWallClock};
 use self::queue::Queue;
 use self::vote::Polled;
@@ -114,7 +114,13 @@ impl Time {
     /// The time that this node would give a command now. It has none while it cannot read the wall
     /// clocks, since the log's own time misses any outage.
     pub async fn stamp(self: Arc<Self>) -> Option<WallTime> {
-        self.refresh(None).await.ok().map(|()| self.best_known())
+        self.refresh(None).await.ok()?;
+        let time = self.best_known();
+        // Ahead of the wall clocks each node has its own count. None may stamp an earlier time hereafter.
+        if self.lead().is_some_and(|lead| lead > FRESH_FOR) {
+            self.context.propose(&Header::Tick(time)).await.ok()?;
+        }
+        Some(time)
     }
 
     /// How far the last [stamp](Self::stamp) was ahead of the wall clocks, if those agreed.

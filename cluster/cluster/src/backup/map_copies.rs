@@ -114,10 +114,6 @@ impl MapCopy {
     /// Whether some epoch has that moment. It reads no further back than that takes.
     pub async fn is_saved_for(vault: &Vault, time: WallTime) -> Result<bool, BackupError> {
         let numbers = vault.list(FOLDER).await?;
-        // An epoch begins with its first copy, even if that was made by clocks that were ahead.
-        if Self::first_of(vault, &numbers).await?.is_none_or(|copy| copy.from > time) {
-            return Ok(false);
-        }
         let mut first = 0;
         for (index, &[number]) in numbers.iter().enumerate().rev() {
             let copy = unless_damaged(Self::read(vault, number).await)?;
@@ -157,9 +153,14 @@ impl MapCopy {
             let Some(copy) = copy else { continue };
             let follows = next.replace(number + 1) == Some(number);
             let mut from = copy.from;
+            let earlier_end = epochs.iter().rev().nth(1).map(|it| *it.span.end() + MARGIN);
             if let Some(epoch) = epochs.last_mut() {
                 let (start, end) = epoch.span.clone().into_inner();
                 if follows && epoch.goes_on_with(&copy.map) {
+                    // Clocks that were ahead may have begun it. A look that falls in the epoch before is
+                    // rather by clocks that were behind.
+                    let start =
+                        if Some(from) > earlier_end { start.min(from + MARGIN) } else { start };
                     epoch.span = start..=end.max(copy.until);
                     epoch.copies.push(copy);
                     continue;
@@ -238,7 +239,9 @@ impl Backups {
             None => (0, 0, after),
             // A write of the last leader's may yet land, under its number or the next.
             Some((number, _)) if Some(number) != *own_number => (number + 1, number + 2, after),
-            Some((number, Some(latest))) if latest.map == map => (number, number, latest.from),
+            Some((number, Some(latest))) if latest.map == map && latest.from <= after + MARGIN => {
+                (number, number, latest.from)
+            }
             Some((number, _)) => (number + 1, number + 1, after),
         };
         let copy = serde_json::to_string(&MapCopy { from, until: before, map });
@@ -368,12 +371,16 @@ mod tests {
         assert_eq!(is_promised, is_offered);
     }
 
-    /// An open bug: see `journal/bugs/backup/wait-between-two-maps.md`. The second copy is lost, so the
-    /// third begins an epoch.
+    /// The second copy is lost, so the third begins an epoch.
     #[test]
-    #[should_panic = "the true moment is refused"] // known issue
     fn an_epoch_that_was_begun_by_clocks_that_were_ahead_has_the_moments_after_their_correction() {
         let (_, is_offered) = promised_and_offered(&[(0, 10, 20), (2, 3630, 3640), (3, 100, 200)]);
         assert!(is_offered, "the true moment is refused");
+    }
+
+    #[test]
+    fn a_look_by_clocks_that_were_behind_claims_no_moment_between_two_epochs() {
+        let copies = &[(0, 10, 140), (2, 160, 170), (3, 100, 110), (4, 180, 190)];
+        assert!(!promised_and_offered(copies).1);
     }
 }

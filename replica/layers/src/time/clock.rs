@@ -127,7 +127,10 @@ impl Clock {
     ) {
         let age = self.last.and_then(|last| last.age(now)).unwrap_or_default();
         let mut time = match (polled, self.last) {
-            (Polled::Sure(time) | Polled::AtLeast(time), _) => since_1970(time),
+            (Polled::Sure(time), _) | (Polled::AtLeast(time), None) => since_1970(time),
+            (Polled::AtLeast(time), Some(last)) => {
+                since_1970(time).max(last.by_wall_clocks + slowed(age))
+            }
             (Polled::Unknown, Some(last)) => last.by_wall_clocks + slowed(age),
             _ => return,
         };

@@ -7,9 +7,12 @@
 //! mirror   watchers that keep a copy, and the checks of what they are sent
 //! index    an index that comes and goes, and the checks of its answers
 //! drops    another table, that is made and dropped again and again
+//! expiry   rows' lives by the true time, while clocks are wrong
 //! ```
 
 mod drops;
+#[cfg(test)]
+mod expiry;
 mod frontends;
 mod index;
 mod mirror;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stratum_host::sim::{Machine, Sim};
+use stratum_host::sim::{Sim, SimMachine};
 use stratum_table::{Change, Columns};
 
 use super::writers::mutation;
@@ -15,7 +15,7 @@ const EARLY_MAX: Duration = ms(25);
 const LIFE_MS_MAX: u64 = 120_000;
 const HOURS_MS: u64 = 7_200_000;
 
-async fn upset_clocks(sim: &Sim, machine: &Machine) {
+async fn upset_clocks(sim: &Sim, machine: &SimMachine) {
     match sim.below(4) {
         0 => machine.step_wall_clock(*sim.pick(&[86_400_000, -86_400_000, 30_000, -30_000])),
         1 => machine.set_drift(*sim.pick(&[19_000, -19_000])),

@@ -23,7 +23,7 @@ const VOTERS_MIN: usize = 3;
 /// A majority that is this close, beyond its round trips, spares the wait for the others.
 const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(5);
 
-/// Nodes of format 3 ask each replica this.
+/// A replica answers this itself, so a stack tells the time without a cluster around it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadWallClock;
 
@@ -56,7 +56,10 @@ pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
     let voters = if asks_servers { &members.servers } else { &members.replicas };
     let (host, majority) = (peers.host(), voters.len() / 2 + 1);
     let began = host.now();
-    let readings = read_wall_clocks(peers, voters).await;
+    let readings = match asks_servers {
+        true => read_wall_clocks(&peers.about_node(), voters, &ReadNodeClock).await,
+        false => read_wall_clocks(peers, voters, &ReadWallClock).await,
+    };
     if readings.len() < majority {
         return if asks_servers { Polled::CutOff } else { Polled::Unknown };
     }
@@ -81,10 +84,14 @@ pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
     count(&Vec::from_iter(running.into_iter().flatten()))
 }
 
-async fn read_wall_clocks(peers: &Peers, voters: &[NodeId]) -> Vec<Reading> {
+async fn read_wall_clocks(
+    peers: &Peers,
+    voters: &[NodeId],
+    request: &(impl Request<Reply = WallTime> + Sync),
+) -> Vec<Reading> {
     let (host, began) = (peers.host(), peers.host().now());
     let read = |&node| async move {
-        let time = peers.about_node().call(node, &ReadNodeClock, MAJORITY_WAIT).await;
+        let time = peers.call(node, request, MAJORITY_WAIT).await;
         // An answer that lay unread while this node was paused says too little.
         Some((node, time.ok()?, host.now())).filter(|it| it.2 - began <= MAJORITY_WAIT)
     };

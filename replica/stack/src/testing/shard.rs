@@ -52,12 +52,6 @@ impl TestShard {
         let peers =
             Peers::start(host.clone(), identity, &address(node)).await.expect("a free port");
         (1..=self.size).for_each(|other| peers.set_address(NodeId(other), address(other)));
-        let serving = peers.serve_wall_clock();
-        host.spawn(async move {
-            let _until_the_node_dies = serving;
-            std::future::pending::<()>().await;
-        })
-        .detach();
         let store = Arc::new(MemoryStore::open(host.disk(), "store").expect("a working disk"));
         let parts = Parts {
             shard: LogId(1),

@@ -32,10 +32,10 @@ async fn upset_clocks(sim: &Sim, machine: &SimMachine) {
 }
 
 async fn judge_expiry(sim: &Sim) {
-    let drawn = StackSystem::draw(sim);
+    let mut drawn = StackSystem::draw(sim);
     let tables = Tables::new(&drawn.stage);
-    let system =
-        Arc::new(StackSystem { has_leases: false, workloads: vec![tables.clone()], ..drawn });
+    drawn.workloads.push(tables.clone());
+    let system = Arc::new(StackSystem { has_leases: false, ..drawn });
     let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
     system.found(&cluster).await;
     let table = tables.frontends.find(NAME).expect("it is prepared");

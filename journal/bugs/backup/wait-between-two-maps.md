@@ -25,6 +25,4 @@ An epoch begins with its first copy, and the check no longer read that far back.
 The test is `a_backup_that_was_begun_by_clocks_that_were_ahead_promises_only_what_it_offers`, which fails without that.
 
 ## What is left
-Such a backup offers no true moment until the time of its first copy has come. 6a16fc57 offers none either. The same goes for a later epoch that was begun by clocks that were ahead, as after a lost copy. There `backup wait` does not notice, and did not before.
-`an_epoch_that_was_begun_by_clocks_that_were_ahead_has_the_moments_after_their_correction` is expected to fail. No row is lost, and the restore says that it refuses.
-No fix was built. An epoch could begin with its earliest copy, but then one look by a clock that was behind would claim moments from before a split. And to find an epoch's first copy, each wait would have to read every copy that is kept.
+That a later epoch could begin in the future [has been mended since](epoch-began-in-the-future.md).

@@ -26,6 +26,7 @@ The log takes the highest stamp, so one node's count moved a shard's time for go
 - It counted the log's time on by the difference of two polls, from a time that it had read after the first. The seeded test of timers found the log ahead on its second seed.
 - After all clocks stepped back, an idle node lost its whole pause, and the leader, which polls for the backup, did not. A script's output showed a lead of 21.6 s where 29 s was due.
   So a time that is given to a backup while the log is ahead now goes into the log.
+- With an even number of servers whose clocks all differed, no time was ever sure, and the simulation's tables refused every lifetime. If all answer, the lower median now counts, as it did before.
 
 ## Cost
 A round trip before a write with a time to live, and before a node's first write to a shard after half a second of quiet. A busy replica polls four times a second, beside its writes.

@@ -11,15 +11,13 @@ use stratum_net::{Message, Peers, ReadNodeClock, Request};
 use stratum_stack::Members;
 use stratum_types::NodeId;
 
-use super::vote::{self, Ballot, Polled};
+use super::vote::{self, Ballot, Polled, VOTERS_MIN};
 
 /// Writes wait for a majority's answers, so those have to be in time on a busy machine too.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
 const OTHERS_WAIT: Duration = Duration::from_millis(200);
 /// If a poll takes longer, this node was paused or its steady clock has leapt.
 const POLL_TIME_MAX: Duration = MAJORITY_WAIT.saturating_add(OTHERS_WAIT);
-/// Enough to outvote one wrong wall clock.
-const VOTERS_MIN: usize = 3;
 /// A majority that is this close, beyond its round trips, spares the wait for the others.
 const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(5);
 
@@ -70,7 +68,11 @@ pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
             running: running.iter().find(|it| it.0 == node).map(|it| it.1 + (now - it.2)),
         };
         let ballots = Vec::from_iter(readings.iter().map(ballot));
-        if now - began > POLL_TIME_MAX { Polled::CutOff } else { vote::count(&ballots, majority) }
+        if now - began > POLL_TIME_MAX {
+            Polled::CutOff
+        } else {
+            vote::count(&ballots, voters.len())
+        }
     };
     if let polled @ (Polled::Sure(_) | Polled::CutOff) = count(&[]) {
         return polled;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use stratum_host::WallTime;
 
+/// Enough to outvote one wrong wall clock.
+pub(super) const VOTERS_MIN: usize = 3;
 /// Of two clocks that are further apart, one is wrong.
 const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 
@@ -30,14 +32,16 @@ pub(super) struct Ballot {
     pub running: Option<WallTime>,
 }
 
-/// It takes the `ballots` of a `majority` at least.
-pub(super) fn count(ballots: &[Ballot], majority: usize) -> Polled {
+/// It takes the `ballots` of most of the `voters`.
+pub(super) fn count(ballots: &[Ballot], voters: usize) -> Polled {
+    let majority = voters / 2 + 1;
     let mut walls = Vec::from_iter(ballots.iter().map(|it| it.wall));
     walls.sort();
     // The true time is among these: a majority has reached the first, and has not passed the last.
     let possible = &walls[walls.len() - majority..majority];
     let (reached, not_passed) = (possible[0], possible[possible.len() - 1]);
-    if agree(reached, not_passed) {
+    // If all have answered, these two differ only beyond that assumption, and waiting would not help.
+    if agree(reached, not_passed) || ballots.len() >= voters.max(VOTERS_MIN) {
         return Polled::Sure(reached);
     }
     let is_shown_by_most = |&&time: &&WallTime| {
@@ -92,7 +96,7 @@ mod tests {
                     continue;
                 }
                 if ballots.len() >= majority {
-                    check(voters, &ballots, count(&ballots, majority));
+                    check(voters, &ballots, count(&ballots, voters));
                 }
                 let longer = |kind| ([&ballots[..], &kinds[kind..=kind]].concat(), kind);
                 open.extend((first_kind..kinds.len()).map(longer));

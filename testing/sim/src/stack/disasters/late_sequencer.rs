@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use stratum_host::sim::Sim;
+use stratum_layers::time::Time;
 use stratum_table::Table;
 
 use crate::ms;
@@ -21,6 +22,9 @@ pub fn a_sequencer_that_wakes_during_a_recovery_acknowledges_no_lost_write(
         let is_here = |it: &String| dataset.shard_of(table::place_of(it.as_bytes()).hash) == SHARD;
         let partition = (0..100).map(|it| format!("p{it}")).find(is_here).expect("it has some");
         let handle = scene.replica(sequencer).database::<Table>().expect("it has the table");
+        // So that it appends as soon as it wakes, and does not first ask the others for the time.
+        let time = scene.replica(sequencer).layer::<Time>().expect("it is a standard stack");
+        time.stamp().await.expect("all run");
         sim.isolate(&sequencer.to_string());
         scene.cluster.machine(sequencer).freeze();
         scene.servers[2..].iter().for_each(|&node| scene.cluster.machine(node).wipe());

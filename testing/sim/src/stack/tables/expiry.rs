@@ -44,7 +44,8 @@ async fn judge_expiry(sim: &Sim) {
     // Beside silent nodes, a clock that has drifted by under a second counts as right.
     let (silent, early_max) = *sim.pick(&[(0, EARLY_MAX), (2, ms(1000) + EARLY_MAX)]);
     let mut ends = BTreeMap::new();
-    for row in 0..16 {
+    for row in 0..20 {
+        let silent = silent * (row % 2);
         upset_clocks(sim, &cluster.machine(node(sim.below(2)))).await;
         (2..2 + silent).for_each(|it| cluster.machine(node(it)).pause_after(0));
         let (ttl_ms, sent) = (1 + sim.below(LIFE_MS_MAX), sim.host().wall_time());

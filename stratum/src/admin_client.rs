@@ -4,11 +4,13 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_tls::Dialer;
-use ureq::http::{Response, StatusCode};
-use ureq::{Agent, Body, Timeout};
+use ureq::http::{Request, Response, StatusCode, header};
+use ureq::middleware::MiddlewareNext;
+use ureq::{Agent, Body, SendBody, Timeout};
 
 use crate::cluster_file::Target;
 
@@ -48,11 +50,12 @@ impl AdminClient {
             .http_status_as_error(false)
             .proxy(None)
             .max_idle_connections(0)
-            .timeout_connect(Some(CONNECT_WAIT))
-            .build();
+            .timeout_connect(Some(CONNECT_WAIT));
         let (scheme, agent) = match dialer.credentials() {
-            Some(credentials) => ("https", crate::https::agent(config, credentials.clone())),
-            None => ("http", config.into()),
+            Some(credentials) => {
+                ("https", crate::https::agent(config.build(), credentials.clone()))
+            }
+            None => ("http", config.middleware(log_in).build().into()),
         };
         Self { addresses, scheme, agent }
     }
@@ -190,6 +193,18 @@ impl AdminClient {
         let answer = probe.config().timeout_global(Some(GET_WAIT)).build().call();
         matches!(answer, Err(ureq::Error::Timeout(_)))
     }
+}
+
+/// A cluster without TLS asks for a password once it has `etcdctl auth enable`.
+fn log_in(
+    mut request: Request<SendBody>,
+    next: MiddlewareNext,
+) -> Result<Response<Body>, ureq::Error> {
+    if let Ok(login) = std::env::var("STRATUM_LOGIN") {
+        let value = format!("Basic {}", BASE64_STANDARD.encode(login)).try_into();
+        request.headers_mut().insert(header::AUTHORIZATION, value.expect("base64 fits a header"));
+    }
+    next.handle(request)
 }
 
 fn may_have_arrived(error: &ureq::Error) -> bool {

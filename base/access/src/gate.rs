@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stratum_types::Principal;
 use tokio::sync::{Notify, watch};
 
-use crate::users::{Password, PasswordChecks, RoleRights, Users};
+use crate::users::{PasswordChecks, RoleRights, Roles, Users};
 use crate::{Budget, ConnectionMemory, Grant, Keys, Permit, Resource, Right};
 
 /// Clones share it. Whoever keeps it up to date need not begin until a client with a name calls.
@@ -24,6 +24,8 @@ struct Shared {
     is_filled: watch::Sender<bool>,
     /// There are none until they are known.
     users: ArcSwapOption<Users>,
+    /// Those of `users`.
+    roles: Mutex<Roles>,
     users_changed: watch::Sender<()>,
     password_checks: PasswordChecks,
 }
@@ -100,8 +102,8 @@ impl Gate {
         self.0.users.load().as_ref().map(|users| users.is_enabled)
     }
 
-    pub(crate) fn password_of(&self, user: &str) -> Option<Password> {
-        self.0.users.load().as_ref()?.password_of(user).cloned()
+    pub(crate) fn users_if_known(&self) -> Option<Arc<Users>> {
+        self.0.users.load_full()
     }
 
     pub(crate) fn password_checks(&self) -> &PasswordChecks {
@@ -117,12 +119,16 @@ impl Gate {
     pub fn set_users(&self, users: Users) {
         let old = self.0.users.load_full().unwrap_or_default();
         let deleted = old.users.keys().filter(|name| !users.users.contains_key(*name));
+        let roles = Roles::new(&users.roles);
+        let lost = self.0.roles.lock().lost_in(&roles);
         for name in users.users.keys().chain(deleted) {
-            let (holder, rights) = (self.holder(name), Arc::new(users.rights_of(name)));
-            if !rights.include(&holder.roles.swap(rights.clone())) {
+            let rights = users.users.get(name).map(|user| roles.rights_of(user));
+            let (holder, rights) = (self.holder(name), Arc::new(rights.unwrap_or_default()));
+            if !rights.include(&holder.roles.swap(rights.clone()), &lost) {
                 holder.losses.send_modify(|losses| *losses += 1);
             }
         }
+        *self.0.roles.lock() = roles;
         self.0.users.store(Some(Arc::new(users)));
         self.0.users_changed.send_replace(());
     }

@@ -2,10 +2,11 @@
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use hyper::Request;
@@ -28,6 +29,9 @@ const BUFFER_BYTES_MAX: usize = 128 << 10;
 /// Above what any handler takes, so that it is they who say what their limit is.
 const BODY_BYTES_MAX: usize = 32 << 20;
 
+/// The rights that a request's headers prove, in place of its connection's.
+pub type Identify = Arc<dyn Fn(&Permit, &HeaderMap) -> Option<Permit> + Send + Sync>;
+
 /// A handler is reached only by callers who have what the entrance says that its path needs. It
 /// can take an `Extension<Permit>` to ask for more. Bodies and replies are charged to the caller's
 /// account, and a request with no room for its body is answered 429.
@@ -37,7 +41,8 @@ pub async fn serve_http(host: Host, mut entrance: Entrance, router: Router) -> I
         match entrance.accept().await {
             Ok((caller, _)) => {
                 let Entrance { needs, has_tls, .. } = entrance;
-                host.spawn(attend(host.clone(), caller, needs, has_tls, router.clone())).detach();
+                host.spawn(attend(host.clone(), caller, needs, has_tls, router.clone(), None))
+                    .detach();
             }
             Err(_) => host.sleep(ACCEPT_PAUSE).await,
         }
@@ -50,6 +55,7 @@ pub(crate) async fn attend(
     needs: Needs,
     has_tls: bool,
     router: Router,
+    identify: Option<Identify>,
 ) {
     let Ok((stream, permit)) = admission.await else { return };
     let service = TowerToHyperService::new(router);
@@ -64,9 +70,13 @@ pub(crate) async fn attend(
         let ((mut head, body), account) = (request.into_parts(), permit.account().clone());
         let (need, mut charge) = (needs(head.uri.path()), account.hold(0));
         let admitting = async {
-            check_browser(&head.headers, has_tls).map_err(forbidden)?;
-            permit.check_need(need).map_err(forbidden)?;
-            read_body(body, &permit, need, &mut charge).await
+            check_browser(&head.method, &head.headers, has_tls).map_err(forbidden)?;
+            let proven = identify.as_ref().and_then(|identify| identify(&permit, &head.headers));
+            let caller = proven.as_ref().unwrap_or(&permit);
+            caller.check_need(need).map_err(forbidden)?;
+            let body = read_body(body, caller, need, &mut charge).await?;
+            // The body may have come long after the head.
+            caller.check_need(need).map(|()| body).map_err(forbidden)
         };
         let response = match admitting.await {
             Ok(body) => {
@@ -126,14 +136,17 @@ fn failed(status: StatusCode, code: &str, message: impl std::fmt::Display) -> Re
 }
 
 /// A browser lends its owner's certificate, and its place in the network, to the pages of any site.
-fn check_browser(headers: &HeaderMap, has_tls: bool) -> Result<(), String> {
+fn check_browser(method: &Method, headers: &HeaderMap, has_tls: bool) -> Result<(), String> {
     let header = |name| headers.get(name).map(|it| it.to_str().unwrap_or_default());
     let (origin, site) = (header(header::ORIGIN), header(header::HOST));
     if origin.is_some_and(|it| it.split_once("://").is_none_or(|(_, from)| Some(from) != site)) {
         return Err("pages of other sites may not call this node".into());
     }
     // A site can point its own name at this node, and then only a certificate gives it away.
-    let is_browser = origin.is_some() || headers.contains_key(header::ACCEPT_LANGUAGE);
+    // A browser names the origin with every other method.
+    let may_omit_origin = matches!(*method, Method::GET | Method::HEAD);
+    let is_browser =
+        origin.is_some() || may_omit_origin && headers.contains_key(header::ACCEPT_LANGUAGE);
     if is_browser && !has_tls && site.is_some_and(may_be_registered) {
         return Err(
             "a browser must call a node without TLS by its IP address, or as localhost".into()

@@ -30,7 +30,7 @@ pub use framed::{Frame, FramedSocket};
 pub use grpc::{permit_of, refuse, serve_grpc};
 pub use handshake_queue::HandshakeQueue;
 pub use health::Health;
-pub use http::serve_http;
+pub use http::{Identify, serve_http};
 pub use lasting::{Lasting, admit_lasting};
 pub use replies::{
     Encode, adopt_framed, encode_protobuf, send_replies, send_reply, stream_replies,

@@ -8,7 +8,7 @@ use stratum_access::{Admission, Entrance};
 use stratum_host::{Connection, Host};
 use tokio::io::AsyncReadExt;
 
-use crate::http;
+use crate::http::{self, Identify};
 use crate::opening::Opening;
 
 /// No method of HTTP/1.1 begins as HTTP/2's preface does.
@@ -17,10 +17,10 @@ const FIRST_BYTES_WAIT: Duration = Duration::from_secs(240);
 
 /// Serves the entrance's HTTP/1.1 callers from `router`, as [`serve_http`](crate::serve_http) does.
 /// Only the others go on to whoever accepts from it.
-pub fn share_with_http1(host: Host, entrance: &mut Entrance, router: Router) {
+pub fn share_with_http1(host: Host, entrance: &mut Entrance, router: Router, identify: Identify) {
     let (needs, has_tls, router) = (entrance.needs, entrance.has_tls, router.with_state(()));
     entrance.detour = Some(Box::new(move |admission: Admission| {
-        let (host, router) = (host.clone(), router.clone());
+        let (host, router, identify) = (host.clone(), router.clone(), identify.clone());
         Box::pin(async move {
             let ((mut stream, permit), mut first) = (admission.await?, [0; PREFACE_START.len()]);
             let reading = host.timeout(FIRST_BYTES_WAIT, stream.read_exact(&mut first));
@@ -31,7 +31,7 @@ pub fn share_with_http1(host: Host, entrance: &mut Entrance, router: Router) {
                 return Ok((stream, permit));
             }
             let admitted = Box::pin(async { Ok((stream, permit)) });
-            Box::pin(http::attend(host, admitted, needs, has_tls, router)).await;
+            Box::pin(http::attend(host, admitted, needs, has_tls, router, Some(identify))).await;
             Err(io::Error::other("it spoke HTTP/1.1, and has ended"))
         })
     }));

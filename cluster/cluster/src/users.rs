@@ -1,6 +1,6 @@
 //! Users, passwords and roles: one MetaStore register, which gates follow with the grants.
 
-use stratum_access::users::{Change, ChangeError, Users};
+use stratum_access::users::{Change, ChangeError, Rejection, Users};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
 use stratum_stack::Format;
 
@@ -11,6 +11,8 @@ use crate::map::{from_json, to_json};
 /// It lies among the grants, under the empty name, which no client can have. So it is followed,
 /// confirmed and saved for a recovery as they are.
 pub(crate) const USERS: &str = GRANTS;
+/// A little under what a register holds, so that there is always room to take something away.
+const BYTES_MAX: usize = (1 << 20) - (4 << 10);
 
 impl Node {
     pub async fn users(&self) -> Result<Users, ChangeError> {
@@ -34,8 +36,16 @@ impl Node {
         let mut register = self.meta().read(USERS).await.map_err(unavailable)?;
         loop {
             let mut users = parse(&register)?;
+            let times_disabled = users.times_disabled;
             let takes_away = users.apply(change.clone())?;
-            let swapping = self.meta().swap(USERS, register.version, to_json(&users));
+            if self.format() < Format::Fourth {
+                users.times_disabled = times_disabled;
+            }
+            let json = to_json(&users);
+            if json.len() > BYTES_MAX && !takes_away {
+                return Err(Rejection::Full.into());
+            }
+            let swapping = self.meta().swap(USERS, register.version, json);
             match swapping.await.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(takes_away),
                 Swap::Lost(newer) => register = newer,

@@ -15,4 +15,7 @@ pub use refusal::Refusal;
 
 pub mod pb {
     include!(concat!(env!("OUT_DIR"), "/etcd.rs"));
+
+    /// A `FileDescriptorSet` of these messages, in which fields have etcd's names.
+    pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/etcd.descriptors"));
 }

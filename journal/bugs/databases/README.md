@@ -36,3 +36,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A ZooKeeper read on a disk that hangs waited for ever](zookeeper-read-hung.md)
 - [etcd's client neither reported nor resumed watches that we ended](etcd-watches-ended-in-silence.md)
 - [ClickHouse could not connect, 3.9's lasting watches went silent, and Curator lost its parents](zookeeper-clients-old-and-new.md)
+- [A deletion looked like a put to a JSON watcher](json-deletion-looked-like-a-put.md)
+- [The gateway refused Node's `fetch`, and base64 in several lines](gateway-refused-plain-clients.md)
+- [A JSON watch was cut at a large revision, with no reason](json-watch-cut-in-silence.md)

@@ -15,3 +15,9 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A connected recursive watch named nodes that its client could not list](live-recursive-watch-named-hidden-nodes.md)
 - [`access revoke` succeeded while a node kept the right](revoke-did-not-wait-for-nodes.md)
 - [Commands trusted a revoked node, or could not read the list](commands-trusted-a-revoked-node.md)
+- [An open etcd call kept the rights of a removed user](open-call-outlived-its-user.md)
+- [Without TLS, anyone could set root's password after `auth enable`](http-port-set-any-password.md)
+- [One permission of a shared role ended every node](role-filled-memory.md)
+- [The gateway judged calls by the wrong identity](gateway-missed-tokens.md)
+- [A token outlived `auth disable`](token-outlived-auth-disable.md)
+- [Wrong passwords kept other clients from logging in](guesser-kept-others-out.md)

@@ -34,7 +34,12 @@ impl InstanceFrontend for EtcdFrontend {
         let (frontend, _open) = Frontend::open(served, kv, settings);
         let paths =
             frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
-        stratum_frontend::share_with_http1(host.clone(), &mut entrance, paths);
+        stratum_frontend::share_with_http1(
+            host.clone(),
+            &mut entrance,
+            paths,
+            frontend.clone().identify(),
+        );
         stratum_frontend::serve_grpc(host, entrance, frontend.routes()).await;
     }
 }

@@ -17,6 +17,7 @@ pub(crate) mod huge_pages;
 mod imports;
 pub mod instances;
 mod log_writer;
+mod login;
 pub mod members;
 mod members_file;
 mod needs;
@@ -201,7 +202,11 @@ async fn serve_operators(
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
     tracing::info!("{} has started; its console is at {http}/", config.node);
-    let paths = http::routes(node, &config, &host).merge(tables_as_json);
+    let mut paths = http::routes(node.clone(), &config, &host);
+    if config.tls.is_none() {
+        paths = login::guard(paths, node, config.secret.clone());
+    }
+    let paths = paths.merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
     match serve_http(host, operators, paths).await {}
 }

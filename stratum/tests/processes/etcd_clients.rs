@@ -85,6 +85,15 @@ fn the_json_gateway_answers_as_etcds_does() {
 }
 
 #[test]
+fn every_field_has_etcds_name_in_json() {
+    let methods =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../databases/kv/src/frontend/gateway/methods.txt");
+    let descriptors = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&descriptors, stratum_kv::pb::DESCRIPTORS).unwrap();
+    go_client(&["names", methods, descriptors.path().to_str().unwrap()]).finish().unwrap();
+}
+
+#[test]
 fn a_token_works_at_every_node_and_after_a_restart_and_no_watch_outlives_its_right() {
     let mut cluster = start(3, &[]);
     let [first, second] = [1, 2].map(|id| cluster.node(NodeId(id)).etcd.clone().unwrap());

@@ -4,6 +4,7 @@
 //	differential STRATUM ETCD [SEED [CALLS]]   random calls to two empty servers
 //	recipes ENDPOINTS                          the concurrency package, and large things
 //	streams ENDPOINTS                          RangeStream beside Range, as the user app
+//	names METHODS DESCRIPTORS                  the gateway's names in JSON beside etcd's
 //	load ENDPOINTS                             checked load, until standard input ends
 package main
 
@@ -38,10 +39,12 @@ func main() {
 		streams(os.Args[2])
 	case "recipes":
 		recipes(strings.Split(os.Args[2], ","))
+	case "names":
+		names(os.Args[2], os.Args[3])
 	case "load":
 		load(strings.Split(os.Args[2], ","))
 	default:
-		panic("the commands are differential, recipes, streams and load")
+		panic("the commands are differential, recipes, streams, names and load")
 	}
 }
 

@@ -1,37 +1,39 @@
 //! Proving a name by a password, or by a token that a password has earned.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use parking_lot::Mutex;
 use stratum_host::{Host, WallTime};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{Password, Rejection, digest_md5};
+use super::{Password, Rejection, Users, digest_md5};
 use crate::{Gate, Permit};
 
 const TOKEN_LIFE: Duration = Duration::from_hours(24);
 /// How many threads of a node may be hashing passwords.
 const HASHING_THREADS: usize = 2;
-/// Each client always waits in the same one, so that its guesses delay few others.
-const QUEUES: usize = 32;
+/// The queue in which new passwords wait. No client has this name.
+const ADMINISTRATORS: &str = "";
 
 pub enum Proof {
     Password(String),
     DigestMd5(digest_md5::Response),
 }
 
-/// A name that a caller has proved. It holds until that user's password changes.
+/// A name that a caller has proved. It holds until that user's password changes, or
+/// if a token proved it, until authentication is disabled.
 #[derive(Clone)]
 pub struct Login {
     /// The user's rights, at the expense of the caller's connection.
     pub permit: Permit,
     pub user: String,
     password: Password,
+    /// [`Users::times_disabled`] when it began.
+    times_disabled: u64,
     gate: Gate,
 }
 
@@ -46,8 +48,8 @@ impl TokenKey {
 }
 
 pub(crate) struct PasswordChecks {
-    queues: [Arc<Semaphore>; QUEUES],
-    queue_of: RandomState,
+    /// By client. Only the first of each waits for a thread, so clients take turns.
+    queues: Mutex<BTreeMap<String, Weak<Semaphore>>>,
     threads: Arc<Semaphore>,
     /// By user, a quick hash of the last password that was right, so that a fleet of one user's
     /// clients costs one slow hash.
@@ -57,8 +59,7 @@ pub(crate) struct PasswordChecks {
 impl Default for PasswordChecks {
     fn default() -> Self {
         Self {
-            queues: std::array::from_fn(|_| Arc::new(Semaphore::new(1))),
-            queue_of: RandomState::new(),
+            queues: Mutex::default(),
             threads: Arc::new(Semaphore::new(HASHING_THREADS)),
             known: Mutex::default(),
         }
@@ -66,31 +67,38 @@ impl Default for PasswordChecks {
 }
 
 impl PasswordChecks {
-    /// Runs `work` on a thread that may block. The work keeps its turn even if the caller leaves,
-    /// so that nobody guesses faster by hanging up.
-    async fn in_turn<T: Send + 'static>(
-        &self,
-        host: &Host,
-        client: &str,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let queue = self.queues[self.queue_of.hash_one(client) as usize % QUEUES].clone();
-        let turn = (queue.acquire_owned().await, self.threads.clone().acquire_owned().await);
-        let working = move || {
-            let _turn = turn;
-            work()
-        };
-        host.unblock(working).await
+    async fn turn_of(&self, client: &str) -> OwnedSemaphorePermit {
+        self.queue_of(client).acquire_owned().await.expect("no queue is ever closed")
     }
 
-    fn matches(&self, user: &str, password: &Password, text: &str) -> bool {
-        let quick = password.sign(&hmac::Key::new(hmac::HMAC_SHA256, user.as_bytes()), text);
-        let is_known = self.known.lock().get(user).is_some_and(|it| are_equal(it, quick));
-        let is_right = is_known || password.matches(text);
-        if is_right {
-            self.known.lock().insert(user.into(), quick);
+    fn queue_of(&self, client: &str) -> Arc<Semaphore> {
+        let mut queues = self.queues.lock();
+        queues.get(client).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::new(Semaphore::new(1));
+            queues.retain(|_, it| it.strong_count() > 0);
+            queues.insert(client.into(), Arc::downgrade(&queue));
+            queue
+        })
+    }
+
+    /// Runs `work` on a thread that may block. The work keeps its turn even if the caller leaves,
+    /// so that nobody guesses faster by hanging up.
+    async fn hash<T: Send + 'static>(
+        &self,
+        host: &Host,
+        turn: OwnedSemaphorePermit,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (own, threads, (tell, told)) = (host.clone(), self.threads.clone(), oneshot::channel());
+        let hashing = async move {
+            let _held = (turn, threads.acquire().await);
+            let _ = tell.send(own.unblock(work).await);
+        };
+        host.spawn(hashing).detach();
+        match told.await {
+            Ok(outcome) => outcome,
+            Err(_node_is_stopping) => std::future::pending().await,
         }
-        is_right
     }
 }
 
@@ -103,10 +111,35 @@ impl Gate {
         text: String,
         is_for_sasl: bool,
     ) -> Result<Password, Rejection> {
-        let name = user.to_owned();
-        self.password_checks()
-            .in_turn(host, user, move || Password::new(&name, &text, is_for_sasl))
-            .await
+        let (name, checks) = (user.to_owned(), self.password_checks());
+        let turn = checks.turn_of(ADMINISTRATORS).await;
+        checks.hash(host, turn, move || Password::new(&name, &text, is_for_sasl)).await
+    }
+
+    /// A password that is remembered waits for its client's earlier ones, and for no other client.
+    async fn matches(
+        &self,
+        host: &Host,
+        client: &str,
+        user: &str,
+        password: Password,
+        text: String,
+    ) -> bool {
+        let checks = self.password_checks();
+        let turn = checks.turn_of(client).await;
+        let quick = password.sign(&hmac::Key::new(hmac::HMAC_SHA256, user.as_bytes()), &text);
+        if checks.known.lock().get(user).is_some_and(|it| are_equal(it, quick)) {
+            return true;
+        }
+        let (gate, user) = (self.clone(), user.to_owned());
+        let checking = move || {
+            let is_right = password.matches(&text);
+            if is_right {
+                gate.password_checks().known.lock().insert(user, quick);
+            }
+            is_right
+        };
+        checks.hash(host, turn, checking).await
     }
 
     /// Every protocol checks passwords here. An unknown user fails as a wrong password does.
@@ -117,13 +150,14 @@ impl Gate {
         user: &str,
         proof: Proof,
     ) -> Option<Login> {
-        let password =
-            self.users().await.password_of(user).cloned().unwrap_or_else(Password::of_nobody);
+        let users = self.users().await;
+        let password = users.password_of(user).cloned().unwrap_or_else(Password::of_nobody);
+        let times_disabled = users.times_disabled;
+        drop(users);
         let is_right = match proof {
             Proof::Password(text) => {
-                let (gate, user, password) = (self.clone(), user.to_owned(), password.clone());
-                let checking = move || gate.password_checks().matches(&user, &password, &text);
-                self.password_checks().in_turn(host, caller.account().client_name(), checking).await
+                let client = caller.account().client_name();
+                self.matches(host, client, user, password.clone(), text).await
             }
             Proof::DigestMd5(response) => {
                 response.proves(&password.digest_md5) && password.is_for_sasl()
@@ -132,7 +166,7 @@ impl Gate {
         if !is_right {
             host.metrics().counter("logins_refused", "Wrong passwords, and unknown users").inc();
         }
-        is_right.then(|| self.login_of(caller, user.into(), password))
+        is_right.then(|| self.login_of(caller, user.into(), password, times_disabled))
     }
 
     /// There is none if the token is forged, has expired, or is older than its user's password.
@@ -146,17 +180,26 @@ impl Gate {
         let (claim, signature) = token.rsplit_once('.')?;
         let (user, expires) = claim.split_once('.')?;
         let user = String::from_utf8(hex::decode(user).ok()?).ok()?;
-        let password = self.password_of(&user)?;
-        let is_good = are_equal(password.sign(&key.0, claim), hex::decode(signature).ok()?)
+        let users = self.users_if_known()?;
+        let login = |password| self.login_of(caller, user.clone(), password, users.times_disabled);
+        let login = login(users.password_of(&user)?.clone());
+        let is_good = are_equal(login.sign(key, claim), hex::decode(signature).ok()?)
             && now < WallTime(expires.parse().ok()?);
-        is_good.then(|| self.login_of(caller, user, password))
+        is_good.then_some(login)
     }
 
-    fn login_of(&self, caller: &Permit, user: String, password: Password) -> Login {
+    fn login_of(
+        &self,
+        caller: &Permit,
+        user: String,
+        password: Password,
+        times_disabled: u64,
+    ) -> Login {
         Login {
             permit: caller.with_rights_of(self.permit_by_name(&user)),
             user,
             password,
+            times_disabled,
             gate: self.clone(),
         }
     }
@@ -165,7 +208,24 @@ impl Gate {
 impl Login {
     pub fn token(&self, key: &TokenKey, now: WallTime) -> String {
         let claim = format!("{}.{}", hex::encode(&self.user), (now + TOKEN_LIFE).0);
-        format!("{claim}.{}", hex::encode(self.password.sign(&key.0, &claim)))
+        format!("{claim}.{}", hex::encode(self.sign(key, &claim)))
+    }
+
+    fn sign(&self, key: &TokenKey, claim: &str) -> hmac::Tag {
+        match self.times_disabled {
+            0 => self.password.sign(&key.0, claim),
+            times => self.password.sign(&key.0, &format!("{claim}.{times}")),
+        }
+    }
+
+    /// Whether its token would still be taken, but for its age.
+    pub fn is_current(&self) -> bool {
+        self.gate.users_if_known().is_some_and(|users| self.is_current_in(&users))
+    }
+
+    pub fn is_current_in(&self, users: &Users) -> bool {
+        users.times_disabled == self.times_disabled
+            && users.password_of(&self.user) == Some(&self.password)
     }
 
     /// The server's last message in the exchange that led to this login.
@@ -175,8 +235,7 @@ impl Login {
 
     /// Ends when the user's password changes or goes, or the user loses any right.
     pub async fn until_ended(self) {
-        let is_outdated =
-            |users: &super::Users| users.password_of(&self.user) != Some(&self.password);
+        let is_outdated = |users: &Users| users.password_of(&self.user) != Some(&self.password);
         tokio::select! {
             biased;
             () = self.gate.until_users(is_outdated) => {}
@@ -208,7 +267,7 @@ mod tests {
             password
         };
         let token =
-            gate.login_of(&Permit::UNLIMITED, "app".into(), set_passwords()).token(&key, now);
+            gate.login_of(&Permit::UNLIMITED, "app".into(), set_passwords(), 0).token(&key, now);
         let works = |key, now, token: &str| {
             gate.log_in_by_token(key, now, &Permit::UNLIMITED, token).is_some()
         };

@@ -17,8 +17,8 @@ use stratum_types::Principal;
 pub(crate) use self::login::PasswordChecks;
 pub use self::login::{Login, Proof, TokenKey};
 pub use self::password::Password;
-pub(crate) use self::permission::RoleRights;
 pub use self::permission::{Bounds, KeyRange, Permission, Use};
+pub(crate) use self::permission::{RoleRights, Roles};
 
 /// Its users administer the cluster. It need not be added first.
 pub const ROOT_ROLE: &str = "root";
@@ -34,6 +34,10 @@ pub struct Users {
     pub revision: u64,
     pub users: BTreeMap<String, User>,
     pub roles: BTreeMap<String, Vec<Permission>>,
+    /// Tokens are signed with it, so none outlives a [`Change::Disable`]. Builds before the fourth
+    /// format refuse the field even if it is zero.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub times_disabled: u64,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -117,6 +121,10 @@ pub enum Rejection {
     LongName,
     #[error("a password must have from 1 to {} bytes, and must not be hashed", password::BYTES_MAX)]
     BadPassword,
+    #[error("a permission's key may have 32 KiB, as any key")]
+    LongKey,
+    #[error("there is no room for more users, roles or permissions; delete some")]
+    Full,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -153,7 +161,7 @@ impl Users {
                 true
             }
             Change::Disable => {
-                self.is_enabled = false;
+                self.times_disabled += u64::from(std::mem::take(&mut self.is_enabled));
                 true
             }
             Change::AddUser { user, password } => {
@@ -201,6 +209,8 @@ impl Users {
                 true
             }
             Change::GrantPermission { role, permission } => {
+                let KeyRange { key, range_end } = &permission.keys;
+                ensure(key.len().max(range_end.len()) <= permission::KEY_BYTES_MAX, LongKey)?;
                 ensure(!permission.keys.is_empty(), Invalid)?;
                 let held = self.roles.get_mut(&role).ok_or(NoRole)?;
                 let replaces = remove(held, &permission.keys);
@@ -218,12 +228,10 @@ impl Users {
         self.revision += 1;
         Ok(takes_away)
     }
+}
 
-    pub(crate) fn rights_of(&self, user: &str) -> RoleRights {
-        let Some(User { roles, .. }) = self.users.get(user) else { return RoleRights::default() };
-        let permissions = roles.iter().filter_map(|role| self.roles.get(role)).flatten();
-        RoleRights::new(roles.contains(ROOT_ROLE), permissions.cloned().collect())
-    }
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 fn ensure(holds: bool, otherwise: Rejection) -> Result<(), Rejection> {

@@ -1,13 +1,18 @@
 //! What etcd's roles permit. Unlike a grant, a permission may be for any range of keys, and for
 //! writing alone.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use super::as_hex;
+use super::{ROOT_ROLE, User, as_hex};
 use crate::{Keys, Resource, Right};
 
 /// The database that permissions are about.
 const KV: &str = "kv";
+/// Its longest key, and the byte by which a range ends just past that.
+pub(super) const KEY_BYTES_MAX: usize = (32 << 10) + 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,12 +55,21 @@ impl KeyRange {
     }
 }
 
+/// The keys of each role, by its name. All of a role's users share them.
+#[derive(Default)]
+pub(crate) struct Roles(BTreeMap<Arc<str>, Arc<RoleKeys>>);
+
+#[derive(Default)]
+struct RoleKeys {
+    readable: KeySet,
+    writable: KeySet,
+}
+
 /// What all of one user's roles come to.
 #[derive(Default)]
 pub(crate) struct RoleRights {
     is_root: bool,
-    readable: KeySet,
-    writable: KeySet,
+    roles: Roles,
 }
 
 /// A range's first key, and the first past it if there is one.
@@ -65,75 +79,130 @@ pub type Bounds = (Vec<u8>, Option<Vec<u8>>);
 #[derive(Default)]
 struct KeySet(Vec<Bounds>);
 
-impl RoleRights {
-    pub fn new(is_root: bool, mut permissions: Vec<Permission>) -> Self {
-        permissions.sort();
-        let all_but = |other| {
-            KeySet::of(permissions.iter().filter(move |it| it.allows != other).map(|it| &it.keys))
+impl Roles {
+    pub fn new(roles: &BTreeMap<String, Vec<Permission>>) -> Self {
+        let keys_of = |permissions: &[Permission]| {
+            let all_but = |other| {
+                let permitted = permissions.iter().filter(|it| it.allows != other);
+                KeySet::of(permitted.map(|it| (it.keys.key.clone(), it.keys.until())).collect())
+            };
+            Arc::new(RoleKeys { readable: all_but(Use::Write), writable: all_but(Use::Read) })
         };
-        Self { is_root, readable: all_but(Use::Write), writable: all_but(Use::Read) }
+        Self(roles.iter().map(|(name, held)| (name.as_str().into(), keys_of(held))).collect())
     }
 
+    pub fn rights_of(&self, User { roles, .. }: &User) -> RoleRights {
+        let own = roles.iter().filter_map(|name| self.0.get_key_value(name.as_str()));
+        let own = own.map(|(name, keys)| (name.clone(), keys.clone())).collect();
+        RoleRights { is_root: roles.contains(ROOT_ROLE), roles: Self(own) }
+    }
+
+    /// Of each role, the ranges that it does not have whole in `newer`.
+    pub fn lost_in(&self, newer: &Self) -> Self {
+        let none = Arc::default();
+        let losses = self.0.iter().map(|(name, old)| {
+            let new = newer.0.get(name).unwrap_or(&none);
+            let (readable, writable) =
+                (old.readable.beyond(&new.readable), old.writable.beyond(&new.writable));
+            (name.clone(), Arc::new(RoleKeys { readable, writable }))
+        });
+        Self(losses.collect())
+    }
+}
+
+impl RoleKeys {
+    fn keys_for(&self, right: Right) -> Option<&KeySet> {
+        match right {
+            Right::Read => Some(&self.readable),
+            Right::Write => Some(&self.writable),
+            Right::Admin => None,
+        }
+    }
+}
+
+impl RoleRights {
     pub fn is_empty(&self) -> bool {
         !self.reach(KV)
     }
 
     pub fn reach(&self, database: &str) -> bool {
-        self.is_root
-            || database == KV && !(self.readable.0.is_empty() && self.writable.0.is_empty())
+        self.is_root || database == KV && (self.has_any(Right::Read) || self.has_any(Right::Write))
     }
 
     pub fn cover(&self, right: Right, resource: Resource) -> bool {
-        if self.is_root {
-            return true;
+        if self.is_root || resource.database != KV {
+            return self.is_root;
         }
-        self.keys_for(right, resource.database).is_some_and(|held| match resource.keys {
-            Keys::One(key) => held.end_from(key).is_some(),
-            Keys::Range(from, until) => held.has(from, until),
-            Keys::All => held.has(&[0], None),
+        match resource.keys {
+            Keys::One(key) => self.keys_for(right).any(|held| held.end_from(key).is_some()),
+            Keys::Range(from, until) => self.has(right, from, until),
+            Keys::All => self.has(right, &[0], None),
             Keys::Any if right == Right::Read => self.reach(KV),
-            Keys::Any => !held.0.is_empty(),
-        })
+            Keys::Any => self.has_any(right),
+        }
     }
 
     pub fn ranges(&self, right: Right, database: &str) -> Vec<Bounds> {
         if self.is_root {
             return vec![(Vec::new(), None)];
         }
-        self.keys_for(right, database).map_or(Vec::new(), |held| held.0.clone())
+        let held = self.keys_for(right).filter(|_| database == KV);
+        KeySet::of(held.flat_map(|it| it.0.clone()).collect()).0
     }
 
-    pub fn include(&self, other: &Self) -> bool {
-        let within = |own: &KeySet, other: &KeySet| {
-            other.0.iter().all(|(from, until)| own.has(from, until.as_deref()))
+    /// Whether these have all that the user's `older` rights had. Of a role that it still has, only
+    /// what is [`lost`](Roles::lost_in) needs a look.
+    pub fn include(&self, older: &Self, lost: &Roles) -> bool {
+        let is_covered = |keys: &RoleKeys| {
+            [(Right::Read, &keys.readable), (Right::Write, &keys.writable)].iter().all(
+                |(right, set)| set.0.iter().all(|(from, to)| self.has(*right, from, to.as_deref())),
+            )
         };
-        self.is_root
-            || !other.is_root
-                && within(&self.readable, &other.readable)
-                && within(&self.writable, &other.writable)
+        let mut in_doubt = older.roles.0.iter().map(|(name, keys)| {
+            lost.0.get(name).filter(|_| self.roles.0.contains_key(name)).unwrap_or(keys)
+        });
+        self.is_root || !older.is_root && in_doubt.all(|keys| is_covered(keys))
     }
 
-    fn keys_for(&self, right: Right, database: &str) -> Option<&KeySet> {
-        match (database, right) {
-            (KV, Right::Read) => Some(&self.readable),
-            (KV, Right::Write) => Some(&self.writable),
-            _ => None,
+    fn keys_for(&self, right: Right) -> impl Iterator<Item = &KeySet> {
+        self.roles.0.values().filter_map(move |role| role.keys_for(right))
+    }
+
+    fn has_any(&self, right: Right) -> bool {
+        self.keys_for(right).any(|held| !held.0.is_empty())
+    }
+
+    /// One role may go on where another ends.
+    fn has<'a>(&'a self, right: Right, mut from: &'a [u8], until: Option<&[u8]>) -> bool {
+        while !self.keys_for(right).any(|held| held.has(from, until)) {
+            match self.keys_for(right).filter_map(|held| held.end_from(from)?).max() {
+                Some(end) => from = end,
+                None => return false,
+            }
         }
+        true
     }
 }
 
 impl KeySet {
-    fn of<'a>(sorted: impl Iterator<Item = &'a KeyRange>) -> Self {
+    fn of(mut ranges: Vec<Bounds>) -> Self {
+        ranges.sort();
         let mut joined: Vec<Bounds> = Vec::new();
-        for range in sorted {
+        for (from, until) in ranges {
             match joined.last_mut() {
-                Some((_, end)) if end.as_ref().is_none_or(|end| range.key <= *end) => {
-                    *end = end.take().zip(range.until()).map(|(one, other)| one.max(other));
+                Some((_, end)) if end.as_ref().is_none_or(|end| from <= *end) => {
+                    *end = end.take().zip(until).map(|(one, other)| one.max(other));
                 }
-                _ => joined.push((range.key.clone(), range.until())),
+                _ => joined.push((from, until)),
             }
         }
         Self(joined)
+    }
+
+    /// The ranges that `other` does not have whole.
+    fn beyond(&self, other: &Self) -> Self {
+        let lacking = self.0.iter().filter(|(from, until)| !other.has(from, until.as_deref()));
+        Self(lacking.cloned().collect())
     }
 
     /// Where the range that has `key` ends, if one has it.
@@ -170,7 +239,13 @@ mod tests {
             let allows = || [Use::Read, Use::Write, Use::ReadWrite][sim.below(3) as usize];
             let held = (0..sim.below(5)).map(|_| Permission { keys: draw(), allows: allows() });
             let held = Vec::from_iter(held.filter(|it| !it.keys.is_empty()));
-            let (rights, asked) = (RoleRights::new(false, held.clone()), draw());
+            let mut roles = BTreeMap::<String, Vec<Permission>>::new();
+            for permission in &held {
+                roles.entry(sim.below(3).to_string()).or_default().push(permission.clone());
+            }
+            let mut user = User { roles: roles.keys().cloned().collect(), ..User::default() };
+            let (before, asked) = (Roles::new(&roles), draw());
+            let rights = before.rights_of(&user);
             let until = asked.until();
             let resource = Resource {
                 keys: Keys::Range(&asked.key, until.as_deref()),
@@ -186,6 +261,29 @@ mod tests {
                 assert!(!rights.cover(right, Resource { database: "table", ..resource }));
             }
             assert!(!rights.cover(Right::Admin, resource));
+
+            roles.values_mut().for_each(|held| held.retain(|_| sim.below(4) > 0));
+            user.roles.retain(|_| sim.below(4) > 0);
+            let after = Roles::new(&roles);
+            let left = after.rights_of(&user);
+            let is_kept = |key: &Vec<u8>| {
+                let one = Resource { keys: Keys::One(key), ..resource };
+                [Right::Read, Right::Write]
+                    .iter()
+                    .all(|&it| left.cover(it, one) == rights.cover(it, one))
+            };
+            assert_eq!(left.include(&rights, &before.lost_in(&after)), keys.iter().all(is_kept));
         }
+    }
+
+    /// Releases before format 4 stored permissions of any size.
+    #[test]
+    fn the_users_of_a_role_share_its_keys() {
+        let keys = KeyRange { key: vec![1; 380_000], range_end: Vec::new() };
+        let roles = [("shared".into(), vec![Permission { keys, allows: Use::ReadWrite }])];
+        let roles = Roles::new(&roles.into());
+        let user = User { roles: ["shared".into()].into(), ..User::default() };
+        let [one, other] = [(); 2].map(|()| roles.rights_of(&user));
+        assert!(Arc::ptr_eq(&one.roles.0["shared"], &other.roles.0["shared"]));
     }
 }

@@ -1,10 +1,13 @@
 //! Whose rights a call has: those of its token's user, or else those of its connection.
 
-use axum::http::{HeaderMap, HeaderValue, header};
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, HeaderValue};
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
-use stratum_access::users::{Change, ChangeError, Login, Proof, Rejection, TokenKey};
+use stratum_access::users::{Change, ChangeError, Login, Proof, Rejection, TokenKey, Users};
 use stratum_access::{Gate, Permit};
+use stratum_frontend::Identify;
 use tonic::Status;
 
 use super::users::rejected;
@@ -13,6 +16,9 @@ use crate::pb;
 
 /// Clients call these before they have a token. Each has its connection's rights then.
 const TOKENLESS: [&str; 4] = ["/Authenticate", "/AuthStatus", "/MemberList", "/Status"];
+/// The gateway takes metadata under a prefix too.
+const TOKEN_HEADERS: [&str; 4] =
+    ["token", "grpc-metadata-token", "authorization", "grpc-metadata-authorization"];
 
 /// What the frontend needs of its node, in order to have users.
 pub struct Auth {
@@ -33,8 +39,13 @@ pub(super) struct Metadata {
 impl Metadata {
     pub fn of(headers: &HeaderMap) -> Self {
         Self {
-            wants_leader: headers.get("hasleader").is_some_and(|it| it == "true"),
-            token: headers.get("token").or_else(|| headers.get(header::AUTHORIZATION)).cloned(),
+            wants_leader: ["hasleader", "grpc-metadata-hasleader"]
+                .iter()
+                .any(|name| headers.get(*name).is_some_and(|it| it == "true")),
+            token: TOKEN_HEADERS
+                .iter()
+                .find_map(|name| headers.get(*name).filter(|it| !it.is_empty()))
+                .cloned(),
         }
     }
 }
@@ -47,21 +58,47 @@ impl Frontend {
         connection: &Permit,
         token: Option<HeaderValue>,
     ) -> Result<Option<Box<Login>>, Status> {
-        let token = token.filter(|it| !it.is_empty() && !path.ends_with("/Authenticate"));
+        let token = token.filter(|_| !path.ends_with("/Authenticate"));
         if token.is_none() && connection.has_certificate() {
             return Ok(None);
         }
-        let Some(Auth { gate, token_key, .. }) = self.auth_if_enabled().await? else {
+        if self.auth_if_enabled().await?.is_none() {
             return Ok(None);
-        };
+        }
         let Some(token) = token else {
-            let is_exempt = TOKENLESS.iter().any(|method| path.ends_with(method));
-            return if is_exempt { Ok(None) } else { Err(rejected(Rejection::EmptyUser)) };
+            return check_tokenless(path).map(|()| None);
         };
-        let token = token.to_str().unwrap_or_default().trim_start_matches("Bearer ");
-        match gate.log_in_by_token(token_key, self.host.wall_time(), connection, token) {
-            Some(login) => Ok(Some(Box::new(login))),
-            None => Err(Status::unauthenticated("etcdserver: invalid auth token")),
+        Ok(Some(Box::new(self.log_in_by(connection, &token).ok_or_else(invalid_token)?)))
+    }
+
+    /// For the checks that are made before the gateway has a request's body.
+    pub fn identify(self: Arc<Self>) -> Identify {
+        Arc::new(move |connection, headers| {
+            Some(self.log_in_by(connection, &Metadata::of(headers).token?)?.permit)
+        })
+    }
+
+    fn log_in_by(&self, connection: &Permit, token: &HeaderValue) -> Option<Login> {
+        let Auth { gate, token_key, .. } = self.settings.auth.as_ref()?;
+        let token = token.to_str().ok()?.trim_start_matches("Bearer ");
+        let login = gate.log_in_by_token(token_key, self.host.wall_time(), connection, token)?;
+        gate.are_users_enabled()?.then_some(login)
+    }
+
+    /// Whether [`login_for`](Self::login_for) would still admit a call. Its request may come at any
+    /// time after its headers, so ask this last of all before acting on it.
+    pub(super) fn check_still_admitted(
+        &self,
+        path: &str,
+        permit: &Permit,
+        login: Option<&Login>,
+    ) -> Result<(), Status> {
+        let is_enabled = |auth: &Auth| auth.gate.are_users_enabled() == Some(true);
+        match login {
+            Some(login) => login.is_current().then_some(()).ok_or_else(invalid_token),
+            None if permit.has_certificate() => Ok(()),
+            None if self.settings.auth.as_ref().is_some_and(is_enabled) => check_tokenless(path),
+            None => Ok(()),
         }
     }
 
@@ -104,10 +141,11 @@ impl Frontend {
             |()| Status::unavailable("the caller's password or rights have changed; ask again");
         match (self.settings.auth.as_ref().map(|it| it.gate.clone()), login.cloned()) {
             (Some(gate), Some(login)) => Box::pin(async move {
+                let is_void = |users: &Users| !users.is_enabled || !login.is_current_in(users);
                 tokio::select! {
                     biased;
-                    () = login.until_ended() => outdated(()),
-                    () = gate.until_users(|it| !it.is_enabled) => outdated(()),
+                    () = login.clone().until_ended() => outdated(()),
+                    () = gate.until_users(is_void) => outdated(()),
                 }
             }),
             (Some(gate), None) if !permit.has_certificate() => {
@@ -116,4 +154,13 @@ impl Frontend {
             _ => pending().boxed(),
         }
     }
+}
+
+fn check_tokenless(path: &str) -> Result<(), Status> {
+    let is_exempt = TOKENLESS.iter().any(|method| path.ends_with(method));
+    is_exempt.then_some(()).ok_or_else(|| rejected(Rejection::EmptyUser))
+}
+
+fn invalid_token() -> Status {
+    Status::unauthenticated("etcdserver: invalid auth token")
 }

@@ -53,7 +53,7 @@ impl Frontend {
         let (header, is_raised) = (self.stale_header().await?, (self.settings.is_out_of_space)());
         let member_id = self.handle.replica().node().0.into();
         let alarms = Vec::from_iter(
-            is_raised.then(|| pb::Alarm { member_id, alarm: pb::AlarmKind::Nospace.into() }),
+            is_raised.then(|| pb::Alarm { member_id, alarm: pb::alarm::Kind::Nospace.into() }),
         );
         match request.action() {
             Action::Activate => Err(Status::unimplemented("only full disks raise an alarm")),

@@ -72,7 +72,7 @@ pub(super) async fn answer(
     if let (Some(_), Source::Grpc(requests)) = (login, &requests) {
         requests.set_permit(permit.clone());
     }
-    let call = Call { frontend, permit, login, requests };
+    let call = Call { frontend, path, permit, login, requests };
     match path {
         "/etcdserverpb.KV/Range" => call.unary(Reads, |it| frontend.range(it)).await,
         "/etcdserverpb.KV/RangeStream" => Box::pin(call.range_stream()).await,
@@ -81,7 +81,10 @@ pub(super) async fn answer(
         "/etcdserverpb.KV/Txn" => call.txn().await,
         "/etcdserverpb.KV/Compact" => call.unary(Writes, |it| frontend.compact(it)).await,
         "/etcdserverpb.Watch/Watch" => {
-            call.stream(|it| frontend.clone().watch_within(permit.clone(), it, wants_leader))
+            let copies = call.requests.answer_copies();
+            call.stream(|it| {
+                frontend.clone().watch_in_copies(permit.clone(), it, wants_leader, copies)
+            })
         }
         "/etcdserverpb.Lease/LeaseGrant" => call.unary(Writes, |it| frontend.grant(it)).await,
         "/etcdserverpb.Lease/LeaseRevoke" => {
@@ -131,6 +134,7 @@ fn lasting(path: &str) -> Option<Lasting> {
 
 pub(super) struct Call<'a> {
     pub frontend: &'a Arc<Frontend>,
+    pub path: &'a str,
     pub permit: &'a Permit,
     pub login: Option<&'a Login>,
     requests: Source,
@@ -211,6 +215,7 @@ impl Call<'_> {
         let message = self.requests.try_next().await.map_err(as_etcd)?;
         let message = message.ok_or_else(|| Status::internal("the call has no request"))?;
         self.requests.close();
+        self.frontend.check_still_admitted(self.path, self.permit, self.login)?;
         let fields = count_fields(&message, nested, FIELDS_MAX).map_err(malformed)?;
         if fields > FIELDS_MAX {
             return Err(TooManyOps.into());

@@ -79,8 +79,12 @@ impl Call<'_> {
         self,
         answer: impl Fn(In, &Users, Option<pb::Header>) -> Result<Out, Status>,
     ) -> Answer {
-        let (users, header) = (self.frontend.users().await?, self.frontend.stale_header().await?);
-        self.unary(Reads, move |request| std::future::ready(answer(request, &users, header))).await
+        let (frontend, answer) = (self.frontend, &answer);
+        self.unary(Reads, move |request| async move {
+            let (header, users) = (frontend.stale_header().await?, frontend.users().await?);
+            answer(request, &users, header)
+        })
+        .await
     }
 
     async fn change<In: Payload>(self, change: fn(In) -> Change) -> Answer {
@@ -91,8 +95,8 @@ impl Call<'_> {
     where
         F: Future<Output = Result<Change, Status>>,
     {
-        administrator(self.permit)?;
-        let frontend = self.frontend;
+        let Self { frontend, path, permit, login, .. } = self;
+        administrator(permit)?;
         let change_users = frontend.auth()?.change_users.as_ref().ok_or_else(|| {
             Status::failed_precondition(
                 "all instances share the users; change them at the default one",
@@ -102,6 +106,8 @@ impl Call<'_> {
             let preparing = prepare(request);
             async move {
                 let (header, change) = (frontend.stale_header().await?, preparing.await?);
+                frontend.check_still_admitted(path, permit, login)?;
+                administrator(permit)?;
                 match change_users(change).await {
                     Ok(()) => Ok(pb::Done { header }),
                     Err(ChangeError::Rejected(why)) => Err(rejected(why)),
@@ -192,7 +198,7 @@ fn permissions_of(users: &Users, role: &str) -> Result<Vec<pb::Permission>, Stat
 pub(super) fn rejected(why: Rejection) -> Status {
     use Rejection::*;
     let code = match why {
-        EmptyUser | EmptyRole | Invalid | LongName | BadPassword => Code::InvalidArgument,
+        EmptyUser | EmptyRole | Invalid | LongName | LongKey | BadPassword => Code::InvalidArgument,
         _ => Code::FailedPrecondition,
     };
     Status::new(code, format!("etcdserver: {why}"))

@@ -8,6 +8,8 @@ use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
 
 use super::certificates::{PORTS, ask_without_certificate, assert_refused};
 use super::{N1, attempt, certs, config, run, run_certs};
+use crate::etcd_clients::enable_users;
+use crate::kv::endpoints;
 use crate::{printed_by, start, stratum};
 
 fn set_password(cluster: &ScratchCluster, user: &str, password: &str) {
@@ -157,6 +159,37 @@ fn a_password_replaces_a_certificate_at_two_ports_and_gives_only_its_names_grant
     );
     run(&cluster, "access remove app");
     assert_etcdctl("--user app:one get a", "authentication failed");
+}
+
+#[test]
+fn without_tls_administration_takes_a_password_unless_it_brings_the_meta_store_up() {
+    let mut cluster = start(3, &[]);
+    enable_users(&endpoints(&cluster));
+    let secret = format!(":{}", config(&cluster, N1).secret.0);
+    let said = |cluster: &ScratchCluster, login: &str, words: &str| {
+        let mut command = stratum(cluster, &Vec::from_iter(words.split(' ')));
+        all_output(command.env("STRATUM_LOGIN", login))
+    };
+    for login in ["", ":", "root:wrong", "app:one", ":top"] {
+        for words in ["access grant app admin cluster", "resume"] {
+            assert!(said(&cluster, login, words).contains("STRATUM_LOGIN"), "{login} {words}");
+        }
+    }
+    for login in ["root:top", &secret] {
+        assert!(said(&cluster, login, "access list").contains("apps"));
+    }
+
+    cluster.ids().into_iter().for_each(|id| cluster.kill(id));
+    cluster.restart(N1).unwrap();
+    assert!(comes_true(|| cluster.status().is_ok()));
+    let is_held_up = |words| said(&cluster, "", words).contains("who may administer");
+    assert!(is_held_up("access remove app"));
+    assert!(!is_held_up("resume") && !is_held_up("recover"));
+    assert!(run(&cluster, "node list").contains("n1"));
+
+    // No etcd client has called since the restart.
+    cluster.restart_all().unwrap();
+    assert!(comes_true(|| said(&cluster, "", "resume").contains("STRATUM_LOGIN")));
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! The gateway's methods, and their messages in JSON.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
 use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, SerializeOptions,
+    DescriptorPool, DeserializeOptions, DynamicMessage, Kind, MessageDescriptor, SerializeOptions,
 };
 use serde_json::value::RawValue;
-use serde_json::{Deserializer, Serializer};
+use serde_json::{Deserializer, Serializer, Value};
 use tonic::Status;
 
 pub(super) struct Method {
@@ -21,8 +22,7 @@ pub(super) struct Method {
 }
 
 static BY_PATH: LazyLock<BTreeMap<&str, Method>> = LazyLock::new(|| {
-    let descriptors = include_bytes!(concat!(env!("OUT_DIR"), "/etcd.descriptors"));
-    let pool = DescriptorPool::decode(&descriptors[..]).expect("the build wrote them");
+    let pool = DescriptorPool::decode(crate::pb::DESCRIPTORS).expect("the build wrote them");
     let message =
         |name| pool.get_message_by_name(&format!("etcd.{name}")).expect("etcd.proto has it");
     let method = |line: &'static str| {
@@ -48,7 +48,13 @@ impl Method {
         let body = if body.trim_ascii().is_empty() { b"{}" } else { body };
         let options = DeserializeOptions::new().deny_unknown_fields(false);
         let encode = |json: serde_json::Result<&RawValue>| {
-            let json = &mut Deserializer::from_str(json?.get());
+            let mut text = Cow::from(json?.get());
+            if text.contains(r"\n") {
+                let mut value = serde_json::from_str(&text)?;
+                unwrap_base64(&Kind::Message(self.request.clone()), &mut value);
+                text = value.to_string().into();
+            }
+            let json = &mut Deserializer::from_str(&text);
             let message =
                 DynamicMessage::deserialize_with_options(self.request.clone(), json, &options)?;
             Ok(message.encode_to_vec().into())
@@ -72,5 +78,22 @@ impl Method {
             json.extend(after.bytes());
         }
         json
+    }
+}
+
+/// The `base64` command breaks its lines, which etcd ignores.
+fn unwrap_base64(kind: &Kind, value: &mut Value) {
+    match (kind, value) {
+        (Kind::Bytes, Value::String(text)) => text.retain(|it| !matches!(it, '\r' | '\n')),
+        (_, Value::Array(items)) => items.iter_mut().for_each(|it| unwrap_base64(kind, it)),
+        (Kind::Message(message), Value::Object(fields)) => {
+            for (name, value) in fields {
+                let field = message.get_field_by_name(name);
+                if let Some(field) = field.or_else(|| message.get_field_by_json_name(name)) {
+                    unwrap_base64(&field.kind(), value);
+                }
+            }
+        }
+        _ => {}
     }
 }

@@ -5,6 +5,7 @@ mod methods;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, State};
@@ -29,6 +30,8 @@ use super::{Frontend, overloaded, probes};
 const VALUE_BYTES: usize = 512;
 /// An answer is held as protobuf, as a tree of values, and as JSON.
 pub(super) const ANSWER_COPIES: usize = 4;
+/// As good as none, and far from overflowing a clock.
+const TIMEOUT_MAX: Duration = Duration::from_hours(24 * 365);
 
 impl Frontend {
     /// All that the port serves over HTTP/1.1, but for `/metrics`, which is the node's.
@@ -70,7 +73,15 @@ async fn serve(
     body: Bytes,
 ) -> Response {
     let frontend = frontend.for_client(permit.account().clone());
-    match call(frontend, &permit, &path, Metadata::of(&headers), body).await {
+    let answering = async {
+        let calling = call(frontend.clone(), &permit, &path, Metadata::of(&headers), body);
+        let Some(given) = headers.get("grpc-timeout") else { return calling.await };
+        let limit = given.to_str().ok().and_then(parse_timeout);
+        let limit = limit.ok_or_else(|| Status::invalid_argument("invalid grpc-timeout"))?;
+        let timed = frontend.host.timeout(limit, calling).await;
+        timed.map_err(|_| Status::deadline_exceeded("context deadline exceeded"))?
+    };
+    match answering.await {
         Ok(body) => ([(header::CONTENT_TYPE, "application/json")], body).into_response(),
         Err(status) => {
             let (code, why) = (status.code(), status.message());
@@ -78,6 +89,21 @@ async fn serve(
                 .into_response()
         }
     }
+}
+
+/// In gRPC's form: a number, and one letter for its unit.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let of_count = match unit {
+        "H" => Duration::from_hours,
+        "M" => Duration::from_mins,
+        "S" => Duration::from_secs,
+        "m" => Duration::from_millis,
+        "u" => Duration::from_micros,
+        "n" => Duration::from_nanos,
+        _ => return None,
+    };
+    Some(of_count(count.parse::<u32>().ok()?.into()).min(TIMEOUT_MAX))
 }
 
 async fn call(

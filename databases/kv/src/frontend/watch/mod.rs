@@ -87,6 +87,7 @@ struct Stream {
     mail: Option<Mail<Rules>>,
     /// For the page that is being made or is in `outbox`.
     page_charge: Charge,
+    answer_copies: usize,
     /// Since it last let other tasks run.
     work: usize,
     is_stalled: bool,
@@ -111,6 +112,17 @@ impl Frontend {
         requests: Streaming<pb::WatchRequest>,
         wants_leader: bool,
     ) -> Streaming<pb::WatchResponse> {
+        self.watch_in_copies(permit, requests, wants_leader, 1)
+    }
+
+    /// For a caller whose answers take `answer_copies` times their length before they are sent.
+    pub(super) fn watch_in_copies(
+        self: Arc<Self>,
+        permit: Permit,
+        requests: Streaming<pb::WatchRequest>,
+        wants_leader: bool,
+        answer_copies: usize,
+    ) -> Streaming<pb::WatchResponse> {
         let mut cut_off = self.pinned.cut_offs();
         let stream = Stream {
             // A client that has no more to ask may still listen.
@@ -125,6 +137,7 @@ impl Frontend {
             outbox: VecDeque::new(),
             mail: None,
             page_charge: permit.account().hold(0),
+            answer_copies,
             work: 0,
             is_stalled: false,
             owes_progress: false,
@@ -163,7 +176,10 @@ impl Stream {
         loop {
             if let Some(response) = self.outbox.pop_front() {
                 // What is handed out is charged again as it is sent, and twice a page may not fit.
-                let left = self.page_charge.bytes().saturating_sub(bytes_of(&response.events));
+                let left = self
+                    .page_charge
+                    .bytes()
+                    .saturating_sub(self.answer_copies * bytes_of(&response.events));
                 self.page_charge.set(left);
                 return Ok(response);
             }
@@ -275,7 +291,7 @@ impl Stream {
                     "one revision has too many events; read the keys again",
                 );
             }
-            Some(page) if self.page_charge.try_set(page.bytes()).is_ok() => {
+            Some(page) if self.page_charge.try_set(self.answer_copies * page.bytes()).is_ok() => {
                 watcher.page_bytes = match page.rest {
                     Some(_) if has_no_revision => 2 * page_bytes,
                     Some(_) => (2 * page_bytes).min(PAGE_BYTES),

@@ -100,6 +100,11 @@ impl Permit {
         self.connection.as_ref().map_or(&Principal::Anyone, |it| &it.principal)
     }
 
+    /// Whose rights these are, by certificate or by login, unless they are unlimited.
+    pub fn holder_name(&self) -> Option<&str> {
+        self.limits.as_ref().map(|it| &*it.holder.name)
+    }
+
     pub fn account(&self) -> &Account {
         &self.account
     }

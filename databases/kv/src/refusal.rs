@@ -27,6 +27,7 @@ pub enum Refusal {
     Denied,
     TooManyLeases,
     Importing,
+    UnknownComparison,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -47,6 +48,7 @@ impl From<Refusal> for Status {
             TooManyOps => (InvalidArgument, "too many operations in txn request"),
             DuplicateKey => (InvalidArgument, "duplicate key given in txn request"),
             InvalidSort => (InvalidArgument, "invalid sort option"),
+            UnknownComparison => (InvalidArgument, "unknown result or target of a comparison"),
             RequestTooLarge => (InvalidArgument, "request is too large"),
             Compacted => (OutOfRange, "mvcc: required revision has been compacted"),
             FutureRevision => (OutOfRange, "mvcc: required revision is a future revision"),

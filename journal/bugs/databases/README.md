@@ -39,3 +39,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A deletion looked like a put to a JSON watcher](json-deletion-looked-like-a-put.md)
 - [The gateway refused Node's `fetch`, and base64 in several lines](gateway-refused-plain-clients.md)
 - [A JSON watch was cut at a large revision, with no reason](json-watch-cut-in-silence.md)
+- [A lease with long keys lost one in each step](lease-of-long-keys-lingered.md)
+- [A large deletion's events came out of order](deletion-events-out-of-order.md)
+- [An unknown comparison took another branch than in etcd](unknown-comparison.md)

@@ -21,3 +21,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The gateway judged calls by the wrong identity](gateway-missed-tokens.md)
 - [A token outlived `auth disable`](token-outlived-auth-disable.md)
 - [Wrong passwords kept other clients from logging in](guesser-kept-others-out.md)
+- [A removed client kept its ZooKeeper session by saying hello](hello-renewed-without-login.md)
+- [A node that was cut off served a removed client without limit](cut-off-node-kept-grants.md)
+- [A writer of one prefix kept another's lease alive, pinned it or revoked it](lease-of-another-prefix.md)

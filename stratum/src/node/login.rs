@@ -6,7 +6,7 @@ use std::time::Duration;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -46,7 +46,7 @@ async fn check(
         && !has_secret
         && match gate.are_users_enabled() {
             Some(is_enabled) => is_enabled,
-            None if brings_meta_store_up(request.method(), path) => false,
+            None if brings_meta_store_up(path) => false,
             None => {
                 let wait = if request.method().is_safe() { USERS_WAIT_OF_READ } else { USERS_WAIT };
                 let users = node.host().timeout(wait, gate.users()).await;
@@ -62,9 +62,8 @@ async fn check(
 
 /// These cannot wait for the users, which the MetaStore holds. None tells a secret, or sets a
 /// password in a cluster that has been founded.
-fn brings_meta_store_up(method: &Method, path: &str) -> bool {
+fn brings_meta_store_up(path: &str) -> bool {
     matches!(path, "/v1/init" | "/v1/resume" | "/v1/recover" | "/v1/losses" | "/v1/restore")
-        || method == Method::GET && path == "/v1/nodes"
 }
 
 async fn is_administrator(node: &Node, caller: &Permit, login: Option<(String, String)>) -> bool {

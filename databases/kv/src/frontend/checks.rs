@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use crate::Refusal::{self, *};
-use crate::history::{KEY_BYTES_MAX, Span};
+use crate::history::{KEY_BYTES_MAX, LeaseId, Span};
+use crate::pb::compare::{Relation, Target};
 use crate::pb::range_request::SortTarget;
 use crate::pb::request_op::Request;
 use crate::pb::{self, SortOrder};
@@ -45,6 +46,16 @@ pub(super) fn writes(request: &Request) -> bool {
     }
 }
 
+/// Those to which either branch would attach a key.
+pub(super) fn leases_in(txn: &pb::TxnRequest) -> Vec<LeaseId> {
+    let leases = operations(txn).flat_map(|request| match request {
+        Request::Put(put) if put.lease != 0 => vec![put.lease],
+        Request::Txn(nested) => leases_in(nested),
+        _ => Vec::new(),
+    });
+    leases.collect()
+}
+
 fn check_form(request: &Request, ops_left: usize, nesting_left: usize) -> Result<(), Refusal> {
     match request {
         Request::Range(range) => check_range(range),
@@ -57,13 +68,19 @@ fn check_form(request: &Request, ops_left: usize, nesting_left: usize) -> Result
         Request::Txn(txn) => {
             let ops = txn.compare.len().max(txn.success.len()).max(txn.failure.len());
             refuse_if(ops > ops_left || nesting_left == 0, TooManyOps)?;
-            txn.compare.iter().try_for_each(|it| check_span(&it.key, &it.range_end))?;
+            txn.compare.iter().try_for_each(check_comparison)?;
             txn.success.iter().chain(&txn.failure).try_for_each(|op| {
                 let nested = op.request.as_ref().ok_or(KeyNotFound)?;
                 check_form(nested, ops_left - ops, nesting_left - 1)
             })
         }
     }
+}
+
+fn check_comparison(compare: &pb::Compare) -> Result<(), Refusal> {
+    check_span(&compare.key, &compare.range_end)?;
+    let kind = Relation::try_from(compare.relation).and(Target::try_from(compare.target));
+    refuse_if(kind.is_err(), UnknownComparison)
 }
 
 /// The end of a range may be a key and one byte more.

@@ -18,7 +18,7 @@ use tonic::{Code, Status};
 
 use self::Effect::{Reads, Writes};
 use super::auth::Metadata;
-use super::checks::{REQUEST_BYTES_MAX, operations, writes};
+use super::checks::{REQUEST_BYTES_MAX, leases_in, operations, writes};
 use super::rights::{DENIED, Guarded};
 use super::source::Source;
 use super::{Frontend, Streaming, overloaded};
@@ -69,6 +69,9 @@ pub(super) async fn answer(
     let login = frontend.login_for(path, connection, token).await?;
     let login = login.as_deref();
     let permit = login.map_or(connection, |it| &it.permit);
+    if login.is_some() || permit.holder_name().is_some() {
+        frontend.check_not_long_cut_off().await?;
+    }
     if let (Some(_), Source::Grpc(requests)) = (login, &requests) {
         requests.set_permit(permit.clone());
     }
@@ -76,7 +79,7 @@ pub(super) async fn answer(
     match path {
         "/etcdserverpb.KV/Range" => call.unary(Reads, |it| frontend.range(it)).await,
         "/etcdserverpb.KV/RangeStream" => Box::pin(call.range_stream()).await,
-        "/etcdserverpb.KV/Put" => call.unary(Writes, |it| frontend.put(it)).await,
+        "/etcdserverpb.KV/Put" => call.put().await,
         "/etcdserverpb.KV/DeleteRange" => call.unary(Writes, |it| frontend.delete(it)).await,
         "/etcdserverpb.KV/Txn" => call.txn().await,
         "/etcdserverpb.KV/Compact" => call.unary(Writes, |it| frontend.compact(it)).await,
@@ -86,11 +89,15 @@ pub(super) async fn answer(
                 frontend.clone().watch_in_copies(permit.clone(), it, wants_leader, copies)
             })
         }
-        "/etcdserverpb.Lease/LeaseGrant" => call.unary(Writes, |it| frontend.grant(it)).await,
+        "/etcdserverpb.Lease/LeaseGrant" => {
+            call.unary(Writes, |it| frontend.grant_to(permit, it)).await
+        }
         "/etcdserverpb.Lease/LeaseRevoke" => {
             call.unary(Writes, |it| frontend.revoke_within(permit, it)).await
         }
-        "/etcdserverpb.Lease/LeaseKeepAlive" => call.stream(|it| frontend.clone().keep_alive(it)),
+        "/etcdserverpb.Lease/LeaseKeepAlive" => {
+            call.stream(|it| frontend.clone().keep_alive_within(permit.clone(), it))
+        }
         "/etcdserverpb.Lease/LeaseTimeToLive" => {
             call.unary(Reads, |it| frontend.time_to_live_within(permit, it)).await
         }
@@ -100,7 +107,7 @@ pub(super) async fn answer(
         "/v3lockpb.Lock/Lock" => call.contend(|it| frontend.lock(it)).await,
         "/v3lockpb.Lock/Unlock" => call.unary(Writes, |it| frontend.unlock(it)).await,
         "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(it)).await,
-        "/v3electionpb.Election/Proclaim" => call.unary(Writes, |it| frontend.proclaim(it)).await,
+        "/v3electionpb.Election/Proclaim" => call.proclaim().await,
         "/v3electionpb.Election/Resign" => call.unary(Writes, |it| frontend.resign(it)).await,
         "/v3electionpb.Election/Leader" => call.unary(Reads, |it| frontend.leader(it)).await,
         "/v3electionpb.Election/Observe" => call.observe().await,
@@ -166,8 +173,22 @@ impl Call<'_> {
         self.reply(method(request).await?, effect)
     }
 
+    async fn put(mut self) -> Answer {
+        let put: pb::PutRequest = self.request(&[]).await?;
+        self.frontend.check_leases(self.permit, &[put.lease]).await?;
+        self.reply(self.frontend.put(put).await?, Writes)
+    }
+
+    async fn proclaim(mut self) -> Answer {
+        let request: pb::ProclaimRequest = self.request(&[]).await?;
+        let lease = request.leader.as_ref().map_or(0, |it| it.lease);
+        self.frontend.check_leases(self.permit, &[lease]).await?;
+        self.reply(self.frontend.proclaim(request).await?, Writes)
+    }
+
     async fn txn(mut self) -> Answer {
         let txn = self.request(TXN_FIELDS).await?;
+        self.frontend.check_leases(self.permit, &leases_in(&txn)).await?;
         let effect = if operations(&txn).any(writes) { Writes } else { Reads };
         self.reply(self.frontend.txn(txn).await?, effect)
     }
@@ -181,6 +202,7 @@ impl Call<'_> {
     {
         let request: pb::CampaignRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.frontend.check_leases(self.permit, &[request.lease]).await?;
         tokio::select! {
             biased;
             answer = method(request) => self.reply(answer?, Writes),

@@ -1,15 +1,17 @@
 //! The Lease service. Renewals stay out of the log: the liveness layer counts them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, poll, stream};
-use stratum_stack::{Fault, View};
+use stratum_access::Permit;
+use stratum_stack::{Fault, Format, View};
 use tonic::Status;
 
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
-use crate::Refusal::TtlTooLarge;
+use crate::Refusal::{Denied, TtlTooLarge};
 use crate::history::{Change, Lease, LeaseId, Revision, Stamp, TTL_SECONDS_MAX, Totals, Version};
 use crate::machine::{Command, LeaseQuota};
 use crate::{Kv, pb};
@@ -29,6 +31,14 @@ const RENEWAL_BYTES: usize = 256;
 
 impl Frontend {
     pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
+        self.grant_to(&Permit::UNLIMITED, request).await
+    }
+
+    pub async fn grant_to(
+        &self,
+        permit: &Permit,
+        request: pb::GrantRequest,
+    ) -> Result<pb::LeaseResponse, Status> {
         if request.ttl > TTL_SECONDS_MAX {
             return Err(TtlTooLarge.into());
         }
@@ -39,7 +49,9 @@ impl Frontend {
             client_leases_max: self.settings.leases_max.div_ceil(CLIENTS_TO_FILL_QUOTA),
             leases_max: self.settings.leases_max,
         });
-        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl, quota }).await?;
+        let has_owners = self.served().common_format() >= Format::Fourth;
+        let owner = permit.holder_name().filter(|_| has_owners).map(String::from);
+        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl, quota, owner }).await?;
         Ok(pb::LeaseResponse { header: self.header(reply.revision), id, ttl })
     }
 
@@ -70,8 +82,18 @@ impl Frontend {
         self: Arc<Self>,
         requests: Streaming<pb::LeaseId>,
     ) -> Streaming<pb::LeaseResponse> {
-        let batches =
-            stream::try_unfold((self, requests.fuse()), |(frontend, mut requests)| async {
+        self.keep_alive_within(Permit::UNLIMITED, requests)
+    }
+
+    /// A lease that is denied ends the stream, once those that came with it are answered.
+    pub fn keep_alive_within(
+        self: Arc<Self>,
+        permit: Permit,
+        requests: Streaming<pb::LeaseId>,
+    ) -> Streaming<pb::LeaseResponse> {
+        let batches = stream::try_unfold(
+            (self, permit, requests.fuse()),
+            |(frontend, permit, mut requests)| async {
                 let Some(first) = requests.try_next().await? else { return Ok::<_, Status>(None) };
                 let (mut leases, mut charge) = (vec![first], frontend.account().hold(0));
                 // The requests yield now and then, so all have been taken only when a turn brings none.
@@ -90,9 +112,15 @@ impl Frontend {
                     }
                     stratum_host::yield_now().await;
                 }
-                let renewed = stream::iter(frontend.renew_all(&leases).await?);
-                Ok(Some((renewed.map(move |it| (&charge, Ok(it)).1), (frontend, requests))))
-            });
+                let ids = Vec::from_iter(leases.iter().map(|it| it.id));
+                let denied = BTreeSet::from_iter(frontend.denied_leases(&permit, &ids).await?);
+                leases.retain(|it| !denied.contains(&it.id));
+                let renewed = frontend.renew_all(&leases).await?.into_iter().map(Ok);
+                let answers =
+                    stream::iter(renewed.chain(denied.first().map(|_| Err(Denied.into()))));
+                Ok(Some((answers.map(move |it| (&charge, it).1), (frontend, permit, requests))))
+            },
+        );
         batches.try_flatten().boxed()
     }
 

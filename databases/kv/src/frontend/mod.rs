@@ -14,7 +14,9 @@ mod compaction;
 mod elections;
 mod gateway;
 mod grpc;
+mod isolation;
 mod keys;
+mod lease_rights;
 mod leases;
 mod listings;
 mod locks;
@@ -28,9 +30,10 @@ mod users;
 mod watch;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::join4;
 use futures::stream::BoxStream;
 use stratum_access::Account;
 use stratum_host::{Counter, Host, Task};
@@ -92,6 +95,7 @@ pub struct Shared {
     settings: Settings,
     hub: Hub,
     listings: Listings,
+    is_long_cut_off: AtomicBool,
     calls: Counter,
 }
 
@@ -107,6 +111,7 @@ impl Frontend {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: watch::Rules::start_hub(&handle),
             listings: Listings::default(),
+            is_long_cut_off: AtomicBool::default(),
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,
             handle,
@@ -116,7 +121,13 @@ impl Frontend {
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {
             let _pinning = pinning;
-            join3(own.hub.run(&own.host), own.keep_compacting(), own.resume_what_is_stuck()).await;
+            join4(
+                own.hub.run(&own.host),
+                own.keep_compacting(),
+                own.resume_what_is_stuck(),
+                own.keep_checking_isolation(),
+            )
+            .await;
         });
         (frontend, task)
     }

@@ -2,13 +2,11 @@
 
 use bytes::Bytes;
 use stratum_access::{Keys, Need, Permit, Resource, Right};
-use stratum_stack::{Database, Format};
+use stratum_stack::Database;
 use tonic::Status;
 
-use super::Frontend;
 use super::locks::line;
 use crate::history::Span;
-use crate::machine::Command;
 use crate::pb::request_op::Request;
 use crate::{Kv, pb};
 
@@ -26,7 +24,7 @@ pub(super) trait Guarded {
     fn check(&self, permit: &Permit) -> Checked;
 }
 
-fn keys(permit: &Permit, right: Right, keys: Keys) -> Checked {
+pub(super) fn keys(permit: &Permit, right: Right, keys: Keys) -> Checked {
     let is_allowed = permit.allows(right, Resource { keys, ..Resource::all_of(Kv::NAME) });
     is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(DENIED))
 }
@@ -108,48 +106,5 @@ impl Guarded for pb::TxnRequest {
             Some(Request::Txn(txn)) => txn.check(permit),
             None => Ok(()),
         })
-    }
-}
-
-/// The methods that reach keys by way of a lease.
-impl Frontend {
-    pub async fn revoke_within(
-        &self,
-        permit: &Permit,
-        lease: pb::LeaseId,
-    ) -> Result<pb::Done, Status> {
-        let pb::LeaseId { id } = lease;
-        if keys(permit, Right::Write, Keys::All).is_ok() {
-            return self.revoke(lease).await;
-        }
-        let prefixes = permit.prefixes(Right::Write, Kv::NAME);
-        let spans = Vec::from_iter(
-            (permit.role_ranges(Right::Write, Kv::NAME).into_iter())
-                .map(|(from, until)| Span { from: from.into(), until: until.map(Bytes::from) }),
-        );
-        if !spans.is_empty() && self.handle.replica().format() < Format::Third {
-            return Err(Status::unavailable("not every replica is known to have roles; ask again"));
-        }
-        self.revoke_by(Command::RevokeWithin { id, prefixes, spans }, id).await
-    }
-
-    pub(super) async fn time_to_live_within(
-        &self,
-        permit: &Permit,
-        request: pb::TimeToLiveRequest,
-    ) -> Result<pb::TimeToLiveResponse, Status> {
-        let held = self.time_to_live(request).await?;
-        held.keys.iter().try_for_each(|key| keys(permit, Right::Read, Keys::One(key)))?;
-        Ok(held)
-    }
-
-    /// Any writer who knows a lease's ID can keep it alive, so not everyone is told them.
-    pub(super) async fn leases_within(
-        &self,
-        permit: &Permit,
-        request: pb::Empty,
-    ) -> Result<pb::LeasesResponse, Status> {
-        keys(permit, Right::Read, Keys::All)?;
-        self.leases(request).await
     }
 }

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Direction, Fault, Read, Txn};
 
+use super::{Span, Version};
+
 pub(super) const LEASE: u8 = b'l';
 const ENDING: u8 = b'e';
 pub(super) const ATTACHED: u8 = b'a';
@@ -18,6 +20,8 @@ pub struct Lease {
     pub ttl_seconds: i64,
     /// Whose quota it counts against.
     pub client: Option<String>,
+    /// Who asked for it, if that was a name with limited rights. There is none before format 4.
+    pub owner: Option<String>,
 }
 
 impl Lease {
@@ -76,6 +80,33 @@ impl Lease {
         };
         let rows = state.range(&row(ATTACHED, id, first), Some(&until), Direction::Forward);
         rows.map(move |row| Ok(row?.0.slice(prefix.len()..)))
+    }
+
+    /// It skips all the keys of a prefix or a span at once, since a lease may have very many.
+    pub fn has_key_beyond(
+        state: &impl Read,
+        id: LeaseId,
+        prefixes: &[String],
+        spans: &[Span],
+    ) -> Result<bool, Fault> {
+        let first_from = |from: &[u8]| Self::keys(state, id, from).next().transpose();
+        let mut next = first_from(&[])?;
+        while let Some(key) = next {
+            let nearest = spans[..spans.partition_point(|it| it.from <= key)].last();
+            if let Some(span) = nearest.filter(|it| it.contains(&key)) {
+                next = span.until.as_deref().map_or(Ok(None), first_from)?;
+                continue;
+            }
+            next = match prefixes.iter().map(String::as_bytes).find(|it| key.starts_with(it)) {
+                Some([]) => None,
+                // A prefix is text, which has no byte 0xff, so the last byte has a successor.
+                Some([first @ .., last]) => first_from(&[first, &[last + 1]].concat())?,
+                None if Version::current(state, &key)?.is_some() => return Ok(true),
+                // A large deletion has taken it.
+                None => first_from(&[&key[..], &[0]].concat())?,
+            };
+        }
+        Ok(false)
     }
 
     pub fn move_key(txn: &mut Txn, key: &[u8], from: LeaseId, to: LeaseId) {

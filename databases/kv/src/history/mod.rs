@@ -108,6 +108,16 @@ impl Stamp {
         Self { revision, index: 0 }
     }
 
+    /// A [`Deletion`] records a key out of turn if a command is about to change it. From format 4
+    /// on its changes are numbered from here, so that watchers know to put them in order.
+    pub fn first_unsorted_of(revision: Revision) -> Self {
+        Self { revision, index: 1 << 30 }
+    }
+
+    pub fn is_unsorted(self) -> bool {
+        self >= Self::first_unsorted_of(self.revision)
+    }
+
     fn after(self, prefix: &[u8]) -> Vec<u8> {
         [prefix, &self.revision.to_be_bytes(), &self.index.to_be_bytes()].concat()
     }

@@ -15,6 +15,7 @@ pub enum Command {
         ttl_seconds: i64,
         /// There is none in the first format, and such a lease is not counted.
         quota: Option<LeaseQuota>,
+        owner: Option<String>,
     },
     Revoke(LeaseId),
     Compact(Revision),

@@ -155,7 +155,7 @@ impl Rows for Edit<'_> {
                 Ok(None)
             }
             Record::Lease { id, ttl_seconds } => {
-                Lease { ttl_seconds, client: None }.save(self.txn, id);
+                Lease { ttl_seconds, client: None, owner: None }.save(self.txn, id);
                 Ok(Some(Deferred::KeepAlive {
                     id: id.cast_unsigned(),
                     timeout: Duration::from_secs(ttl_seconds.unsigned_abs()),

@@ -9,7 +9,7 @@ use stratum_stack::{Addressed, Fault, Format, View};
 
 use super::{Command, Edit, Event, Kv, header};
 use crate::Refusal::DeletionUnderWay;
-use crate::history::{Change, Deletion, Lease, LeaseId, Span, Version, current_rows, scan};
+use crate::history::{Change, Deletion, Lease, LeaseId, Span, Stamp, Version, current_rows, scan};
 use crate::pb;
 use crate::refusal::Checked;
 
@@ -48,6 +48,9 @@ impl Edit<'_> {
         let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
         self.events.push(Arc::new(Event { change, value: None }));
         self.totals.revision = self.next.revision;
+        if self.txn.format() >= Format::Fourth {
+            self.next = Stamp::first_unsorted_of(self.next.revision);
+        }
         self.go_on_later(span.from.clone(), Deletion { span, next: self.next });
         let (header, deleted) = (header(self.totals.revision), count as i64);
         Ok(Some(pb::DeleteResponse { header, deleted, prev_kvs: Vec::new() }))

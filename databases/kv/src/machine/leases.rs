@@ -5,15 +5,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
-use stratum_stack::Addressed;
+use stratum_stack::{Addressed, Format};
 
 use super::{Command, Edit, Kv, LeaseQuota};
 use crate::Refusal::{Denied, LeaseExists, LeaseNotFound, TooManyLeases};
-use crate::history::{Lease, LeaseId, Span, Version};
+use crate::history::{Lease, LeaseId, Span};
 use crate::refusal::Checked;
 
 /// More than a step can delete.
 const KEYS_LISTED_MAX: usize = 4096;
+/// Leaves most of a step for deleting them, however long they are.
+const BYTES_LISTED_MAX: usize = 1 << 20;
 
 impl Edit<'_> {
     pub(super) fn grant(
@@ -21,6 +23,7 @@ impl Edit<'_> {
         id: LeaseId,
         ttl_seconds: i64,
         quota: Option<LeaseQuota>,
+        owner: Option<String>,
     ) -> Checked {
         if id == 0 || Lease::load(self.txn, id)?.is_some() || Lease::is_ending(self.txn, id)? {
             return Err(LeaseExists.into());
@@ -31,7 +34,7 @@ impl Edit<'_> {
                 return Err(TooManyLeases.into());
             }
         }
-        Lease { ttl_seconds, client: quota.map(|it| it.client) }.save(self.txn, id);
+        Lease { ttl_seconds, client: quota.map(|it| it.client), owner }.save(self.txn, id);
         let timeout = Duration::from_secs(ttl_seconds.unsigned_abs());
         let on_expiry = Addressed::to::<Kv>(&Command::Revoke(id));
         self.txn.ask(KeepAlive::Start { id: id.cast_unsigned(), timeout, on_expiry });
@@ -47,7 +50,6 @@ impl Edit<'_> {
         self.detach(id, Bytes::new())
     }
 
-    /// It skips all the keys of a prefix or a span at once, since a lease may have very many.
     pub(super) fn revoke_within(
         &mut self,
         id: LeaseId,
@@ -55,22 +57,8 @@ impl Edit<'_> {
         spans: &[Span],
     ) -> Checked {
         Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
-        let first_from = |from: &[u8]| Lease::keys(self.txn, id, from).next().transpose();
-        let mut next = first_from(&[])?;
-        while let Some(key) = next {
-            let nearest = spans[..spans.partition_point(|it| it.from <= key)].last();
-            if let Some(span) = nearest.filter(|it| it.contains(&key)) {
-                next = span.until.as_deref().map_or(Ok(None), first_from)?;
-                continue;
-            }
-            next = match prefixes.iter().map(String::as_bytes).find(|it| key.starts_with(it)) {
-                Some([]) => None,
-                // A prefix is text, which has no byte 0xff, so the last byte has a successor.
-                Some([first @ .., last]) => first_from(&[first, &[last + 1]].concat())?,
-                None if Version::current(self.txn, &key)?.is_some() => return Err(Denied.into()),
-                // A large deletion has taken it.
-                None => first_from(&[&key[..], &[0]].concat())?,
-            };
+        if Lease::has_key_beyond(self.txn, id, prefixes, spans)? {
+            return Err(Denied.into());
         }
         self.revoke(id)
     }
@@ -79,12 +67,16 @@ impl Edit<'_> {
     /// in further steps.
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
+        let mut bytes_left =
+            if self.txn.format() >= Format::Fourth { BYTES_LISTED_MAX } else { usize::MAX };
         for key in Lease::keys(self.txn, id, &from) {
-            if keys.len() == KEYS_LISTED_MAX || (self.txn.is_step_over() && !keys.is_empty()) {
-                rest = Some(key?);
+            let (key, is_full) = (key?, keys.len() == KEYS_LISTED_MAX || bytes_left == 0);
+            if is_full || (self.txn.is_step_over() && !keys.is_empty()) {
+                rest = Some(key);
                 break;
             }
-            keys.push(key?);
+            bytes_left = bytes_left.saturating_sub(key.len());
+            keys.push(key);
         }
         for (done, key) in keys.into_iter().enumerate() {
             if self.txn.is_step_over() && done > 0 {

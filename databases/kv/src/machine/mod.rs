@@ -87,7 +87,9 @@ impl Database for Kv {
         let mut response = None;
         match command {
             Command::Write(Proto(op)) => response = Some(edit.write(&op)?),
-            Command::Grant { id, ttl_seconds, quota } => edit.grant(id, ttl_seconds, quota)?,
+            Command::Grant { id, ttl_seconds, quota, owner } => {
+                edit.grant(id, ttl_seconds, quota, owner)?
+            }
             Command::Revoke(id) => edit.revoke(id)?,
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,

@@ -263,6 +263,29 @@ fn a_revocation_needs_the_right_to_every_key_of_the_lease() {
 }
 
 #[test]
+fn a_lease_is_renewed_by_its_owner_and_by_who_may_write_all_its_keys() {
+    simulate(async |rig| {
+        let gate = Gate::default();
+        gate.mark_filled();
+        let owner = gate.permit(&Principal::Client("owner".into())).await;
+        let (stranger, sidecar) = (writer_of(&["a"]).await, writer_of(&["k"]).await);
+        for (id, permit) in [(1, &owner), (2, &stranger)] {
+            rig.frontend.grant_to(permit, pb::GrantRequest { ttl: 600, id }).await.unwrap();
+        }
+        let renew = async |permit: &Permit| {
+            let requests = stream::iter([1, 2].map(|id| Ok(pb::LeaseId { id }))).boxed();
+            let answers = rig.frontend.clone().keep_alive_within(permit.clone(), requests);
+            answers.map(|it| it.map(|it| it.id).map_err(|it| it.code())).collect::<Vec<_>>().await
+        };
+        assert_eq!(renew(&sidecar).await, [Ok(2), Err(PermissionDenied)]);
+        rig.frontend.put(pb::PutRequest { lease: 1, ..put("k", "") }).await.unwrap();
+        assert_eq!(renew(&owner).await, [Ok(1), Err(PermissionDenied)]);
+        assert_eq!(renew(&stranger).await, [Ok(2), Err(PermissionDenied)]);
+        assert_eq!(renew(&sidecar).await, [Ok(1), Ok(2)]);
+    });
+}
+
+#[test]
 fn leases_have_a_quota_of_which_one_client_gets_a_quarter_and_their_end_gives_it_back() {
     simulate(async |rig| {
         let budget = Budget::default();

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use stratum_access::users::Login;
 use stratum_access::{Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
@@ -73,11 +74,14 @@ impl Protocol for Frontend {
             if !is_stranger {
                 greeted();
             }
+            let stranger = is_stranger.then_some(permit);
             // Boxed, since every idle connection would otherwise keep room for it.
-            let mut connection = Box::pin(self.welcome(&mut socket, hello, address)).await?;
+            let (mut connection, login) =
+                Box::pin(self.welcome(&mut socket, hello, address, stranger)).await?;
             let mut of_user = None;
-            if is_stranger {
-                of_user = Some(Box::pin(connection.log_in_first(permit)).await?);
+            if let Some(login) = login {
+                of_user = Some(login.permit.clone());
+                connection.adopt_login(*login);
                 is_stranger = false;
                 greeted();
             }
@@ -95,7 +99,7 @@ impl Protocol for Frontend {
     }
 
     async fn hear_surplus(&self, Caller { mut socket, permit, .. }: Caller<'_>) {
-        if may_say_hello(permit)
+        if permit.allows(Right::Read, WHOLE)
             && let Ok(hello) = self.hear_hello(&mut socket, true).await
         {
             let _ = self.renew_at_once(&hello);
@@ -139,16 +143,34 @@ impl Frontend {
         self.host().timeout(HELLO_WAIT, hearing).await.unwrap_or(Err(Hangup::Silent))
     }
 
+    /// A `stranger` logs in here. The protocol welcomes it before that, but its session is neither
+    /// moved nor renewed until it has.
     async fn welcome<'a>(
         &'a self,
         socket: &'a mut FramedSocket,
         hello: Hello,
         address: String,
-    ) -> Result<Connection<'a>, Hangup> {
+        stranger: Option<&Permit>,
+    ) -> Result<(Connection<'a>, Option<Box<Login>>), Hangup> {
         let (shortest, longest) =
             (self.settings.session_timeout_min, self.settings.session_timeout_max);
         let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
         let pinned = self.pinned.by(socket.account());
+        let mut login = None;
+        if let (Some(stranger), Some(session), Some(password)) =
+            (stranger, hello.resume, hello.password)
+        {
+            let reading = async { self.standing(&pinned, self.handle.read().await?, hello).await };
+            let standing = self.host().timeout(patience(timeout), reading).await;
+            let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
+            has_passed.then_some(()).ok_or(Hangup::Foreign)?;
+            if held_since.is_none() {
+                Welcome::EXPIRED.answer(&hello, socket.output());
+                return Err(Hangup::Finished);
+            }
+            Welcome { session, password, timeout }.answer(&hello, socket.output());
+            login = Some(self.log_in_first(socket, stranger).await?);
+        }
         let joining = self.host().timeout(patience(timeout), self.join(&pinned, &hello, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
@@ -158,15 +180,25 @@ impl Frontend {
             joined = joining => joined.unwrap_or(Err(Hangup::CutOff))?,
         };
         let Some((epoch, password)) = joined else {
-            Welcome::EXPIRED.answer(&hello, socket.output());
+            // One that has had its answer is told when it calls again.
+            if login.is_none() {
+                Welcome::EXPIRED.answer(&hello, socket.output());
+            }
             return Err(Hangup::Finished);
         };
+        if login.is_none() {
+            Welcome { session: epoch.session, password, timeout }.answer(&hello, socket.output());
+            if let Some(stranger) = stranger {
+                login = Some(self.log_in_first(socket, stranger).await?);
+                self.keep_alive(epoch.session);
+            }
+        }
 
         let credentials = credentials_of(&address);
         let client = Client { epoch, address, timeout, renewed };
         let attached = self.hub.attach(client, socket.account())?;
-        Welcome { session: epoch.session, password, timeout }.answer(&hello, socket.output());
-        Ok(Connection::new(self, pinned, socket, attached, epoch, credentials))
+        let connection = Connection::new(self, pinned, socket, attached, epoch, credentials);
+        Ok((connection, login.map(Box::new)))
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.

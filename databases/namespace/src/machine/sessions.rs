@@ -3,7 +3,7 @@
 use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::sessions;
-use stratum_stack::Addressed;
+use stratum_stack::{Addressed, Format};
 
 use super::{Command, Connect, Edit, Event, Namespace};
 use crate::model::{Checked, Code, ConnectionEpoch, SessionId, Zxid};
@@ -11,6 +11,8 @@ use crate::tree::{Node, Session, ephemerals};
 
 /// More than a step can delete.
 const PATHS_LISTED_MAX: usize = 4096;
+/// Leaves most of a step for deleting them, however long they are.
+const BYTES_LISTED_MAX: usize = 1 << 20;
 
 impl Connect {
     /// What the connection holds, once this has taken effect as `zxid`.
@@ -52,12 +54,16 @@ impl Edit<'_> {
     /// rest in further steps.
     pub(super) fn clear(&mut self, session: SessionId, from: &str) -> Checked {
         let (mut paths, mut rest) = (Vec::new(), None);
+        let mut bytes_left =
+            if self.txn.format() >= Format::Fourth { BYTES_LISTED_MAX } else { usize::MAX };
         for path in ephemerals::from(self.txn, session, from) {
-            if paths.len() == PATHS_LISTED_MAX || (self.txn.is_step_over() && !paths.is_empty()) {
-                rest = Some(path?);
+            let (path, is_full) = (path?, paths.len() == PATHS_LISTED_MAX || bytes_left == 0);
+            if is_full || (self.txn.is_step_over() && !paths.is_empty()) {
+                rest = Some(path);
                 break;
             }
-            paths.push(path?);
+            bytes_left = bytes_left.saturating_sub(path.len());
+            paths.push(path);
         }
         for (done, path) in paths.into_iter().enumerate() {
             if self.txn.is_step_over() && done > 0 {

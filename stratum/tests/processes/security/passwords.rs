@@ -185,7 +185,6 @@ fn without_tls_administration_takes_a_password_unless_it_brings_the_meta_store_u
     let is_held_up = |words| said(&cluster, "", words).contains("who may administer");
     assert!(is_held_up("access remove app"));
     assert!(!is_held_up("resume") && !is_held_up("recover"));
-    assert!(run(&cluster, "node list").contains("n1"));
 
     // No etcd client has called since the restart.
     cluster.restart_all().unwrap();

@@ -18,7 +18,12 @@ fn command(sim: &Sim, replies: &[Reply]) -> Command {
         0..3 => {
             let quota =
                 Some(LeaseQuota { client: "app".into(), client_leases_max: 3, leases_max: 3 });
-            Command::Grant { id: lease(sim), ttl_seconds: 2 + sim.below(4) as i64, quota }
+            Command::Grant {
+                id: lease(sim),
+                ttl_seconds: 2 + sim.below(4) as i64,
+                quota,
+                owner: None,
+            }
         }
         3 => Command::Revoke(lease(sim)),
         4 => Command::Compact(past),

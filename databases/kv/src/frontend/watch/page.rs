@@ -62,17 +62,21 @@ impl Page {
         work_max: usize,
     ) -> Result<Self, Fault> {
         let (mut page, mut last, mut whole_events) = (Self::default(), 0, 0);
+        let mut unsorted = Vec::new();
         for change in changes {
             let (change, value) = change?;
             let Change { stamp, key, after, .. } = change.clone();
             if stamp.revision != last {
                 (last, whole_events) = (stamp.revision, page.events.len());
                 if page.work >= work_max {
-                    return Ok(Self { rest: Some(last), ..page });
+                    page.rest = Some(last);
+                    break;
                 }
+                unsorted.extend(stamp.is_unsorted().then_some(last));
             } else if page.work >= 2 * work_max {
                 page.events.truncate(whole_events);
-                return Ok(Self { rest: Some(last), ..page });
+                page.rest = Some(last);
+                break;
             }
             page.work += weight(key.len());
             let kind = if after.is_some() { Kind::Put } else { Kind::Delete }.into();
@@ -93,7 +97,16 @@ impl Page {
             page.work += event.encoded_len();
             page.events.push(event);
         }
+        unsorted.into_iter().for_each(|revision| page.sort_by_key(revision));
         Ok(page)
+    }
+
+    fn sort_by_key(&mut self, revision: Revision) {
+        let [from, until] = [revision, revision + 1].map(|bound| {
+            self.events
+                .partition_point(|it| it.kv.as_ref().is_some_and(|kv| kv.mod_revision < bound))
+        });
+        self.events[from..until].sort_by_key(|it| it.kv.as_ref().map(|kv| kv.key.clone()));
     }
 
     pub fn bytes(&self) -> usize {

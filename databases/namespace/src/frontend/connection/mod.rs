@@ -249,9 +249,7 @@ impl<'a> Connection<'a> {
                 self.acknowledge(xid, result).await?;
                 result.map_err(|_| Hangup::Finished)
             }
-            Request::Sasl(token) => {
-                Box::pin(self.take_sasl_step(xid, token, permit)).await.map(drop)
-            }
+            Request::Sasl(token) => Box::pin(self.take_sasl_step(xid, token, permit)).await,
             Request::Close => {
                 self.is_closing = true;
                 let shape = Shape::Single(opcode::CLOSE_SESSION);

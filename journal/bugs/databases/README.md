@@ -42,3 +42,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A lease with long keys lost one in each step](lease-of-long-keys-lingered.md)
 - [A large deletion's events came out of order](deletion-events-out-of-order.md)
 - [An unknown comparison took another branch than in etcd](unknown-comparison.md)
+- [A fenced write that took effect was told "this changed nothing"](fenced-retry-denied-elsewhere.md)
+- [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)

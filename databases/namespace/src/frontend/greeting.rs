@@ -197,7 +197,8 @@ impl Frontend {
         let credentials = credentials_of(&address);
         let client = Client { epoch, address, timeout, renewed };
         let attached = self.hub.attach(client, socket.account())?;
-        let connection = Connection::new(self, pinned, socket, attached, epoch, credentials);
+        let connection =
+            Connection::new(self, pinned, socket, attached, epoch, timeout, credentials);
         Ok((connection, login.map(Box::new)))
     }
 

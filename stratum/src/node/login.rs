@@ -21,7 +21,7 @@ const USERS_WAIT: Duration = Duration::from_secs(5);
 /// The commands give a read up after two seconds.
 const USERS_WAIT_OF_READ: Duration = Duration::from_millis(1500);
 const UNKNOWN: &str = "this node has not heard from the MetaStore who may administer the cluster; \
-    see `stratum status`\n";
+    see `stratum status`. A new cluster needs `stratum init` first\n";
 const DENIED: &str = "after `etcdctl auth enable` this takes an administrator's password: set \
     STRATUM_LOGIN to NAME:PASSWORD, or give curl --user. With no name, the `secret` in a node's \
     config will do\n";
@@ -47,6 +47,8 @@ async fn check(
         && match gate.are_users_enabled() {
             Some(is_enabled) => is_enabled,
             None if brings_meta_store_up(path) => false,
+            // It tells no more than the status does.
+            None if request.method().is_safe() && path == "/v1/nodes" => false,
             None => {
                 let wait = if request.method().is_safe() { USERS_WAIT_OF_READ } else { USERS_WAIT };
                 let users = node.host().timeout(wait, gate.users()).await;

@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 use super::{empty_node, rows, table, wait, words};
 use crate::etcd_clients::{enable_users, outcome};
 use crate::kv::endpoints;
-use crate::{complaint, printed, start, stratum};
+use crate::{printed, printed_by, start, stratum};
 
 #[test]
 fn a_large_restore_onto_more_nodes_can_be_given_again_after_they_were_all_killed() {
@@ -72,15 +72,23 @@ fn a_restore_that_has_ended_is_not_given_again_and_revives_no_rights() {
     let (place, node) = (folder.path().display(), &new.file.nodes[0].http);
     printed(&old, &words("access grant mallory admin cluster"));
     enable_users(&endpoints(&old));
-    printed(&old, &words(&format!("backup start {place} --ship-every 200ms")));
-    let restoring = format!("restore {place} --at {} --nodes 1 --node {node}", wait(&old));
+    let as_root = |cluster, line: &str| {
+        let mut command = stratum(cluster, &words(line));
+        command.env("STRATUM_LOGIN", "root:top");
+        command
+    };
+    printed_by(as_root(&old, &format!("backup start {place} --ship-every 200ms")));
+    let time = printed_by(as_root(&old, "backup wait --timeout 5m"));
+    let restoring = format!("restore {place} --at {} --nodes 1 --node {node}", time.trim());
     printed(&new, &words(&restoring));
-    assert!(printed(&new, &words("access list")).contains("mallory"));
+    assert!(printed_by(as_root(&new, "access list")).contains("mallory"));
     assert!(outcome(&endpoints(&new), "get a").unwrap_err().contains("user name is empty"));
     outcome(&endpoints(&new), "--user app:one get a").unwrap();
-    printed(&new, &words("access remove mallory"));
-    assert!(complaint(&new, &words(&restoring)).contains("already ended"));
-    assert!(!printed(&new, &words("access list")).contains("mallory"));
+    printed_by(as_root(&new, "access remove mallory"));
+    let again = as_root(&new, &restoring).output().unwrap();
+    assert!(!again.status.success());
+    assert!(String::from_utf8_lossy(&again.stderr).contains("already ended"));
+    assert!(!printed_by(as_root(&new, "access list")).contains("mallory"));
 }
 
 #[test]

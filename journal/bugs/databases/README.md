@@ -36,5 +36,11 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A ZooKeeper read on a disk that hangs waited for ever](zookeeper-read-hung.md)
 - [etcd's client neither reported nor resumed watches that we ended](etcd-watches-ended-in-silence.md)
 - [ClickHouse could not connect, 3.9's lasting watches went silent, and Curator lost its parents](zookeeper-clients-old-and-new.md)
+- [A deletion looked like a put to a JSON watcher](json-deletion-looked-like-a-put.md)
+- [The gateway refused Node's `fetch`, and base64 in several lines](gateway-refused-plain-clients.md)
+- [A JSON watch was cut at a large revision, with no reason](json-watch-cut-in-silence.md)
+- [A lease with long keys lost one in each step](lease-of-long-keys-lingered.md)
+- [A large deletion's events came out of order](deletion-events-out-of-order.md)
+- [An unknown comparison took another branch than in etcd](unknown-comparison.md)
 - [A fenced write that took effect was told "this changed nothing"](fenced-retry-denied-elsewhere.md)
 - [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)

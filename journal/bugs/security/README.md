@@ -16,3 +16,12 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`access revoke` succeeded while a node kept the right](revoke-did-not-wait-for-nodes.md)
 - [Commands trusted a revoked node, or could not read the list](commands-trusted-a-revoked-node.md)
 - [A grant passed from a dropped instance to its namesake](grant-outlives-dropped-instance.md)
+- [An open etcd call kept the rights of a removed user](open-call-outlived-its-user.md)
+- [Without TLS, anyone could set root's password after `auth enable`](http-port-set-any-password.md)
+- [One permission of a shared role ended every node](role-filled-memory.md)
+- [The gateway judged calls by the wrong identity](gateway-missed-tokens.md)
+- [A token outlived `auth disable`](token-outlived-auth-disable.md)
+- [Wrong passwords kept other clients from logging in](guesser-kept-others-out.md)
+- [A removed client kept its ZooKeeper session by saying hello](hello-renewed-without-login.md)
+- [A node that was cut off served a removed client without limit](cut-off-node-kept-grants.md)
+- [A writer of one prefix kept another's lease alive, pinned it or revoked it](lease-of-another-prefix.md)

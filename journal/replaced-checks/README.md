@@ -34,3 +34,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that expected a damaged store to pass for an empty one](stores-that-will-not-open.md)
 - [A scene that ended a segment without sealing it](a-chain-forged-without-a-seal.md)
 - [Checks that changed with time by a majority's poll](time-by-polls.md)
+- [Two checks that demanded a bug](cut-links-and-create2.md)

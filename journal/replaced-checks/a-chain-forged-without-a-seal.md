@@ -5,4 +5,7 @@ It ended the live segment at the position of a barrier. On that seed the split c
 
 The scene now seals the segment, and ends it where the seal says. Its seeds and assertions are as they were.
 
+`a_replica_with_no_room_for_its_store_is_replaced` failed on seed 0 because the store did fit: a restart freed some of the log, which left 18,273 bytes, and it needed 18,088.
+The disk of that scene, and of its twin, is now smaller by half a store.
+
 `a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it` now raises the format itself, as a cluster does, since replicas no longer agree on one among themselves.

@@ -30,3 +30,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A whole restore never ended once a node had died](restore-needs-its-builder.md)
 - [An instance could not be restored while a node was dead](instance-restore-needs-every-node.md)
 - [Restores of instances made the whole backup unrestorable](instance-restores-use-up-the-tokens.md)
+- [A backup went to the store in the environment, and not to the one named](backup-went-to-another-endpoint.md)
+- [An epoch of the map that began while the clocks were ahead had no true moment](epoch-began-in-the-future.md)
+- [The parts of failed snapshots kept a backup's disk full](failed-snapshots-filled-the-archive.md)
+- [A sound backup was called incomplete after a split](new-shard-made-a-backup-incomplete.md)
+- [One wall clock that was a year ahead ended `backup wait` for a year](one-fast-clock-ended-backup-wait.md)
+- [A restore of a true time lacked writes, after the clocks had been ahead](restore-after-clocks-were-ahead.md)
+- [`backup wait` printed a moment before a shard's last writes](wait-missed-a-shard-that-was-ahead.md)

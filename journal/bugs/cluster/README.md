@@ -24,3 +24,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An unfinished instance hung a drain](unfinished-instance-hangs-drain.md)
 - [A node that woke obeyed an old order](late-orders.md)
 - [`/healthz` passed before a disk had what others counted on](healthy-before-durable.md)
+- [A relay that was cut off kept its clients until they had lost their locks](cut-off-relay-kept-its-clients.md)
+- [In a graceful stop, writes took effect and got no answer](graceful-stop-dropped-answers.md)

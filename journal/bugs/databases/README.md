@@ -44,3 +44,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An unknown comparison took another branch than in etcd](unknown-comparison.md)
 - [A fenced write that took effect was told "this changed nothing"](fenced-retry-denied-elsewhere.md)
 - [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)
+- [A create2 in a multi was answered without its Stat](create2-in-a-multi-had-no-stat.md)
+- [A ZooKeeper client that read slowly lost its lock while it was being answered](slow-reader-lost-its-lock.md)

@@ -28,3 +28,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Dropping a table, or waiting to build an index, filled the disks](jobs-filled-the-disks.md)
 - [Deletes filled the disks, by way of a table's feed](feed-of-deletes-filled-the-disks.md)
 - [A replica that had caught up in rounds stayed 590 ms behind](last-round-waited-for-a-barrier.md)
+- [A server that was short of files or memory let sessions expire](full-server-did-not-hear-hellos.md)
+- [A storm of reconnects through relays never ended](relayed-storm-never-ended.md)
+- [One client shut all others out of the nodes that relay](tunnels-had-no-ration.md)

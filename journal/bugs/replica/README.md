@@ -37,3 +37,11 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A late fork's cursor had no salt](late-fork-had-no-salt.md)
 - [A store that would not open left no room for its replacement](unopened-store-left-no-room.md)
 - [A failed sync, or a want of files, cost a sound store](store-given-up-on-a-guess.md)
+- [A ping was answered, and lost with its node](answered-ping-was-not-counted.md)
+- [One cut link stopped renewals, or stopped expiry](cut-link-to-the-expiry-leader.md)
+- [A steady clock that ran 1.9% fast passed a lock on early](fast-steady-clock-ended-a-lease.md)
+- [A steady clock that ran 1.9% fast expired rows early](fast-steady-clock-expired-rows.md)
+- [A row that was written through a node just after its freeze expired at once](frozen-node-expired-rows.md)
+- [The last of three replicas took no write after a restart](last-replica-could-not-learn-the-time.md)
+- [One steady clock's leap deleted every row with a time to live](steady-clock-leapt.md)
+- [Two fast wall clocks and two pauses deleted every row with a time to live](two-fast-clocks-expired-all.md)

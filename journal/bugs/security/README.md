@@ -25,3 +25,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A removed client kept its ZooKeeper session by saying hello](hello-renewed-without-login.md)
 - [A node that was cut off served a removed client without limit](cut-off-node-kept-grants.md)
 - [A writer of one prefix kept another's lease alive, pinned it or revoked it](lease-of-another-prefix.md)
+- [Callers with no credential had a real client evicted](strangers-evicted-clients.md)

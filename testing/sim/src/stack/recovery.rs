@@ -1882,7 +1882,7 @@ pub fn recover_soon_names_a_replica_that_has_no_room(sim: &Sim) -> Result<(), St
     Scene::play(sim, 5, async |scene| {
         scene.fill_shards_on(MEMBERS).await;
         let small = scene.cluster.machine(MEMBERS[4]);
-        let used = small.files().iter().map(|(_, bytes)| bytes).sum();
+        let used = used_with_half_a_store(small.files());
         scene.replace_file(MEMBERS[4], "store-s1", &DiskCopy::default());
         small.set_disk_size(used);
         MEMBERS[..3].iter().for_each(|&it| scene.lose_log(it));
@@ -2962,12 +2962,17 @@ pub fn a_store_that_cannot_be_opened_is_replaced(sim: &Sim) -> Result<(), String
     })
 }
 
+fn used_with_half_a_store(files: impl IntoIterator<Item = (std::path::PathBuf, u64)>) -> u64 {
+    let kept = |(path, bytes)| if path == Path::new("store-s1") { bytes / 2 } else { bytes };
+    files.into_iter().map(kept).sum()
+}
+
 /// Its disk has room for the log, so the node is never lost.
 pub fn a_replica_with_no_room_for_its_store_is_replaced(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 6, async |scene| {
         scene.fill_shards_on(MEMBERS).await;
         let (small, spare) = (scene.cluster.machine(MEMBERS[4]), SECOND_FIVE[0]);
-        let used = small.files().iter().map(|(_, bytes)| bytes).sum();
+        let used = used_with_half_a_store(small.files());
         scene.replace_file(MEMBERS[4], "store-s1", &DiskCopy::default());
         small.set_disk_size(used);
         sim.sleep(ms(150_000)).await;

@@ -32,3 +32,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Two checks of recoveries depended on chance](recoveries-by-chance.md)
 - [`repair_among_old_spares` required the early raise that caused its bug](repair-among-old-spares.md)
 - [Checks that expected a damaged store to pass for an empty one](stores-that-will-not-open.md)
+- [Two checks expected a lease's end to take several revisions, and one administered without a password](leases-in-one-revision.md)

@@ -44,3 +44,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An unknown comparison took another branch than in etcd](unknown-comparison.md)
 - [A fenced write that took effect was told "this changed nothing"](fenced-retry-denied-elsewhere.md)
 - [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)
+- [A lease had ended, and some of its keys were still read](half-ended-lease.md)

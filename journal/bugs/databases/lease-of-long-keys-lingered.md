@@ -15,4 +15,4 @@ From format 4 a step lists at most 1 MiB. The script's lease then took 20 steps.
 A new rule of `apply`.
 
 ## Tests
-The script.
+The script, and `a_leases_end_is_recorded_soon_though_its_keys_are_long`.

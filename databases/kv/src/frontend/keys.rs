@@ -37,7 +37,8 @@ impl Frontend {
         // Large deletions go one at a time, so this client's next must not meet its last.
         let begun = header.unwrap_or_default().revision;
         let recording = self.pinned.read_until(move |view| {
-            let is_under_way = Deletion::load(view)?.is_some_and(|it| it.next.revision == begun);
+            let is_under_way =
+                Deletion::of_range(view)?.is_some_and(|it| it.next.revision == begun);
             Ok((Totals::load(view)?.revision >= begun && !is_under_way).then_some(()))
         });
         let _it_has_taken_effect = self.host.timeout(PATIENCE / 2, recording).await;

@@ -126,7 +126,7 @@ impl ReadOnly for pb::TimeToLiveRequest {
         answer.granted_ttl = lease.ttl_seconds;
         if self.keys {
             answer.keys = Lease::keys(view, self.id, &[]).collect::<Result<_, _>>()?;
-            if let Some(deletion) = Deletion::load(view)? {
+            if let Some(deletion) = Deletion::of_range(view)? {
                 let is_hidden = |key: &Bytes| {
                     deletion.span.contains(key) && matches!(Version::current(view, key), Ok(None))
                 };

@@ -2,15 +2,16 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Direction, Fault, Read, Txn};
+use stratum_stack::{Direction, Fault, Read, Txn, after_prefix};
 
 use super::{Span, Version};
 
 pub(super) const LEASE: u8 = b'l';
-const ENDING: u8 = b'e';
+pub(super) const ENDING: u8 = b'e';
 pub(super) const ATTACHED: u8 = b'a';
 const COUNT: u8 = b'n';
 const COUNT_BY_CLIENT: u8 = b'o';
+const BOUND_BYTES_MAX: usize = 128;
 
 /// Zero stands for no lease.
 pub type LeaseId = i64;
@@ -82,6 +83,16 @@ impl Lease {
         rows.map(move |row| Ok(row?.0.slice(prefix.len()..)))
     }
 
+    /// One with short bounds that has `first`, and all of its keys after that.
+    pub fn span_from(state: &impl Read, id: LeaseId, first: &[u8]) -> Result<Span, Fault> {
+        let cut = |key: &[u8]| Bytes::copy_from_slice(&key[..key.len().min(BOUND_BYTES_MAX)]);
+        let prefix = row(ATTACHED, id, &[]);
+        let mut rows = state.range(&prefix, after_prefix(&prefix).as_deref(), Direction::Backward);
+        let last = rows.next().transpose()?.map(|(row, _)| cut(&row[prefix.len()..]));
+        let until = last.and_then(|last| after_prefix(&last));
+        Ok(Span { from: cut(first), until: until.map(|it| cut(&it)) })
+    }
+
     /// It skips all the keys of a prefix or a span at once, since a lease may have very many.
     pub fn has_key_beyond(
         state: &impl Read,
@@ -119,6 +130,6 @@ impl Lease {
     }
 }
 
-fn row(kind: u8, id: LeaseId, key: &[u8]) -> Vec<u8> {
+pub(super) fn row(kind: u8, id: LeaseId, key: &[u8]) -> Vec<u8> {
     [&[kind][..], &id.to_be_bytes(), key].concat()
 }

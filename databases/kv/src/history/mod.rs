@@ -9,7 +9,7 @@
 //! d              Deletion  one of very many keys, whose changes are not all recorded yet
 //! g revision     Revision  where the leap to that revision began
 //! l id           Lease
-//! e id                     that lease has ended, and still has keys
+//! e id           Deletion  the same, by that lease's end; empty before format 4
 //! a id key                 a key that is attached to that lease
 //! n              u64       how many leases count against a quota
 //! o client       u64       how many of those are that client's
@@ -148,7 +148,7 @@ impl Totals {
 impl Version {
     pub fn current(state: &impl Read, key: &[u8]) -> Result<Option<Self>, Fault> {
         let Some(version) = Self::stored(state, key)? else { return Ok(None) };
-        let is_hidden = Deletion::load(state)?.is_some_and(|it| it.hides(key, &version));
+        let is_hidden = Deletion::hiding(state, key, &version)?.is_some();
         Ok((!is_hidden).then_some(version))
     }
 

@@ -1,6 +1,6 @@
 //! Finding the keys of a span, now or at a past revision, and their changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use stratum_stack::{Fault, Read};
@@ -22,11 +22,11 @@ pub fn scan(
     mut visit: impl FnMut(Bytes, Version) -> Checked,
 ) -> Checked {
     let mut offer = |(key, version): Row| version.map_or(Ok(()), |version| visit(key, version));
-    let judge = judge_of_stored(state, past)?;
+    let mut judge = judge_of_stored(state, past, span.is_one_key())?;
     if !span.is_one_key() {
-        Version::all_stored(state, span).try_for_each(|row| offer(judge(row?)))?;
+        Version::all_stored(state, span).try_for_each(|row| offer(judge(row?)?))?;
     } else if let Some(version) = Version::stored(state, &span.from)? {
-        offer(judge((span.from.clone(), version)))?;
+        offer(judge((span.from.clone(), version))?)?;
     }
     past.map_or(Ok(()), |past| ended_rows(state, span, past).try_for_each(|row| offer(row?)))
 }
@@ -37,8 +37,8 @@ pub fn in_order(
     span: &Span,
     past: Option<Revision>,
 ) -> Result<impl Iterator<Item = Result<(Bytes, Version), Fault>>, Fault> {
-    let judge = judge_of_stored(state, past)?;
-    let mut stored = Version::all_stored(state, span).map(move |row| row.map(&judge)).peekable();
+    let mut judge = judge_of_stored(state, past, span.is_one_key())?;
+    let mut stored = Version::all_stored(state, span).map(move |row| judge(row?)).peekable();
     let mut ended = past.map(|past| ended_rows(state, span, past)).into_iter().flatten().peekable();
     let merged = std::iter::from_fn(move || match (stored.peek(), ended.peek()) {
         (Some(Ok((current, _))), Some(Ok((old, _)))) if old < current => ended.next(),
@@ -55,12 +55,23 @@ type Row = (Bytes, Option<Version>);
 fn judge_of_stored(
     state: &impl Read,
     past: Option<Revision>,
-) -> Result<impl Fn((Bytes, Version)) -> Row, Fault> {
+    is_one_key: bool,
+) -> Result<impl FnMut((Bytes, Version)) -> Result<Row, Fault>, Fault> {
     let has_happened = move |revision| past.is_none_or(|past| revision <= past);
-    let deletion = Deletion::load(state)?.filter(|it| has_happened(it.next.revision));
+    let (of_range, mut of_leases) = (Deletion::of_range(state)?, None);
     Ok(move |(key, version): (Bytes, Version)| {
-        let is_hidden = deletion.as_ref().is_some_and(|it| it.hides(&key, &version));
-        (key, (has_happened(version.modified.revision) && !is_hidden).then_some(version))
+        if version.lease != 0 && of_leases.is_none() {
+            // The row cache serves a read of one row, and not a seek.
+            let found = match is_one_key {
+                true => Vec::from_iter(Deletion::of_lease(state, version.lease)?),
+                false => Deletion::of_leases(state)?,
+            };
+            of_leases = Some(BTreeMap::from_iter(found.into_iter().map(|it| (it.lease, it))));
+        }
+        let of_lease = of_leases.as_ref().and_then(|all| all.get(&version.lease));
+        let is_hidden = (of_range.iter().chain(of_lease))
+            .any(|it| has_happened(it.next.revision) && it.hides(&key, &version));
+        Ok((key, (has_happened(version.modified.revision) && !is_hidden).then_some(version)))
     })
 }
 

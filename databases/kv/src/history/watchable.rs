@@ -17,7 +17,7 @@ impl Watchable for Kv {
     fn versions(view: &View, scope: &Scope) -> Result<RangeInclusive<u64>, Abort<Failure>> {
         let (from, until) = scope.bounds();
         let span = Span { from: from.into(), until: until.map(Bytes::from) };
-        if Deletion::load(view)?.is_some_and(|it| it.holds_up(&span, 0)) {
+        if Deletion::all(view)?.any(|it| it.holds_up(&span, 0)) {
             let why = "a large deletion of these keys is still being recorded; retry shortly";
             return Err(Abort::Rejected(FailureKind::Unavailable.because(why)));
         }

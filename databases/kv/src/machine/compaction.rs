@@ -62,8 +62,7 @@ impl Edit<'_> {
     /// Some of the changes from `first` to before the revision `end`, and where the rest begin.
     fn next_step(&self, first: Stamp, end: Revision) -> Checked<(Vec<Change>, Stamp)> {
         let (mut step, mut spent) = (Vec::new(), 0);
-        let unrecorded = Deletion::load(self.txn)?.map_or(Revision::MAX, |it| it.next.revision);
-        let end = end.min(unrecorded);
+        let end = Deletion::all(self.txn)?.fold(end, |end, it| end.min(it.next.revision));
         for change in Change::since(self.txn, first) {
             let change = change?;
             if change.stamp.revision >= end {

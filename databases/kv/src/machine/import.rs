@@ -90,7 +90,7 @@ impl Importable for Kv {
     }
 
     fn obstacle(state: &impl Read) -> Result<Option<String>, Fault> {
-        if Deletion::load(state)?.is_some() {
+        if Deletion::of_range(state)?.is_some() {
             return Ok(Some("it is still deleting keys".into()));
         }
         Ok(Staged::all(state, &[]).next().transpose()?.map(|(_, first)| match first {

@@ -23,7 +23,7 @@ const LEASE_OF_THAT_TIMER: LeaseId = LeaseId::from_be_bytes(*TIMER_IN_FIRST_FORM
 
 /// Whether [`Command::Resume`] has anything to do.
 pub(crate) fn may_be_stuck(view: &View) -> Result<bool, Fault> {
-    Ok(Deletion::load(view)?.is_some() || Lease::is_ending(view, LEASE_OF_THAT_TIMER)?)
+    Ok(Deletion::of_range(view)?.is_some() || Lease::is_ending(view, LEASE_OF_THAT_TIMER)?)
 }
 
 impl Edit<'_> {
@@ -37,7 +37,7 @@ impl Edit<'_> {
         if request.prev_kv || span.is_one_key() || has_long_bounds {
             return Ok(None);
         }
-        let (is_busy, mut count) = (Deletion::load(self.txn)?.is_some(), 0);
+        let (is_busy, mut count) = (Deletion::of_range(self.txn)?.is_some(), 0);
         scan(self.txn, &span, None, |_, _| {
             count += 1;
             if is_busy && count > KEYS_AT_ONCE { Err(DeletionUnderWay.into()) } else { Ok(()) }
@@ -45,28 +45,42 @@ impl Edit<'_> {
         if count <= KEYS_AT_ONCE {
             return Ok(None);
         }
-        let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
-        self.events.push(Arc::new(Event { change, value: None }));
-        self.totals.revision = self.next.revision;
-        if self.txn.format() >= Format::Fourth {
-            self.next = Stamp::first_unsorted_of(self.next.revision);
-        }
-        self.go_on_later(span.from.clone(), Deletion { span, next: self.next });
+        let deletion = self.begin_deletion(span, 0);
+        self.go_on_later(deletion.span.from.clone(), deletion);
         let (header, deleted) = (header(self.totals.revision), count as i64);
         Ok(Some(pb::DeleteResponse { header, deleted, prev_kvs: Vec::new() }))
     }
 
+    /// Its one event stands for all of the revision, also for what this command has recorded already.
+    pub(super) fn begin_deletion(&mut self, span: Span, lease: LeaseId) -> Deletion {
+        let revision = self.next.revision;
+        self.events.truncate(self.events.len() - self.next.index as usize);
+        let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
+        self.events.push(Arc::new(Event { change, value: None }));
+        self.totals.revision = revision;
+        if self.txn.format() >= Format::Fourth {
+            self.next = Stamp::first_unsorted_of(revision);
+        }
+        Deletion { span, next: self.next, lease }
+    }
+
     pub(super) fn record_hidden(&mut self) -> Checked {
-        let Some(mut deletion) = Deletion::load(self.txn)? else {
+        let Some(mut deletion) = Deletion::of_range(self.txn)? else {
             self.txn.ask(Job::Cancel { key: Bytes::from_static(JOB) });
             return Ok(());
         };
         while let Some(row) = self.txn.next_job_row()? {
             let (key, version) = Version::from_row(row)?;
-            self.record_if_hidden(&mut deletion, key, version);
+            match Deletion::of_lease(self.txn, version.lease)? {
+                Some(mut earlier) if earlier.next < deletion.next => {
+                    self.record_if_hidden(&mut earlier, key, version);
+                    earlier.save(self.txn);
+                }
+                _ => self.record_if_hidden(&mut deletion, key, version),
+            }
         }
         if self.txn.is_job_done() {
-            Deletion::erase(self.txn)
+            Deletion::erase_of_range(self.txn)
         } else {
             deletion.save(self.txn)
         }
@@ -75,7 +89,7 @@ impl Edit<'_> {
 
     /// The step of earlier formats. In the third it hands the rest over to a job.
     pub(super) fn record_deletions(&mut self, from: Bytes) -> Checked {
-        let Some(mut deletion) = Deletion::load(self.txn)? else { return Ok(()) };
+        let Some(mut deletion) = Deletion::of_range(self.txn)? else { return Ok(()) };
         if self.txn.format() >= Format::Third {
             self.go_on_later(from, deletion);
             return Ok(());
@@ -100,7 +114,7 @@ impl Edit<'_> {
             }
             self.record_if_hidden(&mut deletion, key, version);
         }
-        Deletion::erase(self.txn);
+        Deletion::erase_of_range(self.txn);
         Ok(())
     }
 
@@ -110,7 +124,7 @@ impl Edit<'_> {
         if Lease::is_ending(self.txn, LEASE_OF_THAT_TIMER)? {
             self.detach_later(LEASE_OF_THAT_TIMER, Bytes::from_static(&[0]));
         }
-        if let Some(deletion) = Deletion::load(self.txn)? {
+        if let Some(deletion) = Deletion::of_range(self.txn)? {
             self.go_on_later(deletion.span.from.clone(), deletion);
         }
         Ok(())
@@ -119,24 +133,21 @@ impl Edit<'_> {
     /// A key's version, for a command that is about to change it.
     pub(super) fn version_to_change(&mut self, key: &Bytes) -> Checked<Option<Version>> {
         let Some(version) = Version::stored(self.txn, key)? else { return Ok(None) };
-        if let Some(mut deletion) = Deletion::load(self.txn)?
-            && self.record_if_hidden(&mut deletion, key.clone(), version)
-        {
+        if let Some(mut deletion) = Deletion::hiding(self.txn, key, &version)? {
+            self.record_if_hidden(&mut deletion, key.clone(), version);
             deletion.save(self.txn);
             return Ok(None);
         }
         Ok(Some(version))
     }
 
-    fn record_if_hidden(&mut self, deletion: &mut Deletion, key: Bytes, version: Version) -> bool {
-        let is_hidden = deletion.hides(&key, &version);
-        if is_hidden {
+    fn record_if_hidden(&mut self, deletion: &mut Deletion, key: Bytes, version: Version) {
+        if deletion.hides(&key, &version) {
             Lease::move_key(self.txn, &key, version.lease, 0);
             let change = Change { stamp: deletion.next, key, before: Some(version), after: None };
             change.record(self.txn, &mut self.totals, Bytes::new());
             deletion.next.index += 1;
         }
-        is_hidden
     }
 
     fn go_on_later(&mut self, from: Bytes, deletion: Deletion) {

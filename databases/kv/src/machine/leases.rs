@@ -63,8 +63,8 @@ impl Edit<'_> {
         self.revoke(id)
     }
 
-    /// Deletes the keys of a lease that has ended: some two thousand in one revision, and the rest
-    /// in further steps.
+    /// Deletes the keys of a lease that has ended: some two thousand at once, and the rest in
+    /// further steps. From format 4 on those are hidden meanwhile, and have the same revision.
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
         let mut bytes_left =
@@ -78,6 +78,7 @@ impl Edit<'_> {
             bytes_left = bytes_left.saturating_sub(key.len());
             keys.push(key);
         }
+        let first = keys.first().cloned().unwrap_or_default();
         for (done, key) in keys.into_iter().enumerate() {
             if self.txn.is_step_over() && done > 0 {
                 rest = Some(key);
@@ -87,8 +88,16 @@ impl Edit<'_> {
                 self.change(key, Some(before), None);
             }
         }
-        if rest.is_some() || !from.is_empty() {
-            Lease::set_ending(self.txn, id, rest.is_some());
+        let is_first_step = from.is_empty();
+        match rest {
+            None if is_first_step => {}
+            None => Lease::set_ending(self.txn, id, false),
+            Some(_) if self.txn.format() < Format::Fourth => Lease::set_ending(self.txn, id, true),
+            Some(_) if is_first_step => {
+                let span = Lease::span_from(self.txn, id, &first)?;
+                self.begin_deletion(span, id).save(self.txn);
+            }
+            Some(_) => {}
         }
         if let Some(from) = rest {
             self.detach_later(id, from);

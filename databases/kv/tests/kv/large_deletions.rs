@@ -60,6 +60,74 @@ fn it_is_seen_whole_by_reads_writes_leases_and_watchers_while_it_is_under_way() 
 }
 
 #[test]
+fn a_leases_end_is_one_revision_also_beside_a_deletion_of_its_keys() {
+    for is_lease_first in [true, false] {
+        simulate(async |rig| {
+            let mut responses = watch(&rig, false).await;
+            let id = rig.frontend.grant(pb::GrantRequest { ttl: 600, id: 0 }).await.unwrap().id;
+            put_many(&rig, KEYS, id).await;
+            let others = (0..3000).map(|n| rig.frontend.put(put(format!("k9-{n}"), "")));
+            try_join_all(others).await.unwrap();
+            let before = rig.frontend.range(everything()).await.unwrap();
+            let (revision, keys) = (before.header.unwrap().revision, before.kvs);
+            let is_doomed = |is_by_lease, it: &pb::KeyValue| match is_by_lease {
+                true => it.lease == id,
+                false => it.key.starts_with(b"k9"),
+            };
+            let (first, mut second): (Vec<_>, Vec<_>) =
+                keys.iter().partition(|it| is_doomed(is_lease_first, it));
+            let left = second.len() as i64;
+            second.retain(|it| is_doomed(!is_lease_first, it));
+
+            let end = async |is_by_lease| {
+                let (key, range_end) = ("k9".into(), "k:".into());
+                let doomed = pb::DeleteRequest { key, range_end, prev_kv: false };
+                let header = match is_by_lease {
+                    true => rig.frontend.revoke(pb::LeaseId { id }).await.unwrap().header,
+                    false => rig.frontend.delete(doomed).await.unwrap().header,
+                };
+                (header.unwrap().revision, rig.sim.elapsed())
+            };
+            let meanwhile = async {
+                while count_at(&rig, 0).await == before.count {}
+                assert_eq!(count_at(&rig, 0).await, left);
+                assert_eq!(count_at(&rig, revision).await, before.count);
+                let begun = rig.sim.elapsed();
+                (end(!is_lease_first).await.0, begun)
+            };
+            let ((one, ended), (other, begun)) = tokio::join!(end(is_lease_first), meanwhile);
+            assert!(begun < ended, "it was over too soon");
+            assert_eq!([one, other], [revision + 1, revision + 2]);
+
+            let mut events = Vec::new();
+            while events.last().is_none_or(|(revision, _)| *revision < other) {
+                let kvs = next(&mut responses).await.events.into_iter().flat_map(|it| it.kv);
+                events.extend(kvs.map(|kv| (kv.mod_revision, kv.key)).filter(|it| it.0 >= one));
+            }
+            let expected =
+                [(one, first), (other, second)].into_iter().flat_map(|(revision, all)| {
+                    all.into_iter().map(move |it| (revision, it.key.clone()))
+                });
+            assert!(expected.eq(events));
+        });
+    }
+}
+
+#[test]
+fn a_leases_end_is_recorded_soon_though_its_keys_are_long() {
+    simulate(async |rig| {
+        let lease = rig.frontend.grant(pb::GrantRequest { ttl: 600, id: 0 }).await.unwrap().id;
+        let long_key = |n| Request::Put(pb::PutRequest { lease, ..put(format!("{n:<5000}"), "") });
+        for first in (0..4000).step_by(100) {
+            rig.frontend.txn(all_of((first..first + 100).map(long_key))).await.unwrap();
+        }
+        let revoking = rig.frontend.revoke(pb::LeaseId { id: lease });
+        let revoked = rig.sim.host().timeout(Duration::from_secs(2), revoking).await;
+        revoked.expect("it records one key in each step").unwrap();
+    });
+}
+
+#[test]
 fn a_compaction_that_overtakes_it_still_frees_every_row() {
     simulate(async |rig| {
         rig.frontend.put(put("k0", "")).await.unwrap();

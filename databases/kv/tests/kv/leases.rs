@@ -49,7 +49,7 @@ fn a_revocation_is_answered_with_the_revision_that_deleted_its_last_key() {
 
 #[test]
 fn a_revocation_whose_last_step_has_been_compacted_away_names_no_other_revision() {
-    simulate(async |rig| {
+    simulate_in(Format::Third, async |rig| {
         let id = grant(&rig, 0).await.unwrap();
         put_many(&rig, 10_000, id).await;
         let mut revoking = std::pin::pin!(rig.frontend.revoke(pb::LeaseId { id }));

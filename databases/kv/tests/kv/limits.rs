@@ -3,9 +3,10 @@ use std::iter::repeat_n;
 use bytes::Bytes;
 use stratum_kv::pb::request_op::Request;
 use stratum_kv::pb::{self, SortOrder};
+use stratum_stack::Format;
 use tonic::Code::{InvalidArgument, NotFound, ResourceExhausted};
 
-use crate::{Rig, delete_everything, everything, put, simulate};
+use crate::{Rig, delete_everything, everything, put, simulate, simulate_in};
 
 #[test]
 fn a_range_that_is_too_large_is_refused_whole_and_can_be_had_in_parts() {
@@ -46,23 +47,29 @@ fn many_times(request: Request) -> impl Iterator<Item = Request> {
 
 #[test]
 fn a_lease_of_very_many_keys_ends_at_once_and_loses_them_in_steps() {
-    simulate(async |rig| {
-        let grant = || rig.frontend.grant(pb::GrantRequest { ttl: 600, id: -1 });
-        grant().await.unwrap();
-        put_many(&rig, 10_000, -1).await;
-        let before = rig.frontend.put(put("other", "")).await.unwrap().header.unwrap().revision;
-        let meanwhile = async {
-            while rig.frontend.range(everything()).await.unwrap().count > 10_000 {}
-            assert_eq!(grant().await.unwrap_err().message(), "etcdserver: lease already exists");
-            let late = rig.frontend.put(pb::PutRequest { lease: -1, ..put("late", "") }).await;
-            assert_eq!(late.unwrap_err().code(), NotFound);
-            rig.frontend.put(put("k9999", "kept")).await.unwrap();
-        };
-        let (revoked, ()) = tokio::join!(rig.frontend.revoke(pb::LeaseId { id: -1 }), meanwhile);
-        assert!(revoked.unwrap().header.unwrap().revision >= before + 4);
-        assert_eq!(rig.frontend.range(everything()).await.unwrap().count, 2);
-        grant().await.unwrap();
-    });
+    for (format, revisions) in [(Format::Third, 4..i64::MAX), (Format::Fourth, 1..2)] {
+        simulate_in(format, async |rig| {
+            let grant = || rig.frontend.grant(pb::GrantRequest { ttl: 600, id: -1 });
+            grant().await.unwrap();
+            put_many(&rig, 10_000, -1).await;
+            let before = rig.frontend.put(put("other", "")).await.unwrap().header.unwrap().revision;
+            let meanwhile = async {
+                while rig.frontend.range(everything()).await.unwrap().count > 10_000 {}
+                assert_eq!(
+                    grant().await.unwrap_err().message(),
+                    "etcdserver: lease already exists"
+                );
+                let late = rig.frontend.put(pb::PutRequest { lease: -1, ..put("late", "") }).await;
+                assert_eq!(late.unwrap_err().code(), NotFound);
+                rig.frontend.put(put("k9999", "kept")).await.unwrap();
+            };
+            let (revoked, ()) =
+                tokio::join!(rig.frontend.revoke(pb::LeaseId { id: -1 }), meanwhile);
+            assert!(revisions.contains(&(revoked.unwrap().header.unwrap().revision - before)));
+            assert_eq!(rig.frontend.range(everything()).await.unwrap().count, 2);
+            grant().await.unwrap();
+        });
+    }
 }
 
 #[test]

@@ -321,6 +321,10 @@ impl Txn {
 }
 
 impl Read for Txn {
+    fn format(&self) -> Format {
+        Txn::format(self)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         self.spend(work::of_lookup(key.len()))?;
         let value = match self.writes.find(self.owner, key) {

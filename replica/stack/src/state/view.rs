@@ -158,6 +158,10 @@ impl View {
 }
 
 impl Read for View {
+    fn format(&self) -> Format {
+        View::format(self)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
         let value = match self.meter.as_deref().filter(|meter| meter.gets_avoid_disk()) {
             None => self.snapshot.get(&store_key(self.owner, key))?,

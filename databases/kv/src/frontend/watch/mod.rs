@@ -267,8 +267,8 @@ impl Stream {
             (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
         } else if self
             .frontend
-            .sound(Deletion::load(&view))?
-            .is_some_and(|it| it.holds_up(&watcher.span, watcher.next))
+            .sound(Deletion::all(&view))?
+            .any(|it| it.holds_up(&watcher.span, watcher.next))
         {
             (Ok(None), self.heard)
         } else if watcher.next >= totals.earliest() {

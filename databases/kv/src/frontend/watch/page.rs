@@ -1,6 +1,8 @@
 //! One answer's worth of a watcher's events. A revision is never cut in two, since a client that
 //! reconnects goes on from the revision after the last that it saw.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use prost::Message;
 use stratum_host::Host;
@@ -62,7 +64,7 @@ impl Page {
         work_max: usize,
     ) -> Result<Self, Fault> {
         let (mut page, mut last, mut whole_events) = (Self::default(), 0, 0);
-        let mut unsorted = Vec::new();
+        let mut unsorted = BTreeSet::new();
         for change in changes {
             let (change, value) = change?;
             let Change { stamp, key, after, .. } = change.clone();
@@ -72,12 +74,12 @@ impl Page {
                     page.rest = Some(last);
                     break;
                 }
-                unsorted.extend(stamp.is_unsorted().then_some(last));
             } else if page.work >= 2 * work_max {
                 page.events.truncate(whole_events);
                 page.rest = Some(last);
                 break;
             }
+            unsorted.extend(stamp.is_unsorted().then_some(last));
             page.work += weight(key.len());
             let kind = if after.is_some() { Kind::Put } else { Kind::Delete }.into();
             if !watcher.span.contains(&key) || watcher.request.filters.contains(&kind) {

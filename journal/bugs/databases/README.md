@@ -46,3 +46,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)
 - [A create2 in a multi was answered without its Stat](create2-in-a-multi-had-no-stat.md)
 - [A ZooKeeper client that read slowly lost its lock while it was being answered](slow-reader-lost-its-lock.md)
+- [A lease had ended, and some of its keys were still read](half-ended-lease.md)

@@ -19,4 +19,8 @@ Dials set `IP_BIND_ADDRESS_NO_PORT`. A client that has closed its side is dialle
 `base/host` uses `nix`, since `rustix` lacks that option. In a storm, a relayed `echo ruok | nc` may get no answer.
 
 ## Tests
-`a_dial_from_a_given_address_reserves_no_port`, and the script. That shows the bug only on a few cores, so start it by hand under `taskset`. CI runs it alone, on all cores.
+`a_dial_from_a_given_address_reserves_no_port`. The script shows the bug only on a few cores, so run it under `taskset`.
+
+## What is left
+The script is still open. On four cores that compilers also used, the storm ended in five runs of five, within 35 s. But in one of them 222 live sessions expired.
+The cause was not traced. One guess is that hellos which wait at a relay do not slow expiry, as those at a replica do.

@@ -248,8 +248,7 @@ impl Controller {
             is_sweeping: self.tally.is_sweeping(id),
             is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),
-            // One that is not open may have no store to copy.
-            is_busy: record.is_recovering || !record.stage.is_open() || is_confined(&map, record),
+            is_busy: record.is_recovering || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),

@@ -112,7 +112,7 @@ impl Map {
         open.map(|(shard, instance, _)| (shard, instance.clone())).chain(default).collect()
     }
 
-    /// An instance is not moved until it is open.
+    /// Until an instance is open it may have no store, and then no move of it can end.
     pub fn check_holds_nothing_unfinished(&self, node: NodeId) -> Result<(), String> {
         let mut unfinished = self.instances().filter(|(.., stage)| !stage.is_open());
         match unfinished.find(|&(shard, ..)| self.puts_log_on(shard, node)) {

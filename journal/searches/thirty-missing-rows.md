@@ -23,3 +23,8 @@ The first guess was that only n1 to n3 ever had the rows. That is true of just t
 It moves s1 off the members, and takes for granted that s2 stays on n6 to n10, where it was founded. Nothing holds it there. Once s2 has a majority on the disks to be wiped, the scene demands more than is promised.
 It has passed since, and is unchanged, so another change to balancing may bring this back. It should keep every shard off n1 to n3, and assert so before it writes.
 A pause before the kill would be weaker, since the rows must be in the logs alone.
+
+## The later failure at `p17`
+Seed 0 [failed alike at 91d6ee70](../replaced-checks/recoveries-by-chance.md), and that run was not replayed. With the pins taken out again, today's build passes 48 seeds of 48.
+In nine of them, seeds 0 and 1 among them, a shard has three servers on the disks to be wiped. `p17` is one of that shard's writes above. So both failures came from seeds that can set
+the impossible scene. That is evidence for one cause, and no proof.

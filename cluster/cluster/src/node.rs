@@ -18,6 +18,7 @@ use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::access::GRANTS;
+use crate::backup::BACKUP;
 use crate::fleet::relays_for;
 use crate::instances::Ports;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
@@ -73,8 +74,8 @@ struct Inner {
     map: RwLock<Map>,
     /// The map's, for those who must not wait for its lock.
     format: Mutex<Format>,
-    /// The changes to records, chains and grants that have been heard, and are not yet on the map.
-    unread: [PrefixWatch; 3],
+    /// The changes to the map's registers that have been heard, and are not yet on it.
+    unread: [PrefixWatch; 4],
     map_changes: watch::Sender<()>,
     /// Of the map that this process saved last. It is locked for as long as a save takes.
     saved_gist: Arc<tokio::sync::Mutex<Gist>>,
@@ -118,7 +119,7 @@ impl Node {
         let loglets = Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone());
         let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
-            unread: [RECORDS, CHAINS, GRANTS].map(|prefix| meta.watch_prefix(prefix)),
+            unread: [RECORDS, CHAINS, GRANTS, BACKUP].map(|prefix| meta.watch_prefix(prefix)),
             disk_budget: DiskBudget::new(host.clone(), settings.disk_reserve_bytes),
             costly_pace: CostlyPace::default(),
             own_record: watch::Sender::new(settings.record.clone()),
@@ -168,13 +169,14 @@ impl Node {
     }
 
     async fn follow_map(&self) {
-        let [records, chains, grants] = &self.0.unread;
+        let [records, chains, grants, backup] = &self.0.unread;
         loop {
             tokio::select! {
                 biased;
                 () = records.until_changed() => {}
                 () = chains.until_changed() => {}
                 () = grants.until_changed() => {}
+                () = backup.until_changed() => {}
             }
             self.absorb([]);
         }

@@ -24,4 +24,4 @@ A disk that is short of room still drops its records, or a snapshot might never 
 A replica that is behind the trim point flushes once more. An emptied former server answers 503 until the move is safe.
 
 ## Tests
-The three scripts.
+The three scripts, and [the simulations' look at the disks](../replica/paused-trimmer.md#tests).

@@ -31,3 +31,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [No leader while a crawling disk completed the majority](vote-on-a-crawling-disk.md)
 - [A store of two asked for `recover` when one disk went back](two-members-asked-for-recover.md)
 - [A superseded member never heard that it was](superseded-and-not-woken.md)
+- [An emptied member counted as sound once it had the start of the log](partial-copy-counted-as-sound.md)

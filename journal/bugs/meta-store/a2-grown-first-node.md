@@ -63,6 +63,8 @@ restarted; in the other it grew, and was then put back to that moment. The node 
 So it acts alike in both, and if it never serves, no cluster of one can restart by itself. Only something off that machine can tell it.
 Listing the five in its `seeds` does so, if the config is not put back as well.
 A later reviewer tested that argument, and it holds. The machine's watermarks could tell if it stayed up, but a whole machine that goes back has lost those too.
+Nor can the growth prepare for it: all that it writes on that machine is undone, and all that it writes elsewhere is silent. Since the loss remains,
+`grown_first_node_serves_alone` is an expected failure again, with the scene and the verdict that it had at a142a9c6.
 
 **Held.**
 - Run: the simulation `troubled-growth`, which is `growth` with every fault that loses no data while it grows. 300 seeds passed.

@@ -50,3 +50,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An etcd watch went on across `recover`, and kept keys that were lost](etcd-watch-crossed-a-loss.md)
 - [A sequencer that woke during a recovery acknowledged a write that only it had](late-sequencer-acknowledged.md)
 - [`resume` took a node that was still starting for one of an earlier build](resume-met-a-starting-node.md)
+- [`recover` switched the backup off](recover-forgot-the-backup.md)
+- [`recover` named no hole in a bare log whose etcd was emptied](recover-missed-a-hole-on-etcd.md)

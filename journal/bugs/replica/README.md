@@ -37,3 +37,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A late fork's cursor had no salt](late-fork-had-no-salt.md)
 - [A store that would not open left no room for its replacement](unopened-store-left-no-room.md)
 - [A failed sync, or a want of files, cost a sound store](store-given-up-on-a-guess.md)
+- [A paused trimmer relied on stores that had been replaced since](paused-trimmer.md)

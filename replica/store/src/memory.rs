@@ -44,14 +44,17 @@ impl MemoryStore {
             Err(damage @ StoreError::Damaged(_)) => (None, Some(damage)),
             read => (read?, None),
         };
-        Ok(Self {
-            disk,
-            file,
-            rows: Arc::new(Mutex::new(rows.unwrap_or_default())),
-            damage: Arc::new(Mutex::new(damage)),
-            is_cold: Arc::default(),
-            sought: Arc::default(),
-        })
+        Ok(Self::new(disk, file, rows.unwrap_or_default(), damage))
+    }
+
+    /// One that starts with the contents of another's file, and does not read its own.
+    pub fn copy_of(disk: Arc<dyn Disk>, file: &str, image: &[u8]) -> Result<Self, StoreError> {
+        Ok(Self::new(disk, file.into(), from_image(image)?, None))
+    }
+
+    fn new(disk: Arc<dyn Disk>, file: PathBuf, rows: Map, damage: Option<StoreError>) -> Self {
+        let (rows, damage) = (Arc::new(Mutex::new(rows)), Arc::new(Mutex::new(damage)));
+        Self { disk, file, rows, damage, is_cold: Arc::default(), sought: Arc::default() }
     }
 
     /// From the next snapshot on, every row counts as being only on the disk.

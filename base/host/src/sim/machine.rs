@@ -169,6 +169,11 @@ impl SimMachine {
         self.drive().files.saved_since(time)
     }
 
+    /// The same for one file, if the disk itself has it.
+    pub fn saved(&self, path: impl AsRef<Path>) -> Option<Vec<u8>> {
+        self.drive().files.saved(path.as_ref())
+    }
+
     /// Whether the file has met [`Self::flip_bit`], on this disk or before it was copied here.
     pub fn has_flipped_bit(&self, path: impl AsRef<Path>) -> bool {
         self.drive().files.has_flipped_bit(path.as_ref())

@@ -29,6 +29,9 @@ pub use self::restore::{Restoration, Restored};
 use self::unusable::{UNUSABLE_SCHEDULE, Unusable};
 use crate::{AdminError, Node};
 
+/// How the keys of the plan and of a restore's progress begin, in the MetaStore.
+pub(crate) const BACKUP: &str = "backup/";
+
 /// Reaches an archive with whatever credentials this node has. It does no I/O.
 pub type OpenArchive = Arc<dyn Fn(&Destination) -> Result<Arc<dyn Archive>, String> + Send + Sync>;
 

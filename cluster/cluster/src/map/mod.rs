@@ -33,6 +33,7 @@ pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord,
 pub use self::records::{NodeRecord, Purpose};
 pub(crate) use self::saved::Gist;
 use crate::access::GRANTS;
+use crate::backup::BACKUP;
 
 /// After a restore or a recovery, the next dataset's ID is this much further on. Datasets that the
 /// map has lost may still have rows in shards, and clients may still hold their IDs.
@@ -63,9 +64,9 @@ pub(crate) struct Map {
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset, a grant or the format, and every instance that is dropped.
+    /// Grows with every change to a dataset, a grant, the backup or the format, and every instance that is dropped.
     catalog_changes: u64,
-    /// What all of the above was read from, and the grants, which are here only to be saved.
+    /// What all of the above was read from, and the grants and the backup's registers, which are here only to be saved.
     registers: BTreeMap<String, Versioned>,
 }
 
@@ -141,7 +142,7 @@ impl Map {
             }
             Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
-            None if key.starts_with(GRANTS) => self.catalog_changes += 1,
+            None if key.starts_with(GRANTS) || key.starts_with(BACKUP) => self.catalog_changes += 1,
             Some(Key::Switches) => self.switches = from_json(value)?,
             Some(Key::TokenFloor) => self.token_floor = from_json(value)?,
             Some(Key::LastDatasetId | Key::Dropped | Key::RecoveryAttempt) | None => {}

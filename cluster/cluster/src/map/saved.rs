@@ -3,7 +3,7 @@
 //! The members that survive may have missed a move, a split or a seal. Stores and log files do not
 //! say where they belong, so a map that was rebuilt from those members alone would disown them.
 //! Each node therefore saves the map when its own shards change. It never acts on that copy.
-//! The grants are saved with it, or a right that was revoked would come back.
+//! The grants and the backup's plan are saved with it, or a revoked right would come back, and a backup end.
 
 use std::collections::BTreeMap;
 use std::path::Path;

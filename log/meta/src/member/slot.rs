@@ -336,7 +336,7 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
             }
             if contents.is_rolled_back {
                 tracing::error!(
-                    "meta/log is an older copy, so this member must catch up before it counts"
+                    "meta/log is an older or a partial copy, so this member must catch up before it counts"
                 );
                 host.mark("meta.rollback_found");
             }

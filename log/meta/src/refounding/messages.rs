@@ -44,7 +44,8 @@ impl MemberState {
             ballot: contents.ballot(),
             last_log: contents.end(),
             membership: contents.membership(),
-            is_rolled_back: contents.is_rolled_back,
+            // Empty disks are no sign that an operator has put the whole cluster back.
+            is_rolled_back: contents.is_rolled_back && contents.end().is_some(),
             history: contents.history.clone(),
             ..Self::default()
         }

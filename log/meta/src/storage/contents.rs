@@ -50,7 +50,7 @@ pub struct Contents {
     issued: Tokens,
     /// As unused as [`Tokens`].
     collected: BTreeMap<MemberId, u64>,
-    /// Its machine found the file to be an older copy, and it has not caught up since.
+    /// It began empty, or its machine found the file to be an older copy, and it has not caught up since.
     pub is_rolled_back: bool,
     /// Names this file through all of the member's lives. Formats 1 and 2 have none.
     file_id: Option<DiskId>,
@@ -85,7 +85,7 @@ impl Contents {
             entries,
             issued,
             collected,
-            is_rolled_back: false,
+            is_rolled_back: true,
             file_id: Some(me.disk()),
             history,
             committed: None,

@@ -524,3 +524,41 @@ fn an_operator_rebuilds_a_store_that_two_members_were_long_away_from() {
         check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
     });
 }
+
+/// The write is left only on the two that are silent, unless the emptied member has copied it.
+#[test]
+fn an_emptied_member_counts_as_lost_while_it_has_only_the_start_of_the_log() {
+    let refusals = Cell::new(0);
+    for_seeds(0..60, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, emptied, d, e] = cluster.others(&[]);
+        cluster.sim.sleep(millis(1_000)).await;
+        [d, e].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(5_000)).await;
+        for _ in 0..50 {
+            cluster.put(a, "k", "older").await.unwrap();
+        }
+        cluster.put(a, "k", "acknowledged").await.unwrap();
+        let enlisted = cluster.sim.marked("meta.learners_added");
+        cluster.machine(emptied).wipe();
+        cluster.boot(emptied).await;
+        // It lets the leader enlist the emptied one, and is too slow to copy the write itself.
+        cluster.boot(d).await;
+        cluster.machine(d).set_disk_latency(millis(50)..millis(60));
+        while cluster.sim.marked("meta.learners_added") == enlisted {
+            assert!(cluster.sim.elapsed() < millis(100_000), "it is not enlisted");
+            cluster.sim.sleep(millis(1)).await;
+        }
+        cluster.sim.sleep(millis(cluster.sim.seed()) / 4).await;
+        [a, b, d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        for node in [d, e] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        match cluster.resume(d, &[a, b]).await {
+            Ok(()) => check_that_it_serves(&cluster, &[emptied, d, e]).await,
+            Err(_) => refusals.set(refusals.get() + 1),
+        }
+    });
+    assert!(refusals.get() > 0);
+}

@@ -4,6 +4,7 @@
 //! node       one node's program, with settings that make rare things common
 //! namesake   another cluster, whose disks find their way into this one
 //! inspector  a layer that checks that replicas agree
+//! durability what a healthy node, or one that drops records, must have saved
 //! operator   seals, moves, layer switches and audits
 //! workload   what a database brings: its clients, and the checks of its promises
 //! history    what clients were told of some registers, and the checkers of that
@@ -38,6 +39,7 @@ pub mod backups;
 mod calling;
 mod direct;
 mod disasters;
+mod durability;
 mod ending;
 #[cfg(test)]
 mod failovers;

@@ -12,12 +12,12 @@ use stratum_layers::lease;
 use stratum_loglets::storage;
 use stratum_services::{snapshot, trim};
 use stratum_stack::{Parts, Stack};
-use stratum_types::NodeId;
+use stratum_types::{LogId, NodeId};
 
 use super::inspector::Inspector;
 use super::serving::Serving;
 use super::stores::MemoryStores;
-use super::{Hazard, StackSystem};
+use super::{Hazard, StackSystem, durability};
 use crate::meta::site::address;
 use crate::ms;
 
@@ -28,6 +28,7 @@ pub struct Process {
     pub node: Node,
     pub serving: Serving,
     sim: Sim,
+    founding_shards: Vec<LogId>,
     health: Arc<Mutex<Health>>,
     _tasks: Vec<Task>,
 }
@@ -55,8 +56,13 @@ impl Process {
 
     fn check_health(&self) {
         let (node, sim, health) = (self.node.clone(), self.sim.clone(), self.health.clone());
+        let shards = self.founding_shards.clone();
         let checking = async move {
+            let trim_points = durability::trim_points(&node, &shards);
             let verdict = node.health().await;
+            if verdict.is_ok() {
+                durability::check_healthy(&sim, &node, &trim_points);
+            }
             *health.lock() =
                 Health { is_being_checked: false, last: Some((sim.elapsed(), verdict)) };
         };
@@ -94,7 +100,8 @@ impl StackSystem {
         let sim = self.site.sim.clone();
         let serving = Serving::new(&node, self.has_splits && sim.chance(0.4));
         self.workloads.iter().for_each(|workload| workload.answer(&serving));
-        Ok(Process { node, serving, sim, health: Arc::default(), _tasks: tasks })
+        let founding_shards = self.stage.shards.to_vec();
+        Ok(Process { node, serving, sim, founding_shards, health: Arc::default(), _tasks: tasks })
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {

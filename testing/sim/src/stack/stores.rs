@@ -20,6 +20,10 @@ use super::inspector::{STRAY, has_bad_block};
 
 const PREFIX: &str = "store-";
 
+pub fn file_of(shard: LogId) -> String {
+    format!("{PREFIX}{shard}")
+}
+
 pub struct MemoryStores {
     host: Host,
     machine: SimMachine,
@@ -37,7 +41,7 @@ impl MemoryStores {
     fn file_if_closed(&self, shard: LogId) -> Result<String, StoreError> {
         match self.opened.lock().get(&shard).is_some_and(|store| store.strong_count() > 0) {
             true => Err(StoreError::Disk("it is open already".into())),
-            false => Ok(format!("{PREFIX}{shard}")),
+            false => Ok(file_of(shard)),
         }
     }
 }

@@ -177,6 +177,10 @@ impl FileSystem {
         inodes.filter(|inode| inode.written_at >= time).map(|it| it.durable.to_vec()).collect()
     }
 
+    pub fn saved(&self, path: &Path) -> Option<Vec<u8>> {
+        self.durable_names.get(&tidy(path)).map(|id| self.inodes[id].durable.to_vec())
+    }
+
     pub fn flip_bit(&mut self, path: &Path, offset: u64) -> io::Result<()> {
         let inode = self.inode(self.find(path)?);
         let _not_synced_yet = inode.durable.flip_bit(offset);

@@ -45,3 +45,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The last of three replicas took no write after a restart](last-replica-could-not-learn-the-time.md)
 - [One steady clock's leap deleted every row with a time to live](steady-clock-leapt.md)
 - [Two fast wall clocks and two pauses deleted every row with a time to live](two-fast-clocks-expired-all.md)
+- [A paused trimmer relied on stores that had been replaced since](paused-trimmer.md)

@@ -26,3 +26,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A node that was cut off served a removed client without limit](cut-off-node-kept-grants.md)
 - [A writer of one prefix kept another's lease alive, pinned it or revoked it](lease-of-another-prefix.md)
 - [Callers with no credential had a real client evicted](strangers-evicted-clients.md)
+- [A lease with no owner was denied to its holder](ownerless-lease-denied-to-its-holder.md)

@@ -105,7 +105,7 @@ pub struct Trimmed;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Members {
     pub replicas: Vec<NodeId>,
-    /// The nodes that store its live segment, if nodes do.
+    /// The nodes that store its live segment, or did until it went to an outside engine.
     pub servers: Vec<NodeId>,
     /// Where appends are cheapest, and so the place for work that one replica does for all.
     /// It is a hint: for a moment, two nodes may each believe that they lead.

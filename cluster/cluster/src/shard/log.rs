@@ -140,7 +140,7 @@ impl Log for ShardLog {
             leader,
             quorum: quorum(live.servers.len(), replicas.len()),
             replicas,
-            servers: live.servers.clone(),
+            servers: chain.home().config.servers.clone(),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Who may renew a lease, attach a key to it or revoke it.
 //!
 //! Its owner may, and so may whoever may write all of its keys. So while it has none, it is only for
-//! its owner, if it has one, and for those who may write any key at all.
+//! its owner, and for those who may write any key at all. Any writer may be the holder of a lease
+//! that has no owner.
 
 use bytes::Bytes;
 use stratum_access::{Keys, Permit, Right};
@@ -47,9 +48,8 @@ impl Frontend {
                 let (prefixes, spans) = writable(&caller);
                 filter(&ids, |id| match Lease::load(view, id)?.filter(|it| !owns(&caller, it)) {
                     None => Ok(false),
-                    Some(lease) if !Lease::has_key_beyond(view, id, &[], &[])? => {
-                        Ok(lease.owner.is_some())
-                    }
+                    Some(lease) if lease.owner.is_none() => Ok(false),
+                    Some(_) if !Lease::has_key_beyond(view, id, &[], &[])? => Ok(true),
                     Some(_) => Lease::has_key_beyond(view, id, &prefixes, &spans),
                 })
             };
@@ -86,7 +86,7 @@ impl Frontend {
         Ok(held)
     }
 
-    /// Any writer may use a lease that has no owner and no key, so not everyone is told the IDs.
+    /// Any writer may use a lease that has no owner, so not everyone is told the IDs.
     pub(super) async fn leases_within(
         &self,
         permit: &Permit,

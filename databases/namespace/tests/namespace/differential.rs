@@ -174,7 +174,8 @@ async fn random_requests_get_zookeepers_answers_and_events() {
     let (mut codes, mut changes) = (BTreeSet::new(), BTreeSet::new());
     for seed in 0..std::env::var("SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
-        let (mut twins, mut workload) = (Twins::start().await, Workload::new(seed));
+        let (mut twins, mut workload) =
+            (Twins::start().await, Workload { is_for_zookeeper: true, ..Workload::new(seed) });
         for _ in 0..CALLS_PER_SEED {
             let client = workload.below(WATCHING.len());
             if workload.one_in(100) {

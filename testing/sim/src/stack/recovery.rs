@@ -3208,7 +3208,8 @@ impl Scene {
         let full = padded(100_000 + room / bytes_a_server);
         self.kill(dead);
         let version = meta.read(&chain_key(SHARD)).await.expect("it is up").version;
-        meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+        let swap = meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+        assert!(matches!(swap, stratum_log::Swap::Done(_)), "the chain was not filled");
     }
 
     /// Splits the shard, and then the one that `next` names, given the first child.

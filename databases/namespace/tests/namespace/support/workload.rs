@@ -62,11 +62,12 @@ pub struct Workload {
     pub random: StdRng,
     /// Whether to make nodes that go at a moment of the server's choosing.
     pub with_reaping: bool,
+    pub is_for_zookeeper: bool,
 }
 
 impl Workload {
     pub fn new(seed: u64) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), with_reaping: false }
+        Self { random: StdRng::seed_from_u64(seed), with_reaping: false, is_for_zookeeper: false }
     }
 
     pub fn call(&mut self, watching: Watching) -> Call {
@@ -124,7 +125,7 @@ impl Workload {
         if self.one_in(5) {
             call(CHECK, (self.path(), self.version()))
         } else {
-            self.step([CREATE; 2])
+            self.step([CREATE, if self.is_for_zookeeper { CREATE } else { CREATE2 }])
         }
     }
 

@@ -9,3 +9,6 @@ The scene now seals the segment, and ends it where the seal says. Its seeds and 
 The disk of that scene, and of its twin, is now smaller by half a store.
 
 `a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it` now raises the format itself, as a cluster does, since replicas no longer agree on one among themselves.
+
+An independent tester (a model) read both. The first scene is as strict. The certificates' test is weaker, since it no longer shows *when* the format rises; the map's tests show that.
+Nobody else has read the change of the disk's size.

@@ -13,7 +13,8 @@ with `the_store_keeps_the_latest_deletions_in_order_and_knows_how_far_they_reach
   That replaced the rule by which a server forgot everything before an ACL that it had lost.
 
 The ring is written blindly, so it costs a deletion one more small write and no read. A budget in bytes would need the size of the row that goes.
-So a row has a bound of 1 KB, and a larger one only marks that nothing before it is known.
+So a row takes one slot for each KB. At first a larger one only marked that nothing before it was known. An independent tester (a model) showed that one ACL of 30 users then
+erased all history: `zk_long_acl_erases_deletions`.
 
 ## What no fix can do
 A client may name any old zxid. Take two histories in which one child of `/a` was made and deleted: `/a/x` in one, and `/a/y` in the other. A server with bounded room

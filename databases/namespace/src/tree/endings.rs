@@ -10,7 +10,7 @@ use crate::model::acl::Acl;
 
 /// These two decide what an entry writes, so changing them needs a new format.
 type Slot = u16;
-const ROW_BYTES_MAX: usize = 1024;
+const SLOT_BYTES: usize = 1024;
 
 /// The end of a node, or only of its ACL.
 #[derive(Serialize, Deserialize)]
@@ -23,8 +23,8 @@ pub struct Ending {
 #[derive(Serialize, Deserialize)]
 struct Row {
     zxid: Zxid,
-    /// There is none if it was too large.
-    ending: Option<Ending>,
+    number: u64,
+    ending: Ending,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,10 +44,13 @@ impl Endings {
         Self { begun_after: zxid, count: 0 }
     }
 
+    /// A large one empties more slots, so that the ring's bytes are bounded too.
     pub fn add(&mut self, txn: &mut Txn, zxid: Zxid, ending: Ending) {
-        let ending = Some(ending).filter(|it| wire::size(it) <= ROW_BYTES_MAX);
-        txn.put_value(&key(&[b"r", &(self.count as Slot).to_be_bytes()]), &Row { zxid, ending });
-        self.count += 1;
+        let slot = |number: u64| key(&[b"r", &(number as Slot).to_be_bytes()]);
+        let number = self.count + (wire::size(&ending) / SLOT_BYTES) as u64;
+        (self.count..number).for_each(|emptied| txn.delete(&slot(emptied)));
+        txn.put_value(&slot(number), &Row { zxid, number, ending });
+        self.count = number + 1;
     }
 
     /// There is nothing before the fourth format. *Slow.*
@@ -57,18 +60,11 @@ impl Endings {
         };
         let rows = store.with_prefix(b"r").map(|row| Ok(wire::decode::<Row>(&row?.1)?));
         let mut rows = rows.collect::<Result<Vec<_>, Fault>>()?;
-        let mut recalled = Recalled { horizon: begun_after, endings: Vec::new() };
-        if rows.len() > Slot::MAX.into() {
-            rows.rotate_left((count as Slot).into());
-            recalled.horizon = rows[0].zxid;
-        }
-        for Row { zxid, ending } in rows {
-            match ending {
-                Some(ending) => recalled.endings.push((zxid, ending)),
-                // Its ACL may have hidden the names before it.
-                None => recalled = Recalled { horizon: zxid, endings: Vec::new() },
-            }
-        }
-        Ok(Some(recalled))
+        rows.sort_unstable_by_key(|row| row.number);
+        let oldest = rows.first().filter(|_| count > Slot::MAX.into());
+        Ok(Some(Recalled {
+            horizon: oldest.map_or(begun_after, |row| row.zxid),
+            endings: rows.into_iter().map(|row| (row.zxid, row.ending)).collect(),
+        }))
     }
 }

@@ -364,8 +364,9 @@ fn the_store_keeps_the_latest_deletions_in_order_and_knows_how_far_they_reach() 
         assert!(recalled.endings.iter().map(|(_, it)| &it.path).eq(&paths[66_000 - 65_536..]));
         assert_eq!(recalled.horizon.0, last.0 - 131);
 
-        let last = change(cluster, come_and_go(&format!("/{:2000}", 0))).await.session.last_seen;
-        let recalled = recall().await;
-        assert_eq!((recalled.horizon, recalled.endings.len()), (last, 0));
+        let long = format!("/{:02000}", 0);
+        change(cluster, come_and_go(&long)).await;
+        let kept = paths[66_000 - 65_534..].iter().chain([&long]);
+        assert!(recall().await.endings.iter().map(|(_, it)| &it.path).eq(kept));
     });
 }

@@ -24,4 +24,5 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [A review of instances, jobs, queues and placement](instances-jobs-and-queues.md)
 - [Thirty rows that a scene of `recover` missed](thirty-missing-rows.md)
 - [Bugs that were found after a3b352b3](open-bugs-after-a3b352b3.md)
-- [Fixes that are written, and are not in the tree](unfinished-fixes.md)
+- [The drafts of the fixes of format 4](unfinished-fixes.md)
+- [What testers found in and around the fixes of format 4](tries-at-the-fixes-of-format-4.md)

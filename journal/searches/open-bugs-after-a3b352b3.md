@@ -1,9 +1,9 @@
 # Bugs that were found after a3b352b3
 
 The work on quotas, partial restores, deploying and speed that CI refused is kept in history as one commit, ec261224, and is not in the tree.
-It has mends of two small bugs that are still to be taken over: a copy that starts over after a move, and a store that is left behind by one.
+Its mends of two small bugs were taken over: a copy that starts over after a move, and a store that is left behind by one.
 
-Independent testers (models) found the bugs below on a3b352b3. Each has a script in `testing/defects`, and none has had a try at a fix.
+Independent testers (models) found the bugs below on a3b352b3. Each has a script in `testing/defects`, or in its `mended` folder. The three of clients, and the reused request ID, have had no try at a fix.
 Most were seen once, and their causes come from reading.
 
 ## `far_client_never_gets_a_page`

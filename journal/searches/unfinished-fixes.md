@@ -1,4 +1,6 @@
-# Fixes that are written, and are not in the tree
+# The drafts of the fixes of format 4
+
+All have since been finished, and each bug has its own entry. What follows was written before that.
 
 They are in history, merged with `-s ours`, so take each as a diff. They stayed out because they fail tests or have had none, nobody has tried to break them,
 and they would fix the meaning of format 4 for good. All their bugs are open.

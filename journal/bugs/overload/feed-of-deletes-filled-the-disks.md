@@ -7,7 +7,7 @@ A delete counts as cleanup, which is never refused. But a feed keeps its key for
 
 ## Fix
 From format 4, an entry that is marked as proposed on full disks adds no client's write to a feed. The write is refused, and the message says to switch the feed off.
-`apply` decides, since the proposer ranks a command without reading the table's settings. Expiries go on: each frees its key twice, and adds it once.
+`apply` decides, since the proposer ranks a command without reading the table's settings. Expiries go on, since each frees its key twice, and adds it once. But it adds first: see `expiry_fills_disks`.
 
 ## Options not taken
 - *Refusing only deletes of rows that are not there.* A small row takes less room than its change, so the rest could still outgrow the reserve.

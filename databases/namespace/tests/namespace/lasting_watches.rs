@@ -370,3 +370,15 @@ fn the_store_keeps_the_latest_deletions_in_order_and_knows_how_far_they_reach() 
         assert!(recall().await.endings.iter().map(|(_, it)| &it.path).eq(kept));
     });
 }
+
+#[test]
+#[should_panic = "it never existed"] // known issue
+fn a_watch_past_the_horizon_hears_of_no_deletion_that_never_was() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a"]).await;
+        let long = format!("/a/{}", "x".repeat(32_000));
+        change(cluster, vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320]).await;
+        let told = resume(cluster, 2, &old, [&["/a/never"], &[]]).await.take_events().await;
+        assert!(!told.contains(&event(Deleted, "/a/never")), "it never existed");
+    });
+}

@@ -1,0 +1,29 @@
+# What testers found in and around the fixes of format 4
+
+Independent testers (models) read each group of fixes, and tried to break it on real processes. The finds that were mended have entries of their own.
+These are open. Each has a script in `testing/defects`, and its cause comes from reading.
+
+| script | new with the fixes? | cause | what was weighed |
+| --- | --- | --- | --- |
+| `slow_calendar_backdates_writes` | yes | With two of five silent and a third clock behind, the vote gives only a lower bound, and plain writes are stamped with it. The backup notes leads, but no lags. | To refuse all writes then costs service that a3b352b3 gave. The backup should refuse those moments instead. The fix stays, since the old rule let a minority delete every row with a time to live. |
+| `frozen_node_backdates_write` | no | A freeze of both clocks does not age the last poll, and only writes with a time to live poll anew. | A poll for every write, or a stamp in the log with each of the backup's heads. Neither was tried. |
+| `brief_jump_refuses_earlier_moments` | yes | `Leads::note` cannot tell whether the last round was stamped before the jump or during it, and assumes the worse. | `--shard-time` should get round it. |
+| `old_disks_below_trim_go_on_silently` | it was a panic | A copy takes the trim point for committed, so the seal's new guard passes after a second. | Not tried. |
+| `expiry_fills_disks` | not run on a3b352b3 | Nothing paces expiries, and each adds to the feed before compaction frees anything. So our reason for exempting them was wrong. Seen once, with no control. | Ticks could wait as jobs' steps do. Not tried. |
+| `full_server_expires_password_client` | yes | A caller who has not logged in renews nothing, or a removed user would keep its lock. A full server offers no login. | It could welcome, take the login, renew and hang up. That tells a client that it is connected, and lets strangers hold the reserve. |
+| `wiped_former_server_never_healthy` | what is left of a wider bug | A handover is remembered only in memory by a disk that never held the log. | Not tried. |
+| `zk_woken_relay_takes_session` | no | A relay passes a hello on before it reads its client's close. | Not tried. |
+| `restarted_relay_needs_meta_store` | no | A relay opens its ports only once it has heard the map. | Not tried. |
+
+## Leads, with no script
+- A move that is taken back seals nothing, so its late order stays valid. Eight runs did not show it. A sender that is paused between its own retries could also undo a later switch.
+- `recover` takes a store that will not open for none, so a split child's last copy may be deleted.
+- Until format 4 begins, lasting watches have their old bugs. A checker also flagged three deletions there that nobody examined.
+- The ring of deletions can add 64 MB on full disks, and many changes of ACLs push deletions out of it.
+- Forwarded renewals are credited to the forwarder, so a cut and then a crash may lose pings.
+- An outdated node may stay controller in an idle cluster.
+
+## Checks that they judged weaker
+- `NoFalseAlarm` counts across the cluster, so a rotten store that raises no alarm excuses a false one elsewhere.
+- `repair_among_old_spares` no longer has an outdated replica that returns. It, and the other scripts that need `OLD`, do not run in CI.
+- The default `backup wait` took 27 to 30 s, and 17 to 20 s on a3b352b3.

@@ -21,8 +21,8 @@ A few more reads for each `backup wait`. No format changed.
 By its author, with the random seeds of `backups`, and by a reviewer who wrote none of it, on real processes. No `backup wait` hung that should have returned, in two runs under faults or after clocks that were behind or ahead.
 
 **One regression, mended.** A backup was begun while the clocks were an hour ahead, and they were corrected. After the next snapshot `backup wait` printed a moment that a restore refused, where 6a16fc57 had failed.
-An epoch begins with its first copy, and the check no longer read that far back. It now reads the oldest copy too, as it did before. On the real node the command fails again.
-The test is `a_backup_that_was_begun_by_clocks_that_were_ahead_promises_only_what_it_offers`, which fails without that.
+An epoch begins with its first copy, and the check no longer read that far back. It was made to read the oldest copy too.
+The test is `a_backup_that_was_begun_by_clocks_that_were_ahead_promises_only_what_it_offers`.
 
 ## What is left
 That a later epoch could begin in the future [has been mended since](epoch-began-in-the-future.md).

@@ -24,7 +24,7 @@ The log takes the highest stamp, so one node's count moved a shard's time for go
 - The first draft believed the nodes whose two clocks had not parted. A node whose clocks both leap looks like that, and beside two servers without a replica it would have decided alone.
 - It sent the layers' own entries with the last poll's time, however old. A restore would then have had a lease's end from after its moment.
 - It counted the log's time on by the difference of two polls, from a time that it had read after the first. The seeded test of timers found the log ahead on its second seed.
-- After all clocks stepped back, an idle node lost its whole pause, and the leader, which polls for the backup, did not. A script's output showed a lead of 21.6 s where 29 s was due.
+- After all clocks stepped back, each node lost the time between its two polls around the step: a script showed a lead of 21.6 s where we expected 29 s. An idle node loses more than the leader, which polls for the backup.
   So a time that is given to a backup while the log is ahead now goes into the log.
 - With an even number of servers whose clocks all differed, no time was ever sure, and the simulation's tables refused every lifetime. If all answer, the lower median now counts, as it did before.
 

@@ -80,7 +80,6 @@ impl Database for Queues {
         WAITING.contains(key).then_some(Duration::from_secs(600))
     }
 }
-
 impl Watchable for Queues {}
 
 fn claim(txn: &mut Txn, queue: &Partition, seconds: u16) -> Applied {
@@ -106,7 +105,6 @@ fn end_claim(txn: &mut Txn, queue: &Partition, id: u64, attempt: u64) -> Applied
 /// The job that a claim on this queue would get.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NextJob(pub Partition);
-
 impl Query for NextJob {
     type Database = Queues;
     const NAME: &'static str = "next job";
@@ -124,7 +122,6 @@ impl Query for NextJob {
 /// Every waiting job, with the name of its queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AllWaiting;
-
 impl Listing for AllWaiting {
     type Database = Queues;
     const NAME: &'static str = "all waiting";

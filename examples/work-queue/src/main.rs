@@ -10,7 +10,6 @@ fn main() -> ExitCode {
 }
 
 struct WithQueues;
-
 impl Extension for WithQueues {
     fn stack(&self, standard: Stack) -> Stack {
         standard.serve(Queues)

@@ -34,3 +34,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that expected a damaged store to pass for an empty one](stores-that-will-not-open.md)
 - [Two checks expected a lease's end to take several revisions, and one administered without a password](leases-in-one-revision.md)
 - [A scene that ended a segment without sealing it](a-chain-forged-without-a-seal.md)
+- [A check required a second odd `:authority` to stay](every-odd-authority.md)

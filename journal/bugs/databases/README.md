@@ -45,3 +45,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A fenced write that took effect was told "this changed nothing"](fenced-retry-denied-elsewhere.md)
 - [Lasting watches missed deletions, and heard of some that never were](lasting-watches-misled.md)
 - [A lease had ended, and some of its keys were still read](half-ended-lease.md)
+- [Clients that send a list of nodes as `:authority` were refused](odd-authority-refused.md)

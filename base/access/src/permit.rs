@@ -58,7 +58,12 @@ impl Permit {
         Self { limits: Some(Limits { holder, losses }), ..Self::UNLIMITED }
     }
 
+    /// For a caller that has logged in as `other`.
     pub(crate) fn with_rights_of(&self, other: Self) -> Self {
+        if *self.principal() == Principal::Unauthenticated {
+            self.account.set_stranger(false);
+            self.lasting_account().set_stranger(false);
+        }
         Self { limits: other.limits, ..self.clone() }
     }
 
@@ -98,6 +103,11 @@ impl Permit {
     /// Who the connection's handshake showed the caller to be. A login does not change it.
     pub fn principal(&self) -> &Principal {
         self.connection.as_ref().map_or(&Principal::Anyone, |it| &it.principal)
+    }
+
+    /// Whose rights these are, by certificate or by login, unless they are unlimited.
+    pub fn holder_name(&self) -> Option<&str> {
+        self.limits.as_ref().map(|it| &*it.holder.name)
     }
 
     pub fn account(&self) -> &Account {

@@ -8,6 +8,8 @@
 //! - Any other is refused if it would fill the pool beyond three quarters. But the last quarter is
 //!   shared evenly, so a connection that holds little is not refused because others hold much.
 //! - If the pool overflows all the same, the connections that hold most are evicted.
+//! - Strangers, who have no certificate and have not logged in, are evicted first. So what they hold
+//!   gets nobody else refused.
 //!
 //! `journal/decisions/speed/admission.md` has the reasons.
 
@@ -177,6 +179,21 @@ mod tests {
         }
         assert!(hoarded[0][0].account().try_hold(MB).is_err());
         assert!(hoarded[0][0].account().try_hold(SMALL_BYTES_MAX).is_ok());
+    }
+
+    #[test]
+    fn strangers_give_way_to_those_who_have_logged_in() {
+        let budget = budget();
+        let stranger = |number: usize| {
+            let account = budget.open_anonymous_account(&number.to_string());
+            account.set_stranger(true);
+            account
+        };
+        let user = stranger(0).hold(10 * MB);
+        user.account().set_stranger(false);
+        let crowd = Vec::from_iter((1..=240).map(|number| stranger(number).hold(MB)));
+        let _more = user.account().try_hold(30 * MB).unwrap();
+        assert!(crowd.iter().any(|it| it.account().is_evicted()) && !user.account().is_evicted());
     }
 
     #[test]

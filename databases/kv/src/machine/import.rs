@@ -90,7 +90,7 @@ impl Importable for Kv {
     }
 
     fn obstacle(state: &impl Read) -> Result<Option<String>, Fault> {
-        if Deletion::load(state)?.is_some() {
+        if Deletion::of_range(state)?.is_some() {
             return Ok(Some("it is still deleting keys".into()));
         }
         Ok(Staged::all(state, &[]).next().transpose()?.map(|(_, first)| match first {
@@ -155,7 +155,7 @@ impl Rows for Edit<'_> {
                 Ok(None)
             }
             Record::Lease { id, ttl_seconds } => {
-                Lease { ttl_seconds, client: None }.save(self.txn, id);
+                Lease { ttl_seconds, client: None, owner: None }.save(self.txn, id);
                 Ok(Some(Deferred::KeepAlive {
                     id: id.cast_unsigned(),
                     timeout: Duration::from_secs(ttl_seconds.unsigned_abs()),

@@ -90,7 +90,7 @@ pub(super) async fn seek_second_opinion(
             digest = ask(context.peers(), node, question, LONE_PATIENCE) => digest,
         }
     };
-    let mut digests: FuturesUnordered<_> = others.map(|node| opinion_of(node)).collect();
+    let mut digests: FuturesUnordered<_> = others.map(&opinion_of).collect();
     let mut is_disputed = false;
     while let Some(digest) = digests.next().await {
         if digest == Some(mine) {

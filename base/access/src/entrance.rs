@@ -29,8 +29,8 @@ pub struct Entrance {
     pub one_client_connections: usize,
     /// The most for all clients, if whoever serves the port has a limit. No client gets the last 64th.
     pub capacity: Option<usize>,
-    /// A client that is beyond its share of the `capacity` gets a [surplus](Permit::is_surplus) permit.
-    pub admits_surplus: bool,
+    /// How many callers beyond a quota its server hears at once. If any, they get [surplus](Permit::is_surplus) permits.
+    pub surplus_max: usize,
     pub needs: Needs,
     pub has_tls: bool,
     /// For a named instance, such as `kv/staging`. Only the grants on that give rights to its database.
@@ -51,6 +51,11 @@ impl Entrance {
         self.gate.as_ref().map(|(_, gate)| gate)
     }
 
+    /// For a port that takes `capacity` connections, and hears a few more before it turns them away.
+    pub fn admit_surplus(&mut self, capacity: usize) {
+        self.surplus_max = capacity.div_ceil(128);
+    }
+
     /// How many connections one client may have here, if the port takes `capacity` in all.
     pub fn quota_of_one_client(&self, capacity: usize) -> usize {
         share_of(capacity).min(self.one_client_connections)
@@ -65,7 +70,7 @@ impl Entrance {
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
-        let (share, soft_share) = if self.admits_surplus { (None, share) } else { (share, None) };
+        let admits_surplus = self.surplus_max > 0;
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -87,22 +92,24 @@ impl Entrance {
             };
             let without_grants = (!permit.has_grants()).then_some(Quota::WithoutGrants);
             let lasting = memory.open_account(account.client_name());
+            if principal == Principal::Unauthenticated {
+                account.set_stranger(true);
+                lasting.set_stranger(true);
+            }
             let (files, memory) = (
                 ration.map(Quota::ShortOfFiles),
                 lasting.is_short().then_some(Quota::ShortOfMemory),
             );
             let quotas = [Some(setting), share, without_grants, files, memory];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
-            let soft_share = soft_share.filter(|_| !is_administrator);
-            let added = connections.add(principal, &lasting, quotas, soft_share);
-            let reached = added.as_ref().map_or_else(|quota| Some(*quota), |it| it.beyond);
-            if let (Some(quota), Some((host, _))) = (reached, &gate) {
+            let counted = connections.add(principal, &lasting, quotas);
+            if let (Some(quota), Some((host, _))) = (counted.beyond, &gate) {
                 connections.report_refusal(host, account.client_name(), quota);
             }
-            match added {
-                Ok(counted) => Ok((stream, permit.counted_by(counted).charging(account))),
-                Err(_) => Err(ErrorKind::QuotaExceeded.into()),
+            if counted.beyond.is_some() && !admits_surplus {
+                return Err(ErrorKind::QuotaExceeded.into());
             }
+            Ok((stream, permit.counted_by(counted).charging(account)))
         };
         let admission: Admission = Box::pin(admission);
         Ok((if let Some(detour) = &self.detour { detour(admission) } else { admission }, from))
@@ -122,7 +129,7 @@ impl From<Box<dyn Listener>> for Entrance {
             connections: Arc::default(),
             one_client_connections: ONE_CLIENT_CONNECTIONS,
             capacity: None,
-            admits_surplus: false,
+            surplus_max: 0,
             needs: |_| None,
             has_tls: false,
             instance: None,

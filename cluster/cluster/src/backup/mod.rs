@@ -29,6 +29,9 @@ pub use self::restore::{Restoration, Restored};
 use self::unusable::{UNUSABLE_SCHEDULE, Unusable};
 use crate::{AdminError, Node};
 
+/// How the keys of the plan and of a restore's progress begin, in the MetaStore.
+pub(crate) const BACKUP: &str = "backup/";
+
 /// Reaches an archive with whatever credentials this node has. It does no I/O.
 pub type OpenArchive = Arc<dyn Fn(&Destination) -> Result<Arc<dyn Archive>, String> + Send + Sync>;
 
@@ -76,7 +79,9 @@ impl Backups {
             let (shard, vault) = (replica.shard(), vault.clone());
             let time = replica.layer::<Time>()?;
             let latest_before = Arc::new(move |position| time.latest_before(position));
-            Some(Job { shard, vault, schedule, clock: clock_of(replica)?, latest_before })
+            let time = replica.layer::<Time>()?;
+            let lead = Arc::new(move || time.lead());
+            Some(Job { shard, vault, schedule, clock: clock_of(replica)?, lead, latest_before })
         };
         let assigning = async {
             let mut hosted = self.node.hosted().subscribe();
@@ -105,7 +110,7 @@ impl Backups {
 /// Backups tell time as the log does, which one wrong wall clock cannot move.
 fn clock_of(replica: &Replica) -> Option<Clock> {
     let time = replica.layer::<Time>()?;
-    Some(Arc::new(move || time.stamp()))
+    Some(Arc::new(move || Box::pin(time.clone().stamp())))
 }
 
 impl From<BackupError> for AdminError {

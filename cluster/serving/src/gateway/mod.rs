@@ -4,7 +4,9 @@
 //! can serve, and is otherwise [relayed](relay) to another node's. A frontend cannot tell the two
 //! apart: both come through its listener, with the client's own principal and address.
 
+mod copying;
 mod relay;
+mod surplus;
 mod upstreams;
 
 use std::io;
@@ -19,7 +21,7 @@ use stratum_host::{Connection, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Handle};
 use stratum_types::{LogId, Principal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use self::upstreams::Upstreams;
 use crate::Served;
@@ -39,6 +41,7 @@ struct Shared<D: Database> {
     to_frontend: Mutex<Option<Arrivals>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
+    departure: watch::Sender<bool>,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -47,14 +50,14 @@ type Arrivals = mpsc::UnboundedSender<Arrival>;
 struct Arrival {
     handshake: Handshake,
     address: String,
-    /// As [`Listener::ration`] was when it came.
+    /// As [`Listener::ration`] was when it came. It is zero for a client that a relay has turned away.
     ration: Option<usize>,
 }
 
 struct ArrivalListener {
     arrivals: mpsc::UnboundedReceiver<Arrival>,
     ration: Option<usize>,
-    _for_relays: Option<(TunnelHandler, Handler)>,
+    _for_relays: Option<(TunnelHandler, [Handler; 2])>,
 }
 
 impl<D: Database> Clone for Gateway<D> {
@@ -66,16 +69,21 @@ impl<D: Database> Clone for Gateway<D> {
 impl<D: Database> Gateway<D> {
     /// It relays for as long as the task is kept. Relayed connections take this node's files and
     /// memory too, so they pass an `entrance` here as well as the frontend's.
+    ///
+    /// Set `departure` when the node is to stop. Each relayed connection keeps a receiver of it until it
+    /// has had its answers.
     pub fn start(
         served: Served<D>,
         shard: LogId,
+        departure: watch::Sender<bool>,
         entrance: impl FnOnce(Box<dyn Listener>) -> Entrance,
     ) -> (Self, Task) {
         let (to_relay, arrivals) = mpsc::unbounded_channel();
         let listener = ArrivalListener { arrivals, ration: None, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
         let (to_frontend, upstreams) = Default::default();
-        let shared = Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams });
+        let shared =
+            Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams, departure });
         let task = shared.host().spawn(shared.clone().keep_relaying(entrance(Box::new(listener))));
         (Self(shared), task)
     }
@@ -86,8 +94,13 @@ impl<D: Database> Gateway<D> {
         let (to_frontend, arrivals) = mpsc::unbounded_channel();
         let tunnels = relay::take_tunnels(&self.0.peers, replica.clone(), to_frontend.clone());
         let checks = upstreams::answer_checks(&self.0.peers, replica.clone());
+        let hellos = surplus::take_hellos(&self.0.peers, to_frontend.clone());
         *self.0.to_frontend.lock() = Some(to_frontend);
-        Box::new(ArrivalListener { arrivals, ration: None, _for_relays: Some((tunnels, checks)) })
+        Box::new(ArrivalListener {
+            arrivals,
+            ration: None,
+            _for_relays: Some((tunnels, [checks, hellos])),
+        })
     }
 
     /// Takes a port's connections for ever. Each goes to the gateway that `choose` gives for its

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 /// A buffer starts small, since most connections are idle, and grows while reads fill it.
 const BUFFER_BYTES_MIN: usize = 2 << 10;
 const BUFFER_BYTES_MAX: usize = 64 << 10;
-/// How long a request that has been passed on gets for its answer, once the connection is to end.
+/// The most that a request that has been passed on gets for its answer, once the connection is to end.
 const ANSWER_WAIT: Duration = Duration::from_millis(750);
 /// How long a client gets to close its side. To drop a socket with input unread resets it, and loses
 /// what the kernel has yet to deliver.
@@ -27,6 +27,7 @@ pub(super) async fn copy_both_ways(
     client: Box<dyn Connection>,
     frontend: &mut Box<dyn Connection>,
     leaving: impl Future<Output = ()>,
+    drained: impl Future,
 ) {
     let (mut from_client, mut to_client) = tokio::io::split(client);
     let (from_frontend, to_frontend) = tokio::io::split(frontend);
@@ -39,7 +40,7 @@ pub(super) async fn copy_both_ways(
                 leaving.await;
             }
             let last_request = *last_request.lock();
-            host.sleep_until(last_request + ANSWER_WAIT).await;
+            select(pin!(drained), pin!(host.sleep_until(last_request + ANSWER_WAIT))).await;
         });
         select(pin!(copy(from_frontend, &mut to_client, account, || ())), requests).await;
     }

@@ -5,6 +5,7 @@
 //! apart: both come through its listener, with the client's own principal and address.
 
 mod copying;
+mod draining;
 mod relay;
 mod surplus;
 mod upstreams;
@@ -42,6 +43,7 @@ struct Shared<D: Database> {
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
+    drained: watch::Sender<()>,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -57,7 +59,7 @@ struct Arrival {
 struct ArrivalListener {
     arrivals: mpsc::UnboundedReceiver<Arrival>,
     ration: Option<usize>,
-    _for_relays: Option<(TunnelHandler, [Handler; 2])>,
+    _for_relays: Option<(TunnelHandler, [Handler; 3])>,
 }
 
 impl<D: Database> Clone for Gateway<D> {
@@ -81,9 +83,17 @@ impl<D: Database> Gateway<D> {
         let (to_relay, arrivals) = mpsc::unbounded_channel();
         let listener = ArrivalListener { arrivals, ration: None, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
-        let (to_frontend, upstreams) = Default::default();
-        let shared =
-            Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams, departure });
+        let (to_frontend, upstreams, drained) = Default::default();
+        let shared = Arc::new(Shared {
+            served,
+            shard,
+            peers,
+            to_frontend,
+            to_relay,
+            upstreams,
+            departure,
+            drained,
+        });
         let task = shared.host().spawn(shared.clone().keep_relaying(entrance(Box::new(listener))));
         (Self(shared), task)
     }
@@ -95,11 +105,16 @@ impl<D: Database> Gateway<D> {
         let tunnels = relay::take_tunnels(&self.0.peers, replica.clone(), to_frontend.clone());
         let checks = upstreams::answer_checks(&self.0.peers, replica.clone());
         let hellos = surplus::take_hellos(&self.0.peers, to_frontend.clone());
+        let drains = draining::serve_leaving_relays(
+            &self.0.peers,
+            self.0.host().clone(),
+            replica.replica().clone(),
+        );
         *self.0.to_frontend.lock() = Some(to_frontend);
         Box::new(ArrivalListener {
             arrivals,
             ration: None,
-            _for_relays: Some((tunnels, [checks, hellos])),
+            _for_relays: Some((tunnels, [checks, hellos, drains])),
         })
     }
 

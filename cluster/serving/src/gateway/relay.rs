@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 
 use super::copying::copy_both_ways;
+use super::surplus::is_hello;
 use super::{Arrival, Arrivals, Shared};
 
 /// A frontend's first byte in a tunnel.
@@ -59,9 +60,11 @@ pub(super) fn take_tunnels<D: Database>(
 
 impl<D: Database> Shared<D> {
     pub(super) async fn keep_relaying(self: Arc<Self>, mut entrance: Entrance) {
-        let surplus = Arc::new(Semaphore::new(entrance.surplus_max));
+        let surplus =
+            (entrance.surplus_max > 0).then(|| Arc::new(Semaphore::new(entrance.surplus_max)));
         entrance.capacity = Some(TUNNELS_MAX);
         let _checking = self.host().spawn(self.clone().keep_checking_upstreams());
+        let _draining = self.host().spawn(self.clone().drain_when_leaving());
         let mut connections = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -78,7 +81,7 @@ impl<D: Database> Shared<D> {
         self: Arc<Self>,
         admission: Admission,
         address: String,
-        surplus: Arc<Semaphore>,
+        surplus: Option<Arc<Semaphore>>,
     ) {
         let Ok((mut stream, permit)) = admission.await else { return };
         let client = RelayedClient { principal: permit.principal().clone(), address };
@@ -87,10 +90,16 @@ impl<D: Database> Shared<D> {
             true => None,
             false => Box::pin(self.reach_any(&client, until_closed(&mut stream, &mut early))).await,
         };
+        // A hello whose client has gone elsewhere would take its session from it.
+        let is_abandoned = surplus.is_some()
+            && until_closed(&mut stream, &mut early).now_or_never().is_some()
+            && is_hello(&early);
         let (rest, output) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(early).chain(rest), output));
-        let mut departure = self.departure.subscribe();
-        if let Some((mut tunnel, mut in_use)) = reached.filter(|_| !*departure.borrow()) {
+        let (mut departure, mut drained) = (self.departure.subscribe(), self.drained.subscribe());
+        if let Some((mut tunnel, mut in_use)) =
+            reached.filter(|_| !is_abandoned && !*departure.borrow())
+        {
             self.host().mark("serving.relayed");
             let help = "Connections that this node passes on to a node with a replica";
             let open = self.host().metrics().gauge("relayed_connections", help);
@@ -98,7 +107,14 @@ impl<D: Database> Shared<D> {
             let _counted = stratum_host::Task::stopped_by(move || _ = open.dec());
             let _charge = permit.lasting_account().hold(TUNNEL_BYTES);
             let (account, leaving) = (permit.account(), departure.changed().map(drop));
-            let copying = copy_both_ways(self.host(), account, stream, &mut tunnel.stream, leaving);
+            let copying = copy_both_ways(
+                self.host(),
+                account,
+                stream,
+                &mut tunnel.stream,
+                leaving,
+                drained.changed(),
+            );
             tokio::select! {
                 biased;
                 _ = in_use.changed() => {}
@@ -109,7 +125,7 @@ impl<D: Database> Shared<D> {
         } else if let Some(frontend) = self.frontend().filter(|_| !permit.is_surplus()) {
             // Even one that cannot serve tells health checks so in their own protocol.
             let _ = frontend.send(Arrival::new(stream, client.principal, client.address, None));
-        } else if let Ok(_place) = surplus.try_acquire() {
+        } else if let Some(Ok(_place)) = surplus.as_deref().map(Semaphore::try_acquire) {
             self.pass_hello_on(client, stream).await;
         }
     }

@@ -51,3 +51,8 @@ async fn first_frame(mut stream: Box<dyn Connection>) -> io::Result<Vec<u8>> {
     stream.take(EARLY_BYTES_MAX.min(length.into())).read_to_end(&mut frame).await?;
     Ok(frame)
 }
+
+/// A four-letter word reads as a far greater length.
+pub(super) fn is_hello(early: &[u8]) -> bool {
+    early.first_chunk().is_some_and(|it| u64::from(u32::from_be_bytes(*it)) <= EARLY_BYTES_MAX)
+}

@@ -78,7 +78,7 @@ impl Default for Upstreams {
 }
 
 impl Upstreams {
-    fn nodes_in_use(&self) -> Vec<NodeId> {
+    pub(super) fn nodes_in_use(&self) -> Vec<NodeId> {
         let mut in_use = self.in_use.lock();
         in_use.retain(|_, tunnels| !tunnels.is_closed());
         in_use.keys().copied().collect()

@@ -12,7 +12,6 @@ These are open. Each has a script in `testing/defects`, and its cause comes from
 | `expiry_fills_disks` | not run on a3b352b3 | Nothing paces expiries, and each adds to the feed before compaction frees anything. So our reason for exempting them was wrong. Seen once, with no control. | Ticks could wait as jobs' steps do. Not tried. |
 | `full_server_expires_password_client` | yes | A caller who has not logged in renews nothing, or a removed user would keep its lock. A full server offers no login. | It could welcome, take the login, renew and hang up. That tells a client that it is connected, and lets strangers hold the reserve. |
 | `wiped_former_server_never_healthy` | what is left of a wider bug | A handover is remembered only in memory by a disk that never held the log. | Not tried. |
-| `zk_woken_relay_takes_session` | no | A relay passes a hello on before it reads its client's close. | Not tried. |
 | `restarted_relay_needs_meta_store` | no | A relay opens its ports only once it has heard the map. | Not tried. |
 
 ## Leads, with no script

@@ -26,3 +26,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`/healthz` passed before a disk had what others counted on](healthy-before-durable.md)
 - [A relay that was cut off kept its clients until they had lost their locks](cut-off-relay-kept-its-clients.md)
 - [In a graceful stop, writes took effect and got no answer](graceful-stop-dropped-answers.md)
+- [A relay that woke from a pause threw clients off their new connections](woken-relay-took-sessions.md)

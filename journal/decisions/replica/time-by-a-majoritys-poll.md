@@ -31,11 +31,12 @@ The log takes the highest stamp, so one node's count moved a shard's time for go
 ## Cost
 A round trip before a write with a time to live, and before a node's first write to a shard after half a second of quiet. A busy replica polls four times a second, beside its writes.
 Each batch reads both clocks twice. An idle shard sends nothing.
-With two of five servers down, one wrong wall clock can have every new lifetime refused, if its node has no running clock.
+With two of five servers down, one wrong clock can have every new lifetime refused.
 
 ## Tests
 `time/vote.rs` tries every poll of up to seven nodes, with seven errors for each clock. `timers_keep_true_time_whatever_a_minority_of_clocks_does` judges timers by the true time.
 
 ## What is left
 - Of two nodes that disagree, where one has never known the time, the other's steady clock decides. Nothing tells a wrong clock at a start from a leap of both clocks of the other, and we take the first for likelier.
+- Likewise, most of those who answer outvote nodes that have never known the time, if both clocks of each agree.
 - A change of a TTL node's data renews it without a poll of its own, since its command does not say that the node has a TTL.

@@ -52,10 +52,19 @@ pub(super) fn count(ballots: &[Ballot], voters: usize) -> Polled {
     if let Some(&time) = possible.iter().find(is_shown_by_most) {
         return Polled::Sure(time);
     }
+    // A machine may well start with a wrong wall clock. So those who have known the time outvote
+    // fewer who never have, if all of their clocks agree.
+    let settled = Vec::from_iter(ballots.iter().filter_map(|it| Some([it.wall, it.running?])));
+    let is_unanimous = |&&time: &&WallTime| settled.iter().flatten().all(|&it| agree(it, time));
+    if settled.len() * 2 > ballots.len()
+        && let Some(&time) = possible.iter().find(is_unanimous)
+    {
+        return Polled::Sure(time);
+    }
     let [one, other] = ballots else { return Polled::AtLeast(reached) };
     match (one.running, other.running) {
         (Some(_), Some(_)) => Polled::AtLeast(reached),
-        // A machine may well start with a wrong wall clock. This alone trusts one steady clock.
+        // This alone trusts one steady clock.
         (Some(time), None) | (None, Some(time)) => Polled::Sure(time.clamp(reached, not_passed)),
         (None, None) => Polled::Unknown,
     }
@@ -105,10 +114,10 @@ mod tests {
     }
 
     #[test]
-    fn no_minority_moves_the_time_by_over_a_second_but_one_steady_clock_of_two_nodes() {
+    fn no_minority_moves_the_time_by_over_a_second_if_a_right_node_has_known_it() {
         for_each_poll(|_, ballots, polled| {
             let running = Vec::from_iter(ballots.iter().filter_map(|it| it.running));
-            let is_excepted = ballots.len() == 2 && running.len() == 1 && running[0] != TRUE;
+            let is_excepted = running.len() * 2 >= ballots.len() && !running.contains(&TRUE);
             let is_sound = match polled {
                 Polled::Sure(time) => agree(time, TRUE) || is_excepted,
                 Polled::AtLeast(time) => time <= TRUE,
@@ -125,6 +134,13 @@ mod tests {
                 assert_eq!(polled, Polled::Sure(TRUE), "{ballots:?}");
             }
         });
+    }
+
+    #[test]
+    fn two_nodes_outvote_one_that_starts_with_a_slow_wall_clock() {
+        let right = Ballot { wall: TRUE, running: Some(TRUE) };
+        let slow = Ballot { wall: WallTime(1), running: None };
+        assert_eq!(count(&[slow, right, right], 5), Polled::Sure(TRUE));
     }
 
     #[test]

@@ -46,10 +46,19 @@ impl Leads {
         time: WallTime,
     ) -> Result<(), BackupError> {
         let Some(lead) = (job.lead)() else { return Ok(()) };
-        let unshifted = |time: WallTime| WallTime(time.0.saturating_sub(lead.as_millis() as u64));
+        let unshifted_by = |time: WallTime, lead: Duration| {
+            WallTime(time.0.saturating_sub(lead.as_millis() as u64))
+        };
+        let unshifted = |time| unshifted_by(time, lead);
         let (wall, expected) = (unshifted(time), self.expected(unshifted(time)));
         if lead.abs_diff(expected) > NEGLIGIBLE {
-            let from = if lead > expected { unshifted(last_round.min(time)) } else { wall };
+            // The last round's time is a true one, unless it was ahead too.
+            let last_round = if last_round <= wall {
+                unshifted_by(last_round, expected)
+            } else {
+                unshifted(last_round.min(time))
+            };
+            let from = if lead > expected { last_round } else { wall };
             let name = Vault::name(&format!("{}/leads", job.shard), &[time.0, wall.0, from.0]);
             job.vault.put(&name, &()).await?;
             self.0.push(Lead { time, wall, from });

@@ -8,7 +8,7 @@ A write that was sent after the moment must not be in the restore, or the moment
 import os
 import time
 
-from lib import need, say, succeed, verdict, wait_for
+from lib import need, succeed, verdict, wait_for
 from lib.backups import quiet_moment, restore
 from lib.false_clocks import ClockedCluster
 from lib.ops_cluster import row, value

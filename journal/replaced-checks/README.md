@@ -33,3 +33,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [`repair_among_old_spares` required the early raise that caused its bug](repair-among-old-spares.md)
 - [Checks that expected a damaged store to pass for an empty one](stores-that-will-not-open.md)
 - [A scene that ended a segment without sealing it](a-chain-forged-without-a-seal.md)
+- [A disk that was to have no room for a store had some](room-for-a-store.md)

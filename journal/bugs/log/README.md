@@ -19,3 +19,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An untrimmed log gained an open file every four seconds](untrimmed-log-open-files.md)
 - [A server that was down while its log moved kept the records for good](absent-server-kept-a-moved-log.md)
 - [A seal below the trim point ended the node](seal-below-the-trim-point.md)
+- [The trim point hid from a seal that a log's only disk had gone back](trim-hid-an-old-disk.md)
+- [A former server with a new disk owed a moved log at every start](new-disk-owed-a-moved-log.md)

@@ -52,3 +52,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`resume` took a node that was still starting for one of an earlier build](resume-met-a-starting-node.md)
 - [`recover` switched the backup off](recover-forgot-the-backup.md)
 - [`recover` named no hole in a bare log whose etcd was emptied](recover-missed-a-hole-on-etcd.md)
+- [`recover` gave up trimmed entries that lay on another disk than the store](trimmed-entries-on-another-disk.md)

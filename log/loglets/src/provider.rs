@@ -117,7 +117,7 @@ impl Loglets {
 
     /// Committed entries after `from`, and below the trim point, that this node's disk still has.
     ///
-    /// A segment that the chain does not vouch for is read only if the log `is_recovering`. An earlier
+    /// Other servers' disks, and segments that the chain does not vouch for, are read only if the log `is_recovering`. An earlier
     /// recovery may have given it up because of an entry that stops every replica.
     pub async fn read_trimmed(
         &self,

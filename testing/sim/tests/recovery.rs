@@ -143,6 +143,7 @@ stories!(
     recover_plays_what_a_server_kept_of_a_log_that_was_trimmed_without_it,
     recover_plays_what_a_former_replica_kept_of_a_trimmed_log,
     recover_plays_what_a_running_server_kept_of_a_trimmed_log,
+    recover_plays_trimmed_entries_from_another_nodes_disk,
     recover_keeps_a_parents_old_store_until_the_childs_is_copied,
     recover_keeps_trimmed_entries_until_the_chosen_store_is_copied,
     recover_plays_trimmed_entries_that_a_replica_had_given_up_on,

@@ -1,6 +1,8 @@
 //! Moving a shard's log to another kind of loglet. It is a seal like any other, so clients see a
 //! short delay, and nothing is sealed until the next loglet has been seen to work.
 
+use std::time::Duration;
+
 use stratum_log::Change;
 use stratum_loglets::{etcd, local, native};
 use stratum_types::{LogId, NodeId};
@@ -9,6 +11,9 @@ use super::{AdminError, unavailable};
 use crate::Node;
 use crate::map::Reason;
 use crate::placement::Placement;
+
+/// A server checks its copies for a moment after each seal, and when the log is new.
+const SETTLE_WAIT: Duration = Duration::from_secs(3);
 
 impl Node {
     /// Goes on in a loglet of this kind. What the log already holds stays where it is, until it is
@@ -57,7 +62,7 @@ impl Node {
         if !now.replicas.contains(&node) {
             return Err(AdminError::Invalid(format!("{node} has no replica of {shard} to keep")));
         }
-        self.settle(shard, node, true, Default::default()).await?;
+        self.retry_for(SETTLE_WAIT, || self.settle(shard, node, true, Default::default())).await?;
         let (id, to) =
             (self.host().random(), Placement { servers: vec![node], replicas: vec![node] });
         self.amend_shard(shard, |_, record| match record.lineage.split {

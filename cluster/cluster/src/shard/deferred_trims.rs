@@ -62,12 +62,16 @@ impl Node {
     async fn until_records_may_go(&self, shard: LogId) {
         let mut trimmed = None;
         while self.disk_budget().last_headroom().fits(0, Priority::Data)
-            && self.may_have_store(shard).await
+            && (self.is_listed_as_replica(shard) || self.may_have_store(shard).await)
             && !self.is_trim_backed(shard, &mut trimmed).await
         {
             self.host().mark("cluster.trim_deferred");
             self.host().sleep(RECHECK_PAUSE).await;
         }
+    }
+
+    fn is_listed_as_replica(&self, shard: LogId) -> bool {
+        self.map().shards.get(&shard).is_some_and(|it| it.replicas.contains(&self.id()))
     }
 
     async fn may_have_store(&self, shard: LogId) -> bool {
@@ -87,11 +91,7 @@ impl Node {
             return false;
         }
         let Some(replica) = self.replica(shard) else {
-            return self
-                .map()
-                .shards
-                .get(&shard)
-                .is_none_or(|it| !it.replicas.contains(&self.id()));
+            return !self.is_listed_as_replica(shard);
         };
         // The records may be what keeps its snapshot from fitting.
         if replica.status().borrow().state() == ReplicaState::NeedsRoom {

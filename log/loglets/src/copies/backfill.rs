@@ -82,7 +82,7 @@ impl Copies {
         chain.home().config.servers.contains(&self.peers.me())
     }
 
-    fn last_served(&self, chain: &Chain) -> Option<SegmentNumber> {
+    pub(super) fn last_served(&self, chain: &Chain) -> Option<SegmentNumber> {
         let me = self.peers.me();
         chain.segments().iter().rfind(|it| it.config.servers.contains(&me)).map(|it| it.number)
     }
@@ -168,7 +168,7 @@ impl Copies {
 
     /// Storage counts a record as held from when it is queued. But other servers free their copies
     /// on this one's word, so that must wait for every write made so far.
-    async fn until_durable(&self, loglet: LogletId) -> Result<(), Unavailable> {
+    pub(super) async fn until_durable(&self, loglet: LogletId) -> Result<(), Unavailable> {
         let (first, committed) = (Offset::ZERO, Offset::ZERO);
         let nothing = Write::Records { loglet, first, committed, records: Vec::new() };
         let (tell, told) = oneshot::channel();

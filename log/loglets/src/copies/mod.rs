@@ -53,12 +53,13 @@ impl Copies {
         Arc::new(Self { peers, storage, throttle, logs: Mutex::default(), losses })
     }
 
-    pub fn serve(self: &Arc<Self>) -> [Handler; 4] {
+    pub fn serve(self: &Arc<Self>) -> [Handler; 5] {
         [
             self.serve_fetches::<false>(),
             self.serve_fetches::<true>(),
             self.serve_stock_checks(),
             self.serve_freed_checks(),
+            self.serve_trimmed_reads(),
         ]
     }
 

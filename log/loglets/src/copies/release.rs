@@ -81,7 +81,11 @@ impl Copies {
             let (loglet, kept) = (LogletId { log, segment: segment.number }, chain.kept(segment));
             !kept.is_empty() && self.storage.first_missing(loglet, kept.clone()) != Some(kept)
         };
-        if !chain.segments().iter().filter(|it| it.number < before).any(holds_some) {
+        // A new disk must note the handover too, or each start would owe those segments again.
+        let last_served = self.last_served(chain).map(|segment| LogletId { log, segment });
+        let owed = last_served.filter(|it| it.segment < before && !self.storage.has_forgotten(*it));
+        let mut earlier = chain.segments().iter().filter(|it| it.number < before);
+        if owed.is_none() && !earlier.any(holds_some) {
             return true;
         }
         if self.count_stocked(log, chain).await < home.config.servers.len() {
@@ -89,6 +93,12 @@ impl Copies {
         }
         // Those servers have only what is kept, and the trimmed records here would go too.
         if !matches!(self.host().timeout(CHECK_TIME_MAX, keeper.trims.may_drop()).await, Ok(true)) {
+            return false;
+        }
+        // Storage forgets only the loglets that it has had a write for.
+        if let Some(loglet) = owed
+            && self.until_durable(loglet).await.is_err()
+        {
             return false;
         }
         tracing::info!("freeing this node's copies of {log}, which has moved away");

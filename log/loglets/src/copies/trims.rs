@@ -4,17 +4,43 @@
 //! So whoever hosts the log can have each drop wait for its approval, and meanwhile play the trimmed
 //! entries from this disk. The chain's trim point does not go back for this.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use stratum_host::Rounds;
 use stratum_log::{Chain, Entries, LogletId, Mark, Offset, Salt, Segment};
-use stratum_types::LogId;
+use stratum_net::{Handler, Lane, Message, Request};
+use stratum_types::{LogId, SegmentId};
 
 use super::Copies;
 use super::backfill::Keeper;
 use crate::storage::{Storage, Write};
+
+const READ_TIME_MAX: Duration = Duration::from_secs(2);
+const READ_BYTES_MAX: usize = 1 << 20;
+
+/// Asks, during a recovery, for the trimmed entries after `from` that a server's disk still has.
+#[derive(Serialize, Deserialize)]
+struct ReadTrimmed {
+    log: LogId,
+    from: Mark,
+    bytes_max: usize,
+}
+
+impl Message for ReadTrimmed {
+    const NAME: &'static str = "copies.read_trimmed";
+    const LANE: Lane = Lane::Data;
+}
+
+impl Request for ReadTrimmed {
+    type Reply = Option<(SegmentId, Vec<Bytes>)>;
+}
 
 #[derive(Default)]
 pub(super) struct Trims {
@@ -72,6 +98,43 @@ impl Copies {
 
     /// See [`Loglets::read_trimmed`](crate::Loglets::read_trimmed).
     pub async fn read_trimmed(
+        &self,
+        log: LogId,
+        from: Mark,
+        bytes_max: usize,
+        is_recovering: bool,
+    ) -> Option<Entries> {
+        let own = self.read_own_trimmed(log, from, bytes_max, is_recovering).await;
+        if own.is_some() || !is_recovering {
+            return own;
+        }
+        let chain = self.chain(log)?;
+        let servers = chain.segments().iter().flat_map(|it| it.config.servers.clone());
+        let mut others = BTreeSet::from_iter(servers);
+        others.retain(|&it| it != self.peers.me() && !self.peers.health(it).is_down());
+        let request = ReadTrimmed { log, from, bytes_max };
+        let ask = |node| self.peers.call(node, &request, READ_TIME_MAX);
+        let replies = join_all(others.into_iter().map(ask)).await;
+        let (segment, payloads) = replies.into_iter().find_map(|it| it.ok()?)?;
+        Some(Entries { start: from, segment, payloads })
+    }
+
+    pub(super) fn serve_trimmed_reads(self: &Arc<Self>) -> Handler {
+        let copies = self.clone();
+        self.peers.serve(move |_, ReadTrimmed { log, from, bytes_max }, responder| {
+            if copies.losses().borrow().contains_key(&log) {
+                return responder.reply(&None);
+            }
+            let (own, bytes_max) = (copies.clone(), bytes_max.min(READ_BYTES_MAX));
+            let reading = async move {
+                let entries = own.read_own_trimmed(log, from, bytes_max, true).await;
+                responder.reply(&entries.map(|it| (it.segment, it.payloads)));
+            };
+            copies.host().spawn(reading).detach();
+        })
+    }
+
+    async fn read_own_trimmed(
         &self,
         log: LogId,
         from: Mark,

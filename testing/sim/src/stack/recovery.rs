@@ -2967,9 +2967,8 @@ pub fn a_replica_with_no_room_for_its_store_is_replaced(sim: &Sim) -> Result<(),
     Scene::play(sim, 6, async |scene| {
         scene.fill_shards_on(MEMBERS).await;
         let (small, spare) = (scene.cluster.machine(MEMBERS[4]), SECOND_FIVE[0]);
-        let used = small.files().iter().map(|(_, bytes)| bytes).sum();
         scene.replace_file(MEMBERS[4], "store-s1", &DiskCopy::default());
-        small.set_disk_size(used);
+        small.set_disk_size(small.files().iter().map(|(_, bytes)| bytes).sum());
         sim.sleep(ms(150_000)).await;
         assert!(sim.marked("snapshot.no_room") > 0 && sim.marked("controller.node_lost") == 0);
         let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);

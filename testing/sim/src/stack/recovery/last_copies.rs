@@ -1,6 +1,6 @@
 //! What one node holds turns out to be the last copy, after it was told that others have better.
 
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_log::Change;
 use stratum_types::{LogId, NodeId, Position};
 
@@ -70,6 +70,29 @@ pub fn recover_keeps_trimmed_entries_until_the_chosen_store_is_copied(
         scene.lose_the_chosen_store_of(SHARD, 1).await;
         scene.cluster.machine(SURVIVOR).lose_power();
     })
+}
+
+/// The survivor has a store, and another node has the trimmed entries that follow it, but no store.
+pub fn recover_plays_trimmed_entries_from_another_nodes_disk(sim: &Sim) -> Result<(), String> {
+    let story = async |scene: Scene| {
+        scene.write_rows_on_the_second_five().await;
+        scene.flush_and_trim_all().await;
+        sim.sleep(ms(5000)).await;
+        scene.kill(SURVIVOR);
+        scene.write_ballast("later".into()).await;
+        sim.sleep(ms(2000)).await;
+        scene.kill(SECOND_FIVE[3]);
+        let log = scene.node(SECOND_FIVE[0]).log(SHARD).expect("it is open");
+        let end = log.barrier().await.expect("a majority runs");
+        log.trim(end).await.expect("a majority runs");
+        drop(log);
+        scene.replace_file(SECOND_FIVE[3], "store-s1", &DiskCopy::default());
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.cluster.release_all();
+        scene.recover().await;
+        scene.assert_rows_of(partitions().chain(["later".into()]).collect()).await;
+    };
+    Scene::play_with(sim, 10, |it| it.trim.flush_every = ms(3_600_000), story)
 }
 
 /// The survivor has only the parent's store, from before the split.

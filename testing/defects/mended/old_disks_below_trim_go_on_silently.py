@@ -25,6 +25,9 @@ if not CONTROL:
 node.start()
 time.sleep(5)
 code, position = cluster.cli("log", "append", "l", "z", timeout=15)
+if code != 0:
+    cluster.must("recover", "--accept-loss")
+    append(cluster, "l", ["z"])
 verdict([node.has_ended() and f"{node} ended",
          code == 0 and int(position) < 8 and f"position {position} was acknowledged twice, and status has the findings {cluster.findings()}"],
         "no position was given twice")

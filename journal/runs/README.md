@@ -11,3 +11,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The main figure at 7116dfb4](main-figure-at-7116dfb4.md), in turn with a142a9c6
 - [The main figure at 91d6ee70](main-figure-at-91d6ee70.md)
 - [The promises at 6c36c60d and 91d6ee70](promises-at-91d6ee70.md)
+- [What the fixes of format 4 cost](cost-of-the-fixes-of-format-4.md)

@@ -26,3 +26,6 @@ These are open. Each has a script in `testing/defects`, and its cause comes from
 - `NoFalseAlarm` counts across the cluster, so a rotten store that raises no alarm excuses a false one elsewhere.
 - `repair_among_old_spares` no longer has an outdated replica that returns. It, and the other scripts that need `OLD`, do not run in CI.
 - The default `backup wait` took 27 to 30 s, and 17 to 20 s on a3b352b3.
+- ["Every replica serves"](../replaced-checks/time-by-polls.md) excuses too much, and the old check was not wrong: a3b352b3 took those writes. Its excuse matches a text that other refusals share.
+  It should demand a plain write and a read before it aligns the clocks.
+- The test of a compacted revocation runs only in format 3.

@@ -36,6 +36,11 @@ enum Effect {
 #[error("{0}")]
 pub struct BadRequest(String);
 
+/// A refusal for want of a right.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Forbidden(String);
+
 /// Uses the first of its nodes that answers.
 #[derive(Clone)]
 pub struct AdminClient {
@@ -149,6 +154,7 @@ impl AdminClient {
         request: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
     ) -> anyhow::Result<Body> {
         let (mut failure, mut in_doubt) = ("no node was named".to_owned(), None);
+        let mut is_forbidden = false;
         for (index, address) in self.addresses.iter().enumerate() {
             let has_others = index + 1 < self.addresses.len();
             if effect != Effect::Reads && has_others && self.is_frozen(address) {
@@ -164,6 +170,7 @@ impl AdminClient {
                 Ok(response) => {
                     let (status, said) = (response.status(), read_text(response.into_body()));
                     failure = said.map_or_else(|error| error.to_string(), |it| it.trim().into());
+                    is_forbidden = status == StatusCode::FORBIDDEN;
                     if failure.is_empty() {
                         failure = format!("{address} says only {status}; is its build older?");
                     }
@@ -183,6 +190,7 @@ impl AdminClient {
         // A refusal speaks only of its own attempt.
         match in_doubt {
             Some(address) => bail!("{failure}\nBut {address} gave no answer, and {IN_DOUBT}"),
+            None if is_forbidden => bail!(Forbidden(failure)),
             None => bail!("{failure}"),
         }
     }

@@ -16,6 +16,7 @@ impl Node {
             Err(AdminError::NotFound(_)) => {}
             found => return found,
         }
+        self.refresh_whole_map().await?;
         if self.bare_log_count() >= BARE_LOGS_MAX {
             let why = format!("a cluster may have {BARE_LOGS_MAX} logs; use one of those");
             return Err(AdminError::Invalid(why));

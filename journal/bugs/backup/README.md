@@ -37,3 +37,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [One wall clock that was a year ahead ended `backup wait` for a year](one-fast-clock-ended-backup-wait.md)
 - [A restore of a true time lacked writes, after the clocks had been ahead](restore-after-clocks-were-ahead.md)
 - [`backup wait` printed a moment before a shard's last writes](wait-missed-a-shard-that-was-ahead.md)
+- [`recover` emptied a restore that had not ended, and a new log blocked one](commands-during-an-unfinished-restore.md)
+- [`backup wait` retried a refused login for an hour, in silence](wait-hid-a-refused-login.md)
+- [A brief jump of the clocks had the moments before it refused](brief-jump-refused-earlier-moments.md)

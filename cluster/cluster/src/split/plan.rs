@@ -21,7 +21,7 @@ const SLICES_BYTES_MAX: usize = REGISTER_BYTES_MAX - (32 << 10);
 
 impl Node {
     pub(super) async fn plan_split(&self, shard: LogId) -> Result<SplitPlan, AdminError> {
-        self.refresh_own_map().await?;
+        self.refresh_whole_map().await?;
         let chain = self.chain(shard).await?;
         let record = self.known_record(shard)?;
         if let Some(plan) = record.lineage.split {

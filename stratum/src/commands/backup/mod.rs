@@ -14,7 +14,7 @@ use stratum_stack::WallTime;
 
 use self::place::{Moment, Place, shown};
 use self::waiting::Waiting;
-use crate::admin_client::AdminClient;
+use crate::admin_client::{AdminClient, Forbidden};
 use crate::cluster_file::Target;
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
@@ -132,6 +132,7 @@ fn wait(admin: &AdminClient, timeout: Duration) -> anyhow::Result<WallTime> {
                     Err(awaited) => awaited,
                 }
             }
+            Err(why) if why.is::<Forbidden>() => return Err(why),
             Err(why) => why.to_string(),
         };
         ensure!(began.elapsed() < timeout, "{awaited}");

@@ -5,13 +5,9 @@ These are open. Each has a script in `testing/defects`, and its cause comes from
 
 | script | new with the fixes? | cause | what was weighed |
 | --- | --- | --- | --- |
-| `slow_calendar_backdates_writes` | yes | With two of five silent and a third clock behind, the vote gives only a lower bound, and plain writes are stamped with it. The backup notes leads, but no lags. | To refuse all writes then costs service that a3b352b3 gave. The backup should refuse those moments instead. The fix stays, since the old rule let a minority delete every row with a time to live. |
 | `frozen_node_backdates_write` | no | A freeze of both clocks does not age the last poll, and only writes with a time to live poll anew. | A poll for every write, or a stamp in the log with each of the backup's heads. Neither was tried. |
-| `brief_jump_refuses_earlier_moments` | yes | `Leads::note` cannot tell whether the last round was stamped before the jump or during it, and assumes the worse. | `--shard-time` should get round it. |
-| `old_disks_below_trim_go_on_silently` | it was a panic | A copy takes the trim point for committed, so the seal's new guard passes after a second. | Not tried. |
 | `expiry_fills_disks` | not run on a3b352b3 | Nothing paces expiries, and each adds to the feed before compaction frees anything. So our reason for exempting them was wrong. Seen once, with no control. | Ticks could wait as jobs' steps do. Not tried. |
 | `full_server_expires_password_client` | yes | A caller who has not logged in renews nothing, or a removed user would keep its lock. A full server offers no login. | It could welcome, take the login, renew and hang up. That tells a client that it is connected, and lets strangers hold the reserve. |
-| `wiped_former_server_never_healthy` | what is left of a wider bug | A handover is remembered only in memory by a disk that never held the log. | Not tried. |
 | `restarted_relay_needs_meta_store` | no | A relay opens its ports only once it has heard the map. | Not tried. |
 
 ## Leads, with no script

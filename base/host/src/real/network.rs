@@ -8,6 +8,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::IpBindAddressNoPort;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -78,6 +80,8 @@ impl Tcp {
     async fn dial(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = socket_for(address)?;
         if let Some(source) = self.source {
+            // Otherwise `bind` seeks a port that no socket has, which takes milliseconds among thousands.
+            setsockopt(&socket, IpBindAddressNoPort, &true)?;
             socket.bind(SocketAddr::new(source, 0))?;
         }
         sockopt::set_socket_keepalive(&socket, true)?;
@@ -145,6 +149,10 @@ impl Listener for Port {
         let is_short = self.files_open >= Spare::BEFORE_RATIONING.taken_from(self.files);
         is_short.then(|| (self.files / 64 / 8).max(4) as usize)
     }
+
+    fn has_files_for_clients(&self) -> bool {
+        self.files_open < Spare::FROM_CLIENTS.taken_from(self.files)
+    }
 }
 
 /// For a socket that is already bound, as to a port of the kernel's choosing.
@@ -175,6 +183,15 @@ mod tests {
         let _filling = tcp.dial(all[1]).await.unwrap();
         assert_eq!(tcp.dial_any(&all).await.unwrap().peer_addr().unwrap(), all[2]);
         assert!(tcp.dial_any(&all[..1]).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_dial_from_a_given_address_reserves_no_port() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let tcp = Tcp { source: Some([127, 0, 0, 2].into()) };
+        let stream = tcp.dial(listener.local_addr().unwrap()).await.unwrap();
+        assert_eq!(Some(listener.accept().await.unwrap().1.ip()), tcp.source);
+        assert!(nix::sys::socket::getsockopt(&stream, IpBindAddressNoPort).unwrap());
     }
 
     /// Dropping its packets would take root, so this asks the kernel what it would do.

@@ -11,6 +11,9 @@ use stratum_store::{
     Checkpoint, Direction, END_OF_KEYS, Incoming, RocksEngine, RocksStore, Store, StoreError,
 };
 
+/// So many threads share the calls of one operation, for each kind of fault.
+const LANES: u32 = 3;
+
 /// One try of an operation on the store `s1`. A store's contents are shown as its keys, a letter each.
 struct Trial {
     engine: RocksEngine,
@@ -79,8 +82,10 @@ fn fail_each_call(operation: fn(&mut Trial)) {
     std::thread::scope(|scope| {
         for (error, count) in errors {
             for takes_effect in [false, true] {
-                let fault = Fault { first: 0, count, error, takes_effect };
-                scope.spawn(move || fail_each_call_with(fault, operation));
+                for first in 0..LANES {
+                    let fault = Fault { first, count, error, takes_effect };
+                    scope.spawn(move || fail_each_call_with(fault, operation));
+                }
             }
         }
     });
@@ -88,7 +93,7 @@ fn fail_each_call(operation: fn(&mut Trial)) {
 
 fn fail_each_call_with(fault: Fault, operation: fn(&mut Trial)) {
     let engine = RocksEngine::new(1 << 20);
-    for first in 0.. {
+    for first in (fault.first..).step_by(LANES as usize) {
         // In memory, since there are a hundred thousand syncs.
         let folder = tempfile::tempdir_in(Path::new("/dev/shm")).unwrap();
         let fault = Fault { first, ..fault };

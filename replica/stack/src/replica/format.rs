@@ -20,14 +20,15 @@ pub enum Format {
     Second,
     Third,
     Fourth,
+    Fifth,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::Fourth;
+    pub const NEWEST: Self = Self::Fifth;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
     pub const PREVIOUS: Self = Self::Second;
-    pub const ALL: [Self; 4] = [Self::First, Self::Second, Self::Third, Self::Fourth];
+    pub const ALL: [Self; 5] = [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth];
 
     /// The format with this number, or the newest that this build has below it.
     pub fn at_most(number: u32) -> Self {

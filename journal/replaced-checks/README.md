@@ -36,4 +36,5 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A scene that ended a segment without sealing it](a-chain-forged-without-a-seal.md)
 - [A check required a second odd `:authority` to stay](every-odd-authority.md)
 - [Checks that changed with time by a majority's poll](time-by-polls.md)
+- [Checks that changed with time between two bounds](time-between-two-bounds.md)
 - [Two checks that demanded a bug](cut-links-and-create2.md)

@@ -120,7 +120,7 @@ impl Watchable for Registry {}
 /// An instance has one timer, under its row's key, so this replaces any earlier deadline.
 fn start_ttl(txn: &mut Txn, service: Partition, id: String, instance: &Instance) {
     let key = INSTANCES.key(&service, &id).into();
-    let at = txn.now() + Duration::from_secs(instance.ttl_seconds.into());
+    let at = txn.now_at_most() + Duration::from_secs(instance.ttl_seconds.into());
     let command = Addressed::to::<Registry>(&Command { service, id, action: Action::Deregister });
     txn.ask(Timer::Set { key, at, command });
 }

@@ -90,7 +90,7 @@ fn claim(txn: &mut Txn, queue: &Partition, seconds: u16) -> Applied {
     CLAIMED.put(txn, queue, &id, &job);
     let action = Action::Release { id, attempt: job.attempt };
     let command = Addressed::to::<Queues>(&Command { queue: queue.clone(), action });
-    let at = txn.now() + Duration::from_secs(seconds.into());
+    let at = txn.now_at_most() + Duration::from_secs(seconds.into());
     txn.ask(Timer::Set { key: CLAIMED.key(queue, &id).into(), at, command });
     Ok(job)
 }

@@ -7,6 +7,7 @@
 - [Sessions](sessions.md)
 - [Replicated time](replicated-time.md)
 - [Time by a majority's poll](time-by-a-majoritys-poll.md)
+- [Time between two bounds](time-between-two-bounds.md)
 - [Liveness](liveness.md)
 - [One clock for expiry](one-clock-for-expiry.md)
 - [Checksums](checksums.md)

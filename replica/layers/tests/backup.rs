@@ -9,7 +9,7 @@ use stratum_layers::checksum::Checksum;
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_services::backup::{
-    Archive, Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
+    Archive, Backup, BackupError, BackupId, Catalog, Doubts, Job, MemoryArchive, Schedule, Vault,
 };
 use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
@@ -132,7 +132,17 @@ impl Rig {
         let latest_before = Arc::new(move |position| time.latest_before(position));
         let time = replica.layer::<Time>().unwrap();
         let lead = Arc::new(move || time.lead());
-        let job = Job { shard: SHARD, vault, schedule: self.schedule, clock, lead, latest_before };
+        let time = replica.layer::<Time>().unwrap();
+        let doubts: Doubts = Arc::new(move || Box::pin(time.clone().doubts()));
+        let job = Job {
+            shard: SHARD,
+            vault,
+            schedule: self.schedule,
+            clock,
+            lead,
+            doubts,
+            latest_before,
+        };
         replica.service::<Backup>().unwrap().assign(Some(job));
     }
 

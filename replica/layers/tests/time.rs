@@ -245,17 +245,49 @@ fn a_replica_that_cannot_learn_the_time_refuses_commands_until_it_can() {
 }
 
 #[test]
-fn a_running_clock_decides_between_two_wall_clocks_that_disagree() {
+fn the_time_runs_on_beside_a_replica_that_starts_with_a_wrong_wall_clock() {
     with_replicas(3, async |sim, mut shard| {
         send(&shard, 1, Cancel(0)).await;
         shard.machine(3).kill();
         sim.sleep(SECOND * 40).await;
-        shard.machine(2).step_wall_clock(*sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]));
+        let began = send(&shard, 1, Cancel(0)).await;
+        let step = *sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]);
+        shard.machine(2).step_wall_clock(step);
         shard.restart(2).await;
         for node in [2, 1, 1, 2] {
-            assert!(error(sim, &shard, node).await < SECOND / 10);
+            let lag = if step < 0 { (sim.host().wall_time() - began) / 16 } else { Duration::ZERO };
+            assert!(error(sim, &shard, node).await < SECOND / 10 + lag);
             sim.sleep(SECOND * 100).await;
         }
+    });
+}
+
+#[test]
+fn a_replica_that_has_just_started_is_not_outvoted_by_clocks_that_have_leapt_alike() {
+    for replicas in [3, 5] {
+        with_replicas(replicas, async |sim, mut shard| {
+            let fresh = replicas / 2 + 1;
+            for node in 1..=replicas {
+                send(&shard, node, ring_after(1, SECOND * 3600)).await;
+            }
+            (fresh..=replicas).for_each(|node| shard.machine(node).kill());
+            (1..fresh).for_each(|node| shard.machine(node).advance_clocks(SECOND * 7200));
+            shard.restart(fresh).await;
+            sim.sleep(SECOND * 5).await;
+            assert!(error(sim, &shard, 1).await < SECOND / 10);
+            assert!(rings(&shard, 1, 1).is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_frozen_just_after_a_poll_backdates_no_command() {
+    with_replicas(3, async |sim, shard| {
+        send(&shard, 2, Cancel(0)).await;
+        shard.machine(2).freeze();
+        sim.sleep(SECOND * 8).await;
+        shard.machine(2).resume();
+        assert!(error(sim, &shard, 2).await < SECOND / 10);
     });
 }
 
@@ -308,34 +340,24 @@ fn timers_keep_true_time_whatever_a_minority_of_clocks_does() {
     });
 }
 
-/// A known issue. They cannot tell whose wall clock is right, and the slow one would expire new rows.
 #[test]
-#[should_panic(expected = "wall clocks disagree")] // known issue
 fn two_of_three_that_have_just_started_take_writes_though_one_wall_clock_is_wrong() {
     with_replicas(3, async |sim, mut shard| {
         send(&shard, 1, Cancel(0)).await;
         (1..=3).for_each(|node| shard.machine(node).kill());
-        shard.machine(2).step_wall_clock(-5000);
-        shard.restart(1).await;
-        shard.restart(2).await;
-        sim.sleep(SECOND * 60).await;
-        shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap().unwrap();
-    });
-}
-
-#[test]
-fn two_replicas_that_start_with_wall_clocks_that_disagree_wait_for_a_third() {
-    with_replicas(3, async |sim, mut shard| {
-        send(&shard, 1, Cancel(0)).await;
-        (1..=3).for_each(|node| shard.machine(node).kill());
         sim.sleep(SECOND * 600).await;
-        shard.machine(2).step_wall_clock(-YEAR_MS);
+        let step = *sim.pick(&[-YEAR_MS, -5000, 5000, 500_000]);
+        shard.machine(2).step_wall_clock(step);
         shard.restart(1).await;
         shard.restart(2).await;
-        let refusal = shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap_err();
-        assert!(refusal.message.contains("wall clocks disagree"), "{refusal}");
+        let due = sim.host().wall_time() + SECOND * 60;
+        let command = ring_after(1, SECOND * 60);
+        shard.database::<Bells>(*sim.pick(&[1, 2])).propose(&command).await.unwrap().unwrap();
         shard.restart(3).await;
         sim.sleep(SECOND * 2).await;
         assert!(error(sim, &shard, 2).await < SECOND / 10);
+        sim.sleep(SECOND * 600).await;
+        let (rang, late) = (rings(&shard, 1, 1)[0], Duration::from_millis(step.max(0) as u64));
+        assert!(due - rang <= SECOND / 40 && rang - due <= late + SECOND, "{rang:?} for {due:?}");
     });
 }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::replica::{Event, READY_CHECK, Shared};
 use crate::{
     Addressed, DiskQuota, Entries, Failure, Fault, Format, JobRows, Layer, Log, Outcome, Proposal,
-    Service, Status, Tag, Trimmed, View, skip,
+    Service, Status, Tag, TimeNeed, Trimmed, View, skip,
 };
 
 /// Given to a layer or a service when it is made.
@@ -131,7 +131,8 @@ impl<L: Layer> Context<L> {
     pub async fn until_ready(&self) {
         let levels = || self.shared.levels.get().and_then(Weak::upgrade);
         while let Some(levels) = levels()
-            && (levels.check_ready().is_err() || levels.read_time(None).await.is_err())
+            && (levels.check_ready().is_err()
+                || levels.read_time(TimeNeed::default()).await.is_err())
         {
             self.host().sleep(READY_CHECK).await;
         }

@@ -66,8 +66,8 @@ pub trait Database: Send + Sync + 'static {
         Priority::Data
     }
 
-    /// Whether a command counts a time to live from [`Txn::now`]. Its node then asks the others for
-    /// the time first, and refuses it unless they agree. Other commands' times may be behind.
+    /// Whether a command counts a time to live from [`Txn::now_at_most`]. It is refused while that
+    /// cannot be given.
     fn starts_lifetime(_command: &Self::Command) -> bool {
         false
     }

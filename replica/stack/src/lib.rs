@@ -62,7 +62,7 @@ pub use replica::{
     Status, StoredState, StuckEntry, Sweep,
 };
 pub use review::Effect;
-pub use roles::Roles;
+pub use roles::{Roles, TimeNeed};
 pub use rules::{Rule, WrongStack};
 pub use service::Service;
 pub use skip::Skip;

@@ -27,7 +27,7 @@ type List<F> = Vec<(usize, Box<F>)>;
 type Write = dyn Fn(&mut LayerTxn) -> Result<(), Fault> + Send + Sync;
 type Lengths = dyn Fn(&[u8]) -> Option<Vec<usize>> + Send + Sync;
 type ReadJobRows = dyn Fn(&[u8]) -> Option<JobRows> + Send + Sync;
-type ReadTime = dyn Fn(Option<Instant>) -> BoxFuture<'static, Result<(), String>> + Send + Sync;
+type ReadTime = dyn Fn(TimeNeed) -> BoxFuture<'static, Result<(), String>> + Send + Sync;
 type Start<T> = dyn Fn() -> BoxFuture<'static, T> + Send + Sync;
 
 /// The roles of all of a stack's layers and services.
@@ -169,11 +169,10 @@ impl<L: Layer> Roles<'_, L> {
         self
     }
 
-    /// Is awaited before proposals pass the layer, and told when the last of them was made that
-    /// [starts a lifetime](crate::Database::starts_lifetime). An error says why it has no time for them.
+    /// Is awaited before proposals pass the layer. An error says why it has no time for them.
     pub fn reads_time<F: Future<Output = Result<(), String>> + Send + 'static>(
         &mut self,
-        read: fn(Arc<L>, Option<Instant>) -> F,
+        read: fn(Arc<L>, TimeNeed) -> F,
     ) -> &mut Self {
         let owner = self.owner.clone();
         self.hooks
@@ -201,4 +200,13 @@ impl<L: Layer> Roles<'_, L> {
         self.hooks.examine_writes.push((self.level, self.starter(examine)));
         self
     }
+}
+
+/// What some proposals need of the layer that [reads the time](Roles::reads_time).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TimeNeed {
+    /// When the last command among them was made.
+    pub since: Option<Instant>,
+    /// Whether one [starts a lifetime](crate::Database::starts_lifetime).
+    pub starts_lifetime: bool,
 }

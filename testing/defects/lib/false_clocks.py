@@ -43,14 +43,16 @@ class ClockedCluster(Cluster):
         """Its steady clocks jump ahead."""
         self.errors[node.id][STEADY] += int(seconds * 1e9)
 
-    def pause(self, node, seconds, with_clocks=True):
-        """With `with_clocks` its steady clocks stand still meanwhile. Its wall clock is right again when it wakes."""
+    def pause(self, node, seconds, with_clocks=True, clocks=(STEADY,)):
+        """With `with_clocks` those `clocks` stand still meanwhile. Any other is right again when it wakes."""
         node.send(signal.SIGSTOP)
         tasks = Path(f"/proc/{node.pid}/task")
         need(wait_for(lambda: all(") T " in it.read_text() for it in tasks.glob("*/stat")), 10, 0.002), f"{node} does not stop")
         stopped = time.monotonic_ns()
         time.sleep(seconds)
-        self.errors[node.id][STEADY] -= with_clocks * (time.monotonic_ns() - stopped)
+        lost = with_clocks * (time.monotonic_ns() - stopped)
+        for clock in clocks:
+            self.errors[node.id][clock] -= lost
         node.send(signal.SIGCONT)
 
 

@@ -107,6 +107,13 @@ impl Contents {
             return Ok(());
         }
         self.check_not_jumped_over(time, now)?;
+        if let Some((shard, _)) = self.shards.iter().find(|(_, it)| it.is_in_doubt(time)) {
+            return Err(BackupError::Refused(format!(
+                "the wall clocks of {shard} disagreed about then, so it may have writes from after \
+                 that moment. Give --shard-time to take it all the same; see \"A wrong wall clock\" \
+                 in docs/runbook.md"
+            )));
+        }
         let leads = self.shards.iter().filter_map(|(id, it)| Some((it.lead_at(time)?, id)));
         let Some((lead, shard)) = leads.max() else { return Ok(()) };
         Err(BackupError::Refused(format!(

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use stratum_layers::time::Time;
 use stratum_log::MetaStore;
 use stratum_services::backup::{
-    Archive, Backup, BackupError, BackupId, Clock, Job, Schedule, Vault,
+    Archive, Backup, BackupError, BackupId, Clock, Doubts, Job, Schedule, Vault,
 };
 use stratum_stack::Replica;
 
@@ -81,7 +81,17 @@ impl Backups {
             let latest_before = Arc::new(move |position| time.latest_before(position));
             let time = replica.layer::<Time>()?;
             let lead = Arc::new(move || time.lead());
-            Some(Job { shard, vault, schedule, clock: clock_of(replica)?, lead, latest_before })
+            let time = replica.layer::<Time>()?;
+            let doubts: Doubts = Arc::new(move || Box::pin(time.clone().doubts()));
+            Some(Job {
+                shard,
+                vault,
+                schedule,
+                clock: clock_of(replica)?,
+                lead,
+                doubts,
+                latest_before,
+            })
         };
         let assigning = async {
             let mut hosted = self.node.hosted().subscribe();

@@ -39,6 +39,11 @@ impl Edit<'_> {
         Some((timer_key(path), at, Addressed::to::<Namespace>(&Command::Reap(path.into()))))
     }
 
+    /// The time of a change to a node. A TTL counts from it.
+    pub(super) fn time_for(&self, lifetime: Lifetime) -> WallTime {
+        if let Lifetime::Ttl(_) = lifetime { self.txn.now_at_most() } else { self.txn.now() }
+    }
+
     fn container_grace(&self) -> Duration {
         if self.txn.format() < Format::Third {
             return CONTAINER_GRACE_BEFORE_THIRD_FORMAT;

@@ -65,7 +65,7 @@ impl Edit<'_> {
             return Err(Code::NoChildrenForEphemerals.into());
         }
 
-        let mut node = Node::new(lifetime, acl, (self.zxid, self.txn.now()));
+        let mut node = Node::new(lifetime, acl, (self.zxid, self.time_for(lifetime)));
         node.set_data(self.txn, &path, create.data.clone());
         children::add(self.txn, parent_path, &mut parent, &(name.to_owned() + &suffix), &mut node);
         node.save(self.txn, &path);
@@ -166,7 +166,7 @@ impl Edit<'_> {
         check_version(node.version, version)?;
         self.check_is_no_quota(path)?;
         node.version = node.version.wrapping_add(1);
-        node.modified = (self.zxid, self.txn.now());
+        node.modified = (self.zxid, self.time_for(node.lifetime));
         node.set_data(self.txn, path, data.clone());
         node.save(self.txn, path);
         self.schedule_reaping(path, &node);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stratum_host::{Host, Instant, WallTime};
 
-use super::vote::Polled;
+use super::vote::{Counts, Polled};
 
 /// How long a poll serves. One that is in use is repeated after half of that.
 pub(super) const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -37,6 +37,7 @@ struct LastPoll {
     by_wall_clocks: Duration,
     /// The log's own time, counted on.
     by_log: Duration,
+    is_known: bool,
     is_sure: bool,
     /// The greatest age at which it was seen to serve.
     served: Duration,
@@ -59,6 +60,10 @@ impl LastPoll {
 pub(super) struct Clock {
     last: Option<LastPoll>,
     last_sure: Option<(Duration, Instant)>,
+    /// The most that the time could be when the last poll began that told it.
+    latest: WallTime,
+    /// The log's time, less the slowed steady clock. It is the most that this has been.
+    log_base: Duration,
 }
 
 impl Clock {
@@ -72,8 +77,11 @@ impl Clock {
         self.last.map(|last| last.after(now - last.ended.steady))
     }
 
-    pub fn running(&self, now: Instant) -> Option<WallTime> {
-        self.last_sure.map(|(time, then)| WallTime(0) + (time + (now - then)))
+    pub fn counts(&self, now: Instant) -> Counts {
+        Counts {
+            running: self.last_sure.map(|(time, then)| WallTime(0) + (time + (now - then))),
+            passed: WallTime(0) + (self.log_base + slowed(now.since_boot())),
+        }
     }
 
     pub fn lead(&self) -> Option<Duration> {
@@ -82,6 +90,14 @@ impl Clock {
 
     pub fn is_set(&self) -> bool {
         self.last.is_some()
+    }
+
+    pub fn latest(&self) -> WallTime {
+        self.latest
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.last.is_some_and(|last| last.is_known)
     }
 
     pub fn is_sure(&self) -> bool {
@@ -103,9 +119,15 @@ impl Clock {
         self.last.is_none_or(|last| last.age(now).is_none() || !is_young(last))
     }
 
+    pub fn note_passed(&mut self, time: WallTime, now: Instant) {
+        let base = since_1970(time).saturating_sub(slowed(now.since_boot()));
+        self.log_base = self.log_base.max(base);
+    }
+
     /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would
     /// fire another's timers early. Says whether the count must begin anew, with a poll.
     pub fn follow_stamp(&mut self, stamp: WallTime, now: Instant) -> bool {
+        self.note_passed(stamp, now);
         let Some(last) = &mut self.last else { return false };
         let (stamp, age) = (since_1970(stamp), now - last.ended.steady);
         let counted = last.by_log + slowed(age);
@@ -126,11 +148,12 @@ impl Clock {
         is_alone: bool,
     ) {
         let age = self.last.and_then(|last| last.age(now)).unwrap_or_default();
+        let is_sure = matches!(polled, Polled::Known(bounds) if bounds.is_sure());
         let mut time = match (polled, self.last) {
-            (Polled::Sure(time), _) | (Polled::AtLeast(time), None) => since_1970(time),
-            (Polled::AtLeast(time), Some(last)) => {
-                since_1970(time).max(last.by_wall_clocks + slowed(age))
+            (Polled::Known(bounds), Some(last)) if !is_sure => {
+                since_1970(bounds.earliest).max(last.by_wall_clocks + slowed(age))
             }
+            (Polled::Known(bounds), _) => since_1970(bounds.earliest),
             (Polled::Unknown, Some(last)) => last.by_wall_clocks + slowed(age),
             _ => return,
         };
@@ -146,16 +169,19 @@ impl Clock {
                 if last.is_sure { time.saturating_sub(last.by_wall_clocks) } else { age };
             last.by_log + slowed(by_polls.min(now.steady - last.ended.steady).max(age))
         });
-        let (by_log, is_sure) =
-            (counted.max(since_1970(log_time)), matches!(polled, Polled::Sure(_)));
+        let by_log = counted.max(since_1970(log_time));
         self.last = Some(LastPoll {
             began,
             ended: now,
             by_wall_clocks: time,
             by_log,
+            is_known: polled != Polled::Unknown,
             is_sure,
             served: Duration::ZERO,
         });
+        if let (Polled::Known(bounds), false) = (polled, is_alone) {
+            self.latest = bounds.latest;
+        }
         if is_sure {
             self.last_sure = Some((time, now.steady));
         }

@@ -1,10 +1,12 @@
 //! Gives every replica the same [`Txn::now`], and [timers](Timer) that fire in the log.
 
 mod clock;
+mod doubts;
 mod poll;
 mod queue;
 mod vote;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,16 +14,15 @@ use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Instant;
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Proposal, Read,
-    Roles, Rule, Tag, View, WallTime,
+    Addressed, Applied, Context, Entry, Failure, Fault, Format, Layer, LayerTxn, Position,
+    Proposal, Read, Roles, Rule, Tag, TimeNeed, View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::{Notify, watch};
 
 use self::clock::{Clock, FRESH_FOR, Local};
-use self::poll::{ReadRunningClock, ReadWallClock};
+use self::poll::{ReadCounts, ReadWallClock, SPREAD_NEGLIGIBLE};
 use self::queue::Queue;
 use self::vote::Polled;
 
@@ -68,6 +69,8 @@ pub enum Header {
     Guess(WallTime),
     /// A stamp that also fires the timers that are due.
     Tick(WallTime),
+    /// From format 5: a stamp, and the most that the true time could be.
+    Between(WallTime, WallTime),
 }
 
 pub struct Time {
@@ -114,7 +117,7 @@ impl Time {
     /// The time that this node would give a command now. It has none while it cannot read the wall
     /// clocks, since the log's own time misses any outage.
     pub async fn stamp(self: Arc<Self>) -> Option<WallTime> {
-        self.refresh(None).await.ok()?;
+        self.refresh(TimeNeed::default()).await.ok()?;
         let time = self.best_known();
         // Ahead of the wall clocks each node has its own count. None may stamp an earlier time hereafter.
         if self.lead().is_some_and(|lead| lead > FRESH_FOR) {
@@ -126,6 +129,16 @@ impl Time {
     /// How far the last [stamp](Self::stamp) was ahead of the wall clocks, if those agreed.
     pub fn lead(&self) -> Option<Duration> {
         self.state.lock().clock.lead()
+    }
+
+    /// The last few spells in which applied entries had no sure time, and the last entry of each.
+    pub async fn doubts(self: Arc<Self>) -> Result<Vec<(Range<WallTime>, Position)>, Failure> {
+        let spells = doubts::read(&self.context.view()?)?;
+        // A clock that was far ahead leaves no doubt about what came after those entries.
+        let need = TimeNeed { since: Some(self.context.host().now()), starts_lifetime: true };
+        let is_bounded = !spells.is_empty() && self.refresh(need).await.is_ok();
+        let latest = if is_bounded { self.state.lock().clock.latest() } else { WallTime(u64::MAX) };
+        Ok(spells.iter().map(|it| (it.from..it.until.min(latest), it.position)).collect())
     }
 
     /// No entry before `position` has a later time than this. This replica must have applied them.
@@ -147,20 +160,24 @@ impl Time {
         state.clock.read(now).unwrap_or_default().max(state.now)
     }
 
-    /// Polls, unless the last poll still serves. A lifetime takes one that began after it was
-    /// `asked` for, since nothing else shows that this node was frozen with both of its clocks.
-    async fn refresh(&self, asked: Option<Instant>) -> Result<(), String> {
+    /// Polls, unless the last poll still serves. A command takes one that began after it was
+    /// made, since nothing else shows that this node was frozen with both of its clocks.
+    async fn refresh(&self, need: TimeNeed) -> Result<(), String> {
         let (is_fresh, begun) = {
             let State { clock, polls_begun, .. } = &mut *self.state.lock();
             let serves = clock.advance(Local::read(self.context.host()));
-            (serves && asked.is_none_or(|it| clock.has_polled_since(it)), *polls_begun)
+            (serves && need.since.is_none_or(|it| clock.has_polled_since(it)), *polls_begun)
         };
         let was_heard = is_fresh || {
             self.poll_wanted.notify_one();
             self.polled.subscribe().wait_for(|it| it.0 > begun).await.is_ok_and(|it| !it.1)
         };
+        let stamps_both_bounds = need.starts_lifetime && self.stamps_both_bounds();
         let clock = &self.state.lock().clock;
-        let is_known = if asked.is_some() { clock.is_sure() } else { clock.is_set() };
+        let is_known = match need.starts_lifetime {
+            true => clock.is_sure() || (clock.is_known() && stamps_both_bounds),
+            false => clock.is_set(),
+        };
         if was_heard && is_known { Ok(()) } else { Err(NO_TIME.into()) }
     }
 
@@ -211,6 +228,10 @@ impl Time {
         Ok(Some(command))
     }
 
+    fn stamps_both_bounds(&self) -> bool {
+        self.context.format() >= Format::Fifth
+    }
+
     fn leads(&self) -> bool {
         self.context.log().members().leader == self.context.me()
     }
@@ -232,7 +253,7 @@ impl Time {
             match self.until_tick() {
                 None => self.rescheduled.notified().await,
                 Some(Duration::ZERO) => {
-                    if self.refresh(None).await.is_err() {
+                    if self.refresh(TimeNeed::default()).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                         continue;
                     }
@@ -292,22 +313,35 @@ impl Layer for Time {
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
-        let header = Header::Stamp(self.best_known());
+        let time = self.best_known();
+        let latest = self.state.lock().clock.latest();
+        let header = if latest - time > SPREAD_NEGLIGIBLE && self.stamps_both_bounds() {
+            Header::Between(time, latest)
+        } else {
+            Header::Stamp(time)
+        };
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
     }
 
     fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let mut state = self.state.lock();
         state.now = match header {
-            Header::Stamp(time) | Header::Tick(time) => state.now.max(time),
+            Header::Stamp(time) | Header::Tick(time) | Header::Between(time, _) => {
+                state.now.max(time)
+            }
             Header::Guess(time) if state.now == WallTime::default() => time,
             Header::Guess(_) => state.now,
         };
         state.is_stamped = true;
         txn.set_now(state.now);
         drop(state);
-        if let Header::Tick(_) = header {
-            self.fire_due_timers(txn, &rest)?;
+        match header {
+            Header::Tick(_) => self.fire_due_timers(txn, &rest)?,
+            Header::Between(_, latest) => {
+                txn.set_now_at_most(latest);
+                doubts::note(txn)?;
+            }
+            Header::Stamp(_) | Header::Guess(_) => {}
         }
         rest.apply(txn)
     }
@@ -323,6 +357,7 @@ impl Layer for Time {
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
         state.loaded = (view.position(), now);
+        state.clock.note_passed(now, self.context.host().now());
         self.context.host().advance_logical_time(now);
         self.rescheduled.notify_one();
         Ok(())
@@ -344,7 +379,7 @@ impl Layer for Time {
 
     fn roles(roles: &mut Roles<Self>) {
         roles.delays_start(Self::check_ready).takes_asks(Self::serve_asks).runs(Self::run);
-        roles.reads_time(|time, asked| async move { time.refresh(asked).await });
+        roles.reads_time(|time, need| async move { time.refresh(need).await });
     }
 }
 
@@ -381,9 +416,9 @@ impl Time {
             responder.reply(&host.wall_time());
         });
         let time = self.clone();
-        let _deciding = self.context.peers().serve(move |_, ReadRunningClock, responder| {
-            let running = time.state.lock().clock.running(time.context.host().now());
-            responder.reply(&running);
+        let _deciding = self.context.peers().serve(move |_, ReadCounts, responder| {
+            let counts = time.state.lock().clock.counts(time.context.host().now());
+            responder.reply(&counts);
         });
         futures::join!(self.keep_ticking(), self.keep_reading_wall_clocks());
     }

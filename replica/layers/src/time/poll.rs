@@ -11,7 +11,7 @@ use stratum_net::{Message, Peers, ReadNodeClock, Request};
 use stratum_stack::Members;
 use stratum_types::NodeId;
 
-use super::vote::{self, Ballot, Polled, VOTERS_MIN};
+use super::vote::{self, Ballot, Counts, Polled, VOTERS_MIN};
 
 /// Writes wait for a majority's answers, so those have to be in time on a busy machine too.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
@@ -19,7 +19,7 @@ const OTHERS_WAIT: Duration = Duration::from_millis(200);
 /// If a poll takes longer, this node was paused or its steady clock has leapt.
 const POLL_TIME_MAX: Duration = MAJORITY_WAIT.saturating_add(OTHERS_WAIT);
 /// A majority that is this close, beyond its round trips, spares the wait for the others.
-const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(5);
+pub(super) const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(5);
 
 /// A replica answers this itself, so a stack tells the time without a cluster around it.
 #[derive(Serialize, Deserialize)]
@@ -33,16 +33,15 @@ impl Request for ReadWallClock {
     type Reply = WallTime;
 }
 
-/// Asks for the last time that a replica was sure of, counted on by its steady clock.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ReadRunningClock;
+pub(super) struct ReadCounts;
 
-impl Message for ReadRunningClock {
-    const NAME: &'static str = "time.read_running_clock";
+impl Message for ReadCounts {
+    const NAME: &'static str = "time.read_counts";
 }
 
-impl Request for ReadRunningClock {
-    type Reply = Option<WallTime>;
+impl Request for ReadCounts {
+    type Reply = Counts;
 }
 
 /// What a node's clock said, and when that was heard. It has moved on by up to the round trip.
@@ -61,29 +60,28 @@ pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
     if readings.len() < majority {
         return if asks_servers { Polled::CutOff } else { Polled::Unknown };
     }
-    let count = |running: &[Reading]| {
+    let count = |counts: &[(NodeId, Counts, Instant)]| {
         let now = host.now();
-        let ballot = |&(node, time, heard): &Reading| Ballot {
-            wall: time + (now - heard),
-            running: running.iter().find(|it| it.0 == node).map(|it| it.1 + (now - it.2)),
+        let ballot = |&(node, time, heard): &Reading| {
+            let counts = counts.iter().find(|it| it.0 == node).map(|&(_, counts, heard)| Counts {
+                running: counts.running.map(|it| it + (now - heard)),
+                ..counts
+            });
+            Ballot { wall: time + (now - heard), counts: counts.unwrap_or_default() }
         };
         let ballots = Vec::from_iter(readings.iter().map(ballot));
-        if now - began > POLL_TIME_MAX {
-            Polled::CutOff
-        } else {
-            vote::count(&ballots, voters.len())
-        }
+        (now - began <= POLL_TIME_MAX).then(|| vote::count(&ballots, voters.len()))
     };
-    if let polled @ (Polled::Sure(_) | Polled::CutOff) = count(&[]) {
-        return polled;
+    let mut bounds = count(&[]);
+    if bounds.is_some_and(|it| !it.is_sure()) {
+        host.mark("time.clocks_disagree");
+        let read = |node| async move {
+            Some((node, peers.call(node, &ReadCounts, OTHERS_WAIT).await.ok()?, host.now()))
+        };
+        let counts = join_all(Vec::from_iter(readings.iter().map(|it| read(it.0)))).await;
+        bounds = count(&Vec::from_iter(counts.into_iter().flatten()));
     }
-    host.mark("time.clocks_disagree");
-    let read = |node| async move {
-        let time = peers.call(node, &ReadRunningClock, OTHERS_WAIT).await.ok()??;
-        Some((node, time, host.now()))
-    };
-    let running = join_all(Vec::from_iter(readings.iter().map(|it| read(it.0)))).await;
-    count(&Vec::from_iter(running.into_iter().flatten()))
+    bounds.map_or(Polled::CutOff, Polled::Known)
 }
 
 async fn read_wall_clocks(
@@ -103,15 +101,16 @@ async fn read_wall_clocks(
         let mut wait = MAJORITY_WAIT;
         if readings.len() > voters.len() / 2 {
             let times = sorted(&readings, host.now());
-            let spread_max = SPREAD_NEGLIGIBLE + (host.now() - began);
-            let is_close = |most: &[WallTime]| most[most.len() - 1] - most[0] <= spread_max;
+            let spreads = times.windows(voters.len() / 2 + 1).map(|it| it[it.len() - 1] - it[0]);
+            // No wait is longer than the error that it could take away.
+            let spread = spreads.min().unwrap_or_default();
+            wait = spread.saturating_sub(SPREAD_NEGLIGIBLE).min(OTHERS_WAIT);
             let is_awaited = |&node: &NodeId| {
                 readings.iter().all(|it| it.0 != node) && !peers.health_if_watched(node).is_down()
             };
-            if times.windows(voters.len() / 2 + 1).any(is_close) || !voters.iter().any(is_awaited) {
+            if wait <= host.now() - began || !voters.iter().any(is_awaited) {
                 return readings;
             }
-            wait = OTHERS_WAIT;
         }
         match host.timeout_at(began + wait, answers.next()).await {
             Ok(Some(reading)) => readings.extend(reading),

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stratum_host::WallTime;
 
 /// Enough to outvote one wrong wall clock.
@@ -14,9 +15,7 @@ const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Polled {
-    Sure(WallTime),
-    /// Some are silent, and the others disagree.
-    AtLeast(WallTime),
+    Known(Bounds),
     /// The log may work, and nothing tells the time.
     Unknown,
     /// This node was paused, or most of the log's servers are silent. A stamp could grow old before
@@ -24,50 +23,67 @@ pub(super) enum Polled {
     CutOff,
 }
 
+/// The true time is not outside these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Bounds {
+    pub earliest: WallTime,
+    pub latest: WallTime,
+}
+
+impl Bounds {
+    fn around(sorted: &[WallTime]) -> Self {
+        Self { earliest: sorted[0], latest: sorted[sorted.len() - 1] }
+    }
+
+    pub fn is_sure(self) -> bool {
+        agree(self.earliest, self.latest)
+    }
+}
+
 /// One node's clocks.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ballot {
     pub wall: WallTime,
-    /// The last time that it was sure of, counted on by its steady clock.
+    pub counts: Counts,
+}
+
+/// Times that a replica counts on by its steady clock.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Counts {
+    /// The last time that it was sure of.
     pub running: Option<WallTime>,
+    /// The time of its log, which may have been old when it was applied.
+    pub passed: WallTime,
 }
 
 /// It takes the `ballots` of most of the `voters`.
-pub(super) fn count(ballots: &[Ballot], voters: usize) -> Polled {
+pub(super) fn count(ballots: &[Ballot], voters: usize) -> Bounds {
     let majority = voters / 2 + 1;
     let mut walls = Vec::from_iter(ballots.iter().map(|it| it.wall));
     walls.sort();
     // The true time is among these: a majority has reached the first, and has not passed the last.
     let possible = &walls[walls.len() - majority..majority];
-    let (reached, not_passed) = (possible[0], possible[possible.len() - 1]);
-    // If all have answered, these two differ only beyond that assumption, and waiting would not help.
-    if agree(reached, not_passed) || ballots.len() >= voters.max(VOTERS_MIN) {
-        return Polled::Sure(reached);
+    let bounds = Bounds::around(possible);
+    if bounds.is_sure() {
+        return bounds;
+    }
+    // If all have answered, they differ only beyond that assumption, and nothing would ever narrow them.
+    if ballots.len() >= voters.max(VOTERS_MIN) {
+        return Bounds::around(&possible[..1]);
     }
     let is_shown_by_most = |&&time: &&WallTime| {
         let shows =
-            |it: &&Ballot| it.running.into_iter().chain([it.wall]).any(|it| agree(it, time));
+            |it: &&Ballot| it.counts.running.into_iter().chain([it.wall]).any(|it| agree(it, time));
         ballots.iter().filter(shows).count() >= majority
     };
     if let Some(&time) = possible.iter().find(is_shown_by_most) {
-        return Polled::Sure(time);
+        let near = Vec::from_iter(possible.iter().copied().filter(|&it| agree(it, time)));
+        return Bounds::around(&near);
     }
-    // A machine may well start with a wrong wall clock. So those who have known the time outvote
-    // fewer who never have, if all of their clocks agree.
-    let settled = Vec::from_iter(ballots.iter().filter_map(|it| Some([it.wall, it.running?])));
-    let is_unanimous = |&&time: &&WallTime| settled.iter().flatten().all(|&it| agree(it, time));
-    if settled.len() * 2 > ballots.len()
-        && let Some(&time) = possible.iter().find(is_unanimous)
-    {
-        return Polled::Sure(time);
-    }
-    let [one, other] = ballots else { return Polled::AtLeast(reached) };
-    match (one.running, other.running) {
-        (Some(_), Some(_)) => Polled::AtLeast(reached),
-        // This alone trusts one steady clock.
-        (Some(time), None) | (None, Some(time)) => Polled::Sure(time.clamp(reached, not_passed)),
-        (None, None) => Polled::Unknown,
-    }
+    // So that a wall clock which is far behind does not hold the time still.
+    let mut passed = Vec::from_iter(ballots.iter().map(|it| it.wall.max(it.counts.passed)));
+    passed.sort();
+    Bounds { earliest: passed[passed.len() - majority].min(bounds.latest), ..bounds }
 }
 
 fn agree(one: WallTime, other: WallTime) -> bool {
@@ -84,18 +100,19 @@ mod tests {
 
     impl Ballot {
         fn is_right(&self) -> bool {
-            self.wall == TRUE && self.running.is_none_or(|it| it == TRUE)
+            self.wall == TRUE && self.counts.running.is_none_or(|it| it == TRUE)
         }
     }
 
     /// Gives `check` the voters, ballots and outcome of each poll of up to seven nodes in which fewer
     /// than half are wrong, and fewer than half silent.
-    fn for_each_poll(check: impl Fn(usize, &[Ballot], Polled)) {
+    fn for_each_poll(check: impl Fn(usize, &[Ballot], Bounds)) {
         let times = ERRORS.map(|error| WallTime(TRUE.0.saturating_add_signed(error)));
         let running = || times.into_iter().map(Some).chain([None]);
+        let counts = |running: Option<_>| Counts { running, passed: running.unwrap_or_default() };
         let kinds = times
             .into_iter()
-            .flat_map(|wall| running().map(move |running| Ballot { wall, running }));
+            .flat_map(|wall| running().map(move |it| Ballot { wall, counts: counts(it) }));
         let kinds = Vec::from_iter(kinds);
         for voters in 1..=7 {
             let (majority, mut open) = (voters / 2 + 1, vec![(Vec::<Ballot>::new(), 0)]);
@@ -114,16 +131,12 @@ mod tests {
     }
 
     #[test]
-    fn no_minority_moves_the_time_by_over_a_second_if_a_right_node_has_known_it() {
+    fn no_minority_puts_the_true_time_out_of_bounds() {
         for_each_poll(|_, ballots, polled| {
-            let running = Vec::from_iter(ballots.iter().filter_map(|it| it.running));
-            let is_excepted = running.len() * 2 >= ballots.len() && !running.contains(&TRUE);
-            let is_sound = match polled {
-                Polled::Sure(time) => agree(time, TRUE) || is_excepted,
-                Polled::AtLeast(time) => time <= TRUE,
-                Polled::Unknown | Polled::CutOff => ballots.len() == 2 && running.is_empty(),
-            };
-            assert!(is_sound, "{polled:?} from {ballots:?}");
+            assert!(
+                (polled.earliest..=polled.latest).contains(&TRUE),
+                "{polled:?} from {ballots:?}"
+            );
         });
     }
 
@@ -131,23 +144,17 @@ mod tests {
     fn the_time_is_exact_if_all_answer_or_all_wall_clocks_are_right() {
         for_each_poll(|voters, ballots, polled| {
             if ballots.len() == voters || ballots.iter().all(|it| it.wall == TRUE) {
-                assert_eq!(polled, Polled::Sure(TRUE), "{ballots:?}");
+                assert_eq!(polled, Bounds::around(&[TRUE]), "{ballots:?}");
             }
         });
-    }
-
-    #[test]
-    fn two_nodes_outvote_one_that_starts_with_a_slow_wall_clock() {
-        let right = Ballot { wall: TRUE, running: Some(TRUE) };
-        let slow = Ballot { wall: WallTime(1), running: None };
-        assert_eq!(count(&[slow, right, right], 5), Polled::Sure(TRUE));
     }
 
     #[test]
     fn nodes_that_knew_the_time_still_do_when_wall_clocks_step() {
         for_each_poll(|_, ballots, polled| {
             if ballots.iter().all(|it| it.running == Some(TRUE)) {
-                assert!(matches!(polled, Polled::Sure(_)), "{polled:?} from {ballots:?}");
+                let is_near = agree(polled.earliest, TRUE) && agree(polled.latest, TRUE);
+                assert!(is_near, "{polled:?} from {ballots:?}");
             }
         });
     }

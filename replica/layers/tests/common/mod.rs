@@ -64,7 +64,7 @@ impl Database for Bells {
                 txn.put_value(&bell.to_be_bytes(), &rings);
             }
             Command::Set { key, after, then } => {
-                let (at, command) = (txn.now() + after, Addressed::to::<Self>(&then));
+                let (at, command) = (txn.now_at_most() + after, Addressed::to::<Self>(&then));
                 txn.ask(Timer::Set { key: name(key), at, command });
             }
             Command::Cancel(key) => txn.ask(Timer::Cancel { key: name(key) }),

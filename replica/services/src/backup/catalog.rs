@@ -7,6 +7,7 @@ use std::time::Duration;
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
+use super::doubts::NotedDoubts;
 use super::heads::HeadCopy;
 use super::leads::Leads;
 use super::objects::{Base, Fork, Point, Reach, Shipment};
@@ -30,6 +31,7 @@ pub struct Catalog {
     pub(super) head: Result<Reach, BackupError>,
     pub(super) head_copy: Option<HeadCopy>,
     pub(super) leads: Leads,
+    pub(super) doubts: NotedDoubts,
 }
 
 impl Catalog {
@@ -60,7 +62,8 @@ impl Catalog {
         forks.extend(undone);
         let forks = forks.into_iter().map(fork).collect();
         let leads = Leads::list(vault, shard).await?;
-        Ok(Self { head, head_copy, forks, leads, ..listed })
+        let doubts = NotedDoubts::list(vault, shard).await?;
+        Ok(Self { head, head_copy, forks, leads, doubts, ..listed })
     }
 
     /// Only the bases and the log.
@@ -69,8 +72,8 @@ impl Catalog {
         let shipments = Shipment::list(vault, shard).await?;
         let reaches = believed_reaches(&shipments);
         let head = Err(BackupError::Incomplete(Reach::name(shard)));
-        let (forks, head_copy, leads) = Default::default();
-        Ok(Self { shard, bases, shipments, reaches, forks, head, head_copy, leads })
+        let (forks, head_copy, leads, doubts) = Default::default();
+        Ok(Self { shard, bases, shipments, reaches, forks, head, head_copy, leads, doubts })
     }
 
     /// The moments to which the shard can be restored: a window for each base, in order.
@@ -170,6 +173,11 @@ impl Catalog {
     /// How far the shard's time was ahead when its wall clocks said `wall`, if it was.
     pub fn lead_at(&self, wall: WallTime) -> Option<Duration> {
         self.leads.at(wall)
+    }
+
+    /// Whether entries that bear a time up to `wall` may be from after the wall clocks said that.
+    pub fn is_in_doubt(&self, wall: WallTime) -> bool {
+        self.doubts.cover(wall)
     }
 
     /// The first time from `time` on at which the log is known to have been shipped.

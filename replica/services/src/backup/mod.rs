@@ -10,6 +10,7 @@
 mod archive;
 mod bases;
 mod catalog;
+mod doubts;
 mod forks;
 mod heads;
 mod leads;
@@ -21,6 +22,7 @@ mod shipper;
 mod vault;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
 use stratum_net::Message;
-use stratum_stack::{Context, Mark, Position, Rule, Service, WallTime};
+use stratum_stack::{Context, Failure, Mark, Position, Rule, Service, WallTime};
 use stratum_types::LogId;
 use tokio::sync::watch;
 
@@ -60,6 +62,11 @@ pub type Clock = Arc<dyn Fn() -> BoxFuture<'static, Option<WallTime>> + Send + S
 /// How far that time is ahead of the wall clocks, if they agree.
 pub type Lead = Arc<dyn Fn() -> Option<Duration> + Send + Sync>;
 
+/// The last few spells in which applied entries had no sure time, and the last entry of each.
+pub type Doubts = Arc<
+    dyn Fn() -> BoxFuture<'static, Result<Vec<(Range<WallTime>, Position)>, Failure>> + Send + Sync,
+>;
+
 /// A time that no entry before that position is later than.
 pub type LatestBefore = Arc<dyn Fn(Position) -> WallTime + Send + Sync>;
 
@@ -71,6 +78,7 @@ pub struct Job {
     pub schedule: Schedule,
     pub clock: Clock,
     pub lead: Lead,
+    pub doubts: Doubts,
     pub latest_before: LatestBefore,
 }
 

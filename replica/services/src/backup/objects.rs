@@ -8,6 +8,7 @@
 //! s1/forks/CHILD-TIME-UNTIL      the same, but the shard has lost that split, and had it no later than this
 //! s1/head                        the latest Reach, which moves on while the shard is idle too
 //! s1/heads/NUMBER-UNTIL-TIME     the same, as of the last round in which it was idle
+//! s1/doubts/FROM-UNTIL-POSITION  its clocks disagreed, so its time may have been behind
 //! s1/leads/TIME-WALL-FROM        its time was ahead of the wall clocks, since they said FROM
 //! ```
 //!

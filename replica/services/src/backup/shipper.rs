@@ -71,7 +71,7 @@ impl Backup {
         let help = "When this replica last had the shard's backup up to date, in Unix seconds";
         let up_to_date = self.context.metrics().gauge("backup_shipped_time", help);
         let mut shipped = Reach::new(from, WallTime::default());
-        let (mut last_round, Catalog { mut head_copy, mut leads, .. }) =
+        let (mut last_round, Catalog { mut head_copy, mut leads, mut doubts, .. }) =
             (catalog.last_reach(), catalog);
         self.tell_replicas(shipped);
         loop {
@@ -87,6 +87,7 @@ impl Backup {
                 job.vault.check().await?;
                 leads.note(job, std::mem::replace(&mut last_round, time), time).await?;
                 self.note_forks(job, &mut forks, goal.until, time).await?;
+                doubts.note(job).await?;
                 while shipped.until < goal.until {
                     shipped = self.ship_entries(job, shipped, goal).await?;
                     progress.shipped.send_replace(shipped.point());

@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use stratum_host::Instant;
 use stratum_types::wire;
 use tokio::sync::Notify;
 
@@ -19,7 +18,7 @@ use crate::rules::{Declared, Kind};
 use crate::state::WantedRows;
 use crate::{
     Applied, DatasetId, Entry, Fault, Layer, LayerTxn, Ownership, Proposal, Roles, Service, Tag,
-    View,
+    TimeNeed, View,
 };
 
 pub(crate) struct Levels {
@@ -69,10 +68,10 @@ impl Levels {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
     }
 
-    pub async fn read_time(&self, lifetime_asked: Option<Instant>) -> Result<(), String> {
+    pub async fn read_time(&self, need: TimeNeed) -> Result<(), String> {
         for (level, read) in &self.hooks.read_time {
             if self[*level].is_on() {
-                read(lifetime_asked).await?;
+                read(need).await?;
             }
         }
         Ok(())

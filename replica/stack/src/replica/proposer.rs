@@ -12,7 +12,7 @@ use super::Replica;
 use super::credit::{Class, Limit};
 use super::scheduler::{Batch, Step, Wait};
 use crate::proposal::lacks_layer;
-use crate::{Failure, FailureKind, Proposal, Urgency};
+use crate::{Failure, FailureKind, Proposal, TimeNeed, Urgency};
 
 /// How long commands wait for the layers of a replica that has just started, and how often they
 /// ask.
@@ -34,7 +34,8 @@ impl Replica {
                 }
             }
             if !timed.is_empty() {
-                let _then_it_has_the_last_time_known = self.levels.read_time(None).await;
+                let _then_it_has_the_last_time_known =
+                    self.levels.read_time(TimeNeed::default()).await;
             }
             for (proposal, depth) in timed {
                 self.send_down(vec![proposal], depth, Class::Urgent);
@@ -98,7 +99,9 @@ impl Replica {
     async fn read_time_for(&self, commands: &mut Vec<Proposal>) {
         let host = self.shared.peers.host();
         let began = host.now();
-        while let Err(why) = self.levels.read_time(None).await {
+        let since = commands.iter().map(|it| it.0.made).max();
+        let need = |starts_lifetime| TimeNeed { since, starts_lifetime };
+        while let Err(why) = self.levels.read_time(need(false)).await {
             let late = (host.now() - began >= READY_WAIT_MAX)
                 .then(|| FailureKind::Unavailable.because(why));
             if let Some(why) = self.check_writable().err().or(late) {
@@ -107,9 +110,8 @@ impl Replica {
             }
             host.sleep(READY_CHECK).await;
         }
-        let asked = commands.iter().filter(|it| it.starts_lifetime()).map(|it| it.0.made).max();
-        if asked.is_some()
-            && let Err(why) = self.levels.read_time(asked).await
+        if commands.iter().any(Proposal::starts_lifetime)
+            && let Err(why) = self.levels.read_time(need(true)).await
         {
             let why = FailureKind::Unavailable.because(why);
             let refused = commands.extract_if(.., |it| it.starts_lifetime());

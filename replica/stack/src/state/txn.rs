@@ -48,6 +48,7 @@ pub struct Txn {
     pub(crate) job_rows: Option<JobRows>,
     position: Position,
     now: WallTime,
+    now_at_most: WallTime,
     is_disk_full: bool,
     batch_ends: bool,
 }
@@ -142,6 +143,12 @@ impl Txn {
         self.now
     }
 
+    /// Count a time to live from this, and it does not end early. It is later than [`now`](Self::now)
+    /// by as much as the nodes' clocks leave in doubt, so it may go back.
+    pub fn now_at_most(&self) -> WallTime {
+        self.now.max(self.now_at_most)
+    }
+
     /// Whether new data was being refused when this entry was proposed. Background work that adds
     /// data should then wait. It is the same on every replica.
     pub fn is_disk_full(&self) -> bool {
@@ -228,6 +235,7 @@ impl Txn {
             logged_keys: Vec::new(),
             job_rows: None,
             now: WallTime::default(),
+            now_at_most: WallTime::default(),
             is_disk_full: false,
             batch_ends: false,
         }
@@ -260,8 +268,8 @@ impl Txn {
 
     /// Another at the same point of the log, on other rows.
     pub(crate) fn copy_onto(&self, base: View) -> Self {
-        let Self { position, now, is_disk_full, owner, .. } = *self;
-        Self { position, now, is_disk_full, owner, ..Self::new(base) }
+        let Self { position, now, now_at_most, is_disk_full, owner, .. } = *self;
+        Self { position, now, now_at_most, is_disk_full, owner, ..Self::new(base) }
     }
 
     pub(crate) fn has_asks(&self) -> bool {
@@ -274,7 +282,7 @@ impl Txn {
                        add that, and list it in the database's `NEEDS`";
             return Err(Fault::Fatal(why.into()));
         }
-        self.now = WallTime::default();
+        (self.now, self.now_at_most) = Default::default();
         self.is_disk_full = false;
         self.position += 1;
         self.entry_began = self.writes.len();

@@ -60,32 +60,7 @@ impl StackSystem {
                 }
                 workload.check_every_part(nodes).await
             };
-            let serve_or_correct = async || {
-                serve().await.inspect_err(|why| {
-                    if workload.starts_lifetimes()
-                        && why.contains("wall clocks disagree")
-                        && nodes.len() < cluster.nodes.len()
-                    {
-                        self.align_wall_clocks(cluster);
-                    }
-                })
-            };
-            cluster.expect_success("every replica serves", serve_or_correct).await;
-        }
-    }
-
-    /// As the runbook says, once lifetimes are refused.
-    fn align_wall_clocks(&self, cluster: &Cluster) {
-        let times = self
-            .stage
-            .nodes
-            .all()
-            .into_iter()
-            .map(|it| (it.node.host().wall_time().0, it.node.id()));
-        let times = Vec::from_iter(times);
-        let latest = times.iter().map(|it| it.0).max().unwrap_or_default();
-        for (time, node) in times {
-            cluster.machine(node).step_wall_clock((latest - time) as i64);
+            cluster.expect_success("every replica serves", serve).await;
         }
     }
 

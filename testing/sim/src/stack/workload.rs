@@ -24,11 +24,6 @@ const SHARD_ID_MAX: u32 = 48;
 /// An `Err` means "not yet", and fails the run only if it lasts.
 #[async_trait]
 pub trait Workload: Send + Sync {
-    /// Such writes are refused while some nodes are down and the others' clocks disagree.
-    fn starts_lifetimes(&self) -> bool {
-        false
-    }
-
     fn shard(&self) -> LogId;
 
     /// Puts the database on one replica's layers. Every shard has it, as in the real program.

@@ -241,10 +241,6 @@ impl<D: Database<Command: Debug>> Clients<D> {
 
 #[async_trait]
 impl<D: Database<Command: Debug>> Workload for Clients<D> {
-    fn starts_lifetimes(&self) -> bool {
-        true
-    }
-
     fn shard(&self) -> LogId {
         self.stage.shards[0]
     }

@@ -128,10 +128,6 @@ impl Tables {
 
 #[async_trait]
 impl Workload for Tables {
-    fn starts_lifetimes(&self) -> bool {
-        true
-    }
-
     fn shard(&self) -> LogId {
         self.stage.shards[0]
     }

@@ -1,0 +1,40 @@
+# Time between two bounds
+
+## The problem
+[Time by a majority's poll](time-by-a-majoritys-poll.md) left three ways to lose data, and two to refuse writes with a majority up. Each came from a time that was taken on trust: an old poll's, or a guess among clocks that disagreed.
+
+## The rule
+A command bears the bounds that a majority's clocks gave after it was made. Lives begin at the latest, and end by the earliest. The idea is that of Spanner's TrueTime.
+
+- The log's time is the earliest, as before. From format 5 an entry also has the latest, if that is over 5 ms later.
+- In doubt, each replica also vouches for the log's time, counted on a sixteenth slow. So one slow wall clock does not stop expiry.
+- The shard lists the spells in which the bounds were over a second apart. The backup notes them, and `--at` refuses their moments.
+- Once a majority has answered, a poll waits for the others no longer than the majority's clocks are apart. It was 200 ms, which each write would now pay.
+
+## Options
+| option | why not |
+| --- | --- |
+| poll for each write only while a backup runs, or its node has a TTL | A node that was frozen does not know either. |
+| poll beside the append | The entry is in the log by the time the poll shows it to be backdated. |
+| a stamp in the log with each of the backup's heads | It leaves an error of one `--ship-every`, and an idle shard would write. |
+| reject in `apply` a stamp far behind the log's time | A quiet log's time is as old as the stamp, and a slow log would reject sound writes. |
+| catch up gradually after a spell of doubt | The shard would be behind for many times the error. |
+
+## A wrong guess
+We first thought that the backup needed no change. But without the vote's guess, a node that starts with a slow clock stamps a quiet shard's old time again.
+That would have brought [a mended bug](../../bugs/replica/slow-clock-backdated-writes.md) back, so those moments are now refused.
+
+## Cost
+A round trip before each batch of writes. Five nodes and the load shared four busy cores, with their data in memory, in one run each:
+
+| load | median write, before and after | servers' cores, before and after |
+| --- | --- | --- |
+| 500 writes a second | 0.9 and 1.5 ms | 0.69 and 0.66 |
+| 20,000 operations, 89% of them reads | 4.0 and 4.4 ms | 0.80 and 0.86 |
+| 20,000 writes | 5.1 and 7.2 ms | 0.78 and 1.00 |
+
+While some servers are silent, one that starts with its clock ahead lengthens each new life by its error, for good. One with no replica and a slow clock holds expiry up until another returns.
+Before format 5, commands that start a life are refused in doubt.
+
+## What is left
+Ticks and layers' own entries still use a poll for half a second. So a leap of both of a node's clocks by less than that, or by a second during a poll, goes unseen.

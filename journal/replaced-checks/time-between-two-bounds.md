@@ -1,0 +1,12 @@
+# Checks that changed with time between two bounds
+
+See [the decision](../decisions/replica/time-between-two-bounds.md).
+
+| check | change | why |
+| --- | --- | --- |
+| "every replica serves" | It is again as it was before 9e3cae73, and aligns no clocks. | Those writes are taken. |
+| `no_minority_moves_the_time_by_over_a_second_if_a_right_node_has_known_it` | Now `no_minority_puts_the_true_time_out_of_bounds`, with no exception and no second of slack. | The vote no longer guesses. |
+| `two_nodes_outvote_one_that_starts_with_a_slow_wall_clock` | Replaced by the script `slow_calendar_on_quiet_shard`. | It demanded a guess. The same ballots come from two nodes that have leapt and a right one, where it expires rows early. |
+| `a_running_clock_decides_between_two_wall_clocks_that_disagree` | Now `the_time_runs_on_beside_a_replica_that_starts_with_a_wrong_wall_clock`. **Weaker for a slow clock:** the time may fall behind by a sixteenth. | The same guess. A new test has the other side, where the running clock has leapt. |
+| `two_replicas_that_start_with_wall_clocks_that_disagree_wait_for_a_third` | Merged into `two_of_three_that_have_just_started_take_writes_…`, which is no longer expected to fail, and judges a timer by the true time. | It demanded the refusal that the other called a bug. |
+| `nodes_that_knew_the_time_still_do_when_wall_clocks_step` | Both bounds must be within a second of the true time. | It asked only for some sure time. |

@@ -38,3 +38,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed with time by a majority's poll](time-by-polls.md)
 - [Checks that changed with time between two bounds](time-between-two-bounds.md)
 - [Two checks that demanded a bug](cut-links-and-create2.md)
+- [Checks that changed when large clusters kept both defaults on one shard](defaults-on-one-shard.md)

@@ -40,3 +40,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`recover` emptied a restore that had not ended, and a new log blocked one](commands-during-an-unfinished-restore.md)
 - [`backup wait` retried a refused login for an hour, in silence](wait-hid-a-refused-login.md)
 - [A brief jump of the clocks had the moments before it refused](brief-jump-refused-earlier-moments.md)
+- [A restored namespace and key-value store disagreed](restored-namespace-and-kv-disagreed.md)
+- [`backup wait` took a round too many](wait-took-a-round-too-many.md)

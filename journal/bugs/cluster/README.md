@@ -22,6 +22,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A command hung on a paused node](command-hung-on-a-paused-node.md)
 - [A store was left behind after a move](store-left-after-a-late-move.md), open
 - [An unfinished instance hung a drain](unfinished-instance-hangs-drain.md)
+- [An unfinished instance made `stratum layer` fail](unfinished-instance-failed-layer-switch.md)
 - [A node that woke obeyed an old order](late-orders.md)
 - [`/healthz` passed before a disk had what others counted on](healthy-before-durable.md)
 - [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)

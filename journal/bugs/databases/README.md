@@ -48,3 +48,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A ZooKeeper client that read slowly lost its lock while it was being answered](slow-reader-lost-its-lock.md)
 - [A lease had ended, and some of its keys were still read](half-ended-lease.md)
 - [Clients that send a list of nodes as `:authority` were refused](odd-authority-refused.md)
+- [Rows that expired together filled the disks](expiry-filled-disks.md)

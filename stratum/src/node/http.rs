@@ -14,9 +14,7 @@ use stratum_cluster::{
     ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
 };
 use stratum_host::Host;
-use stratum_kv::Kv;
 use stratum_log::{Chain, Change};
-use stratum_stack::Database;
 use stratum_types::{LogId, NodeId};
 
 use super::config::Config;
@@ -24,8 +22,6 @@ use super::findings::{self, Finding};
 use super::shared_pages::shared;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
-/// A cluster that is founded on this many nodes gives the key-value store a shard of its own.
-const KV_APART_FROM_NODES: usize = 20;
 
 /// All but those that `needs.rs` lists are for the cluster's administrators.
 pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
@@ -237,8 +233,7 @@ async fn recover(State(node): State<Node>, Json(request): Json<Recover>) -> Repl
 }
 
 async fn init(State(node): State<Node>, Json(founding): Json<Founding>) -> Reply {
-    let apart = (founding.nodes >= KV_APART_FROM_NODES).then_some(Kv::NAME);
-    reply(node.found_keeping_apart(founding, apart.as_slice()).await)
+    reply(node.found(founding).await)
 }
 
 async fn verify(State(node): State<Node>) -> Json<Verified> {

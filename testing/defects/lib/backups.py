@@ -7,10 +7,10 @@ from .cluster import Cluster, Refused
 from .script import say
 
 
-def start_backup(cluster):
+def start_backup(cluster, *options):
     folder = f"{cluster.root}/backup"
     os.mkdir(folder)
-    cluster.must("backup", "start", folder)
+    cluster.must("backup", "start", folder, *options)
     cluster.must("backup", "wait")
     return folder
 

@@ -24,27 +24,17 @@ pub struct Founding {
 
 impl Node {
     /// Founds the MetaStore on this node's seeds, and makes the first shards.
-    pub async fn found(&self, founding: Founding) -> Result<(), AdminError> {
-        self.found_keeping_apart(founding, &[]).await
-    }
-
-    /// The same, and the default instances of `databases` each get a shard of their own.
-    pub async fn found_keeping_apart(
-        &self,
-        Founding { nodes, shards }: Founding,
-        databases: &[&str],
-    ) -> Result<(), AdminError> {
+    pub async fn found(&self, Founding { nodes, shards }: Founding) -> Result<(), AdminError> {
         if nodes == 0 || shards == 0 {
             return Err(AdminError::Invalid("a cluster needs a node and a shard at least".into()));
         }
-        let apart_from_home = databases.iter().map(|&it| it.into()).collect();
-        let cluster = ClusterRecord { shards_per_dataset: shards, apart_from_home };
+        let cluster = ClusterRecord { shards_per_dataset: shards, apart_from_home: Vec::new() };
         self.found_with(vec![(Key::Cluster.to_string(), to_json(&cluster))], nodes).await?;
         let indexes = 0..self.map().first_dataset_shard() + shards;
         let purposes = Vec::from_iter(indexes.map(Purpose::Databases));
         self.ensure_shards(&purposes).await.map_err(unavailable)?;
         self.await_lease_default().await;
-        self.make_default_instances().await
+        Ok(())
     }
 
     /// Founds the MetaStore with these registers, and waits for so many nodes.

@@ -20,7 +20,7 @@ use stratum_types::LogId;
 use super::{AdminError, unavailable};
 use crate::Node;
 use crate::fleet::Census;
-use crate::map::{Key, Map, Purpose, Switches};
+use crate::map::{Key, Map, Purpose, ShardRecord, Switches};
 
 /// For a new shard's replicas to start.
 const START_WAIT: Duration = Duration::from_secs(5);
@@ -94,8 +94,10 @@ impl Node {
     ) -> Result<(), AdminError> {
         loop {
             self.refresh_own_map().await?;
-            let mut rest = Vec::from_iter(self.map().shards.keys().copied());
-            rest.retain(|&shard| self.runs_stack(shard) && switched.insert(shard));
+            // An unfinished instance may have no store. Its maker switches it.
+            let open = |(&id, record): (&LogId, &ShardRecord)| record.holds_rows().then_some(id);
+            let mut rest = Vec::from_iter(self.map().shards.iter().filter_map(open));
+            rest.retain(|&shard| switched.insert(shard));
             if rest.is_empty() {
                 return Ok(());
             }

@@ -14,7 +14,7 @@ use stratum_types::{LogId, Position};
 
 use super::{InstanceChange, describe};
 use crate::admin::unavailable;
-use crate::map::{Key, ShardRecord, Stage};
+use crate::map::{Key, ShardRecord, Stage, Switches};
 use crate::{AdminError, Instance, MemberState, Node, Purpose};
 
 /// Each costs every node a port, and five nodes a store.
@@ -42,7 +42,7 @@ impl Node {
         self.announce_instance(shard, &instance).await
     }
 
-    /// Finishes the founding of a cluster whose record keeps some defaults off the home shard.
+    /// Finishes the restore of a cluster whose record keeps some defaults off the home shard.
     pub(crate) async fn make_default_instances(&self) -> Result<(), AdminError> {
         for database in self.databases_apart_from_home() {
             if self.map().default_shard_of(&database).is_none() {
@@ -126,8 +126,16 @@ impl Node {
             }
             fill(shard).await?;
             let own = [shard];
-            self.retry_for(START_WAIT, || self.switch_unused_shards(&own)).await?;
-            self.end_preparing(shard, Stage::Open).await
+            let switch = || self.retry_for(START_WAIT, || self.switch_unused_shards(&own));
+            let recorded = || self.read_record::<Switches>(Key::Switches);
+            let before = recorded().await.ok();
+            switch().await?;
+            let stage = self.end_preparing(shard, Stage::Open).await?;
+            // A switch of all shards passes over one that is still preparing.
+            if stage.is_open() && (before.is_none() || recorded().await.ok() != before) {
+                switch().await?;
+            }
+            Ok(stage)
         };
         let failure = tokio::select! {
             biased;

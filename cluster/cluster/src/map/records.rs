@@ -22,6 +22,7 @@ pub(crate) struct ClusterRecord {
     /// What a dataset gets when its creator leaves the choice to the cluster.
     pub shards_per_dataset: u32,
     /// The databases whose default instances have shards of their own, in place of the home shard.
+    /// Only earlier releases founded such clusters.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub apart_from_home: Vec<String>,
 }

@@ -32,7 +32,9 @@ pub(super) struct Chores {
     /// What they have deleted since there last was none.
     swept_bytes: u64,
     /// No row expires before this.
-    expired_before: WallTime,
+    pub expired_before: WallTime,
+    /// Nor does one until this, while the disks are full.
+    pub expiry_paused_until: WallTime,
 }
 
 /// The first rows of a range.
@@ -180,7 +182,7 @@ pub(super) fn run(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
         if has_feed_left { !chores.sweeps.is_empty() } else { chores.keep_sweeping(txn, table)? };
     let mut wanted = vec![goes_on.then_some(txn.now())];
     if !is_dropped {
-        wanted.push(expiry::expire_some(txn, table, &mut chores.expired_before)?);
+        wanted.push(expiry::expire_some(txn, table, &mut chores)?);
         wanted.push(index::keep_building(txn, table, &mut features)?);
         wanted.push(feed::trim_some(txn, table, &features)?);
         features.write(txn, table);

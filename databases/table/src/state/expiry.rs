@@ -4,18 +4,23 @@
 //! A plain put or a delete does not read the row that it replaces, so it leaves that row's entry
 //! here. An entry therefore counts only if the row still names its time.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use stratum_stack::{Abort, DatasetId, Fault, Format, Read, Txn, WallTime};
 use stratum_table_api::partition_hash;
 
-use super::chores::{self, Share};
+use super::chores::{self, Chores, Share};
 use super::features::Followers;
 use super::head::Head;
 use super::keys::{Address, Key, PREFIX_BYTES, Space, split_number};
 use super::{Partition, StoredRow};
 
-/// This decides what an entry of the log does, so changing it needs a new format.
+/// These decide what an entry of the log does, so changing one needs a new format.
 const LEFT_ONE_IN: u64 = 64;
+/// An expiry adds its key to the store several times, and frees nothing until a compaction.
+const KEY_BYTES_PER_MS_ON_FULL_DISKS: usize = 128;
+const PAUSE_ON_FULL_DISKS: Duration = Duration::from_millis(250);
 
 fn entry(table: DatasetId, at: WallTime, address: &[u8]) -> Key {
     Space::Expiry.key(table, &[&at.0.to_be_bytes(), address])
@@ -56,17 +61,25 @@ fn is_left_behind(txn: &Txn, entry: &[u8]) -> bool {
 pub(super) fn expire_some(
     txn: &mut Txn,
     table: DatasetId,
-    expired_before: &mut WallTime,
+    chores: &mut Chores,
 ) -> Result<Option<WallTime>, Fault> {
     let (now, owned) = (txn.now(), txn.ownership().hashes(table));
-    let (from, until) = (entry(table, *expired_before, &[]), Space::Expiry.end(table));
+    let is_paced = txn.is_disk_full() && txn.format() >= Format::Fifth;
+    if is_paced && now < chores.expiry_paused_until {
+        return Ok(Some(chores.expiry_paused_until));
+    }
+    let (from, until) = (entry(table, chores.expired_before, &[]), Space::Expiry.end(table));
     let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
     let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
+    let mut key_bytes = 0;
+    let pause_after =
+        |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64);
     for (key, _) in rows {
-        if txn.is_step_over() {
+        if txn.is_step_over() || (is_paced && pause_after(key_bytes) >= PAUSE_ON_FULL_DISKS) {
             next = Some(key);
             break;
         }
+        key_bytes += key.len();
         txn.delete(&key);
         let (at, address) = parse(&key)?;
         let row = txn.get(&Space::Rows.key(table, &[address]))?.map(StoredRow);
@@ -78,7 +91,11 @@ pub(super) fn expire_some(
         }
     }
     let next = next.map(|key| parse(&key).map(|(at, _)| at)).transpose()?;
-    *expired_before = next.map_or(now, |next| next.min(now));
+    chores.expired_before = next.map_or(now, |next| next.min(now));
+    if is_paced {
+        chores.expiry_paused_until = now + pause_after(key_bytes);
+        return Ok(next.map(|next| next.max(chores.expiry_paused_until)));
+    }
     Ok(next)
 }
 

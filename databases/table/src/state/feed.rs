@@ -60,7 +60,7 @@ impl Write<'_> {
         if self.size_as_sent(&rows, time) > WRITE_CHANGES_BYTES_MAX {
             return Err(Rejection::ChangesTooLarge.into());
         }
-        // Even a delete adds to the feed. An expiry frees more than it adds.
+        // Even a delete adds to the feed. Expiries are paced instead.
         if txn.is_disk_full() && !is_expiry && txn.format() >= Format::Fourth {
             return Err(Rejection::NoRoomInFeed.into());
         }

@@ -118,10 +118,11 @@ fn print_status(status: &BackupStatus) {
 fn wait(admin: &AdminClient, timeout: Duration) -> anyhow::Result<WallTime> {
     let (began, mut waiting) = (Instant::now(), Waiting::default());
     loop {
+        let waited = began.elapsed();
         let awaited = match status(admin) {
             Ok(status) => {
                 status.plan.as_ref().context("backups are off; use `stratum backup start`")?;
-                match waiting.note(&status) {
+                match waiting.note(&status, waited) {
                     Ok(moment) => match check_restorable(admin, moment) {
                         Ok(()) => return Ok(moment),
                         Err(why) => {

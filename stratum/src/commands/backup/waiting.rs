@@ -14,36 +14,61 @@ use super::parts;
 
 /// Clocks are a little apart, and the moments just after a split cannot be restored.
 const CLOCK_ALLOWANCE: Duration = MARGIN.saturating_add(Duration::from_millis(100));
-/// The second time may be of a round that was under way at the first look. The third is not.
-const TIMES_SEEN_MIN: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Waiting {
     shards: Vec<LogId>,
     goal: Option<WallTime>,
     has_met_a_goal: bool,
-    /// The first few times up to which each shard was seen to be saved.
-    seen: BTreeMap<LogId, Vec<Option<WallTime>>>,
+    rounds: BTreeMap<LogId, Rounds>,
+}
+
+/// What one shard's shipments show of its time when the wait began, which may be ahead of any other clock.
+#[derive(Clone, Copy)]
+enum Rounds {
+    /// It is saved up to the same time as at the first look, and still was after so long.
+    None(Option<WallTime>, Duration),
+    /// That round may have been under way at the first look. The next begins after so long.
+    One(Option<WallTime>, Duration),
+    /// It had stamped nothing later than this.
+    Two(WallTime),
+}
+
+impl Rounds {
+    fn note(&mut self, saved: Option<WallTime>, waited: Duration) {
+        *self = match *self {
+            Self::None(last, _) if saved == last => Self::None(last, waited),
+            Self::None(_, passed) => Self::One(saved, passed),
+            Self::One(last, passed) if saved > last => {
+                // A shard that is ahead runs a sixteenth slow.
+                let passed = (passed / 16 * 15).as_millis() as u64;
+                Self::Two(WallTime(saved.unwrap_or_default().0.saturating_sub(passed)))
+            }
+            Self::One(_, passed) => Self::One(saved, passed),
+            Self::Two(stamped) => Self::Two(stamped),
+        };
+    }
 }
 
 impl Waiting {
-    /// Takes the next status. Returns the moment, or what is still awaited.
-    pub fn note(&mut self, status: &BackupStatus) -> Result<WallTime, String> {
+    /// Takes the next status, which was asked for after `waited`. Returns the moment, or what is still awaited.
+    pub fn note(&mut self, status: &BackupStatus, waited: Duration) -> Result<WallTime, String> {
         if !status.shards.keys().eq(&self.shards) {
             *self = Self { shards: status.shards.keys().copied().collect(), ..Self::default() };
         }
         for (&shard, &time) in &status.shards {
-            let seen = self.seen.entry(shard).or_default();
-            if seen.len() < TIMES_SEEN_MIN && seen.last() != Some(&time) {
-                seen.push(time);
-            }
+            self.rounds.entry(shard).or_insert(Rounds::None(time, waited)).note(time, waited);
         }
-        // A shard's time may be ahead of any other clock. The first goal outlasts a whole round of
-        // each, whose time is then past all that it had stamped.
         let latest = parts(status).filter_map(|(_, time)| time).max();
         let saved = if self.has_met_a_goal { latest } else { status.map };
         let now = saved.map_or(status.now, |saved| saved.max(status.now));
-        let goal = *self.goal.get_or_insert(now + CLOCK_ALLOWANCE);
+        let mut goal = *self.goal.get_or_insert(now + CLOCK_ALLOWANCE);
+        for (shard, rounds) in self.rounds.iter().filter(|_| self.has_met_a_goal) {
+            let &Rounds::Two(stamped) = rounds else {
+                return Err(format!("{shard} is not saved yet"));
+            };
+            goal = goal.max(stamped);
+        }
         // A split that begins later still takes a margin off the end of what was saved before it.
         let needed = if self.has_met_a_goal { goal + MARGIN } else { goal };
         if let Some((part, _)) = parts(status).find(|&(_, time)| time < Some(needed)) {
@@ -51,9 +76,6 @@ impl Waiting {
         }
         if self.has_met_a_goal {
             return Ok(goal);
-        }
-        if let Some((shard, _)) = self.seen.iter().find(|(_, it)| it.len() < TIMES_SEEN_MIN) {
-            return Err(format!("{shard} is not saved yet"));
         }
         (self.goal, self.has_met_a_goal) = (None, true);
         Err("the shards have not stayed the same for long enough".into())
@@ -72,8 +94,43 @@ mod tests {
             BackupStatus { plan: None, map, shards: [(LogId(1), map)].into(), now }
         };
         let mut waiting = Waiting::default();
-        let moment = (began..).step_by(200).find_map(|now| waiting.note(&status(now)).ok());
+        let moment =
+            (began..).step_by(200).find_map(|now| waiting.note(&status(now), Duration::ZERO).ok());
         assert!(moment > Some(WallTime(began)), "{moment:?}");
+    }
+
+    /// The wait begins `phase` after a round. Returns how long it takes, and how far its moment is past
+    /// the time that the second shard had then.
+    fn wait_beside_a_shard(ahead: u64, phase: u64, round_takes: u64) -> (u64, i64) {
+        let began = 100_000 + phase;
+        let status = |now: u64| {
+            let round = (now - round_takes) / 10_000 * 10_000;
+            let [map, other] = [round, round + ahead].map(|it| Some(WallTime(it)));
+            let shards = [(LogId(1), map), (LogId(2), other)].into();
+            BackupStatus { plan: None, map, shards, now: WallTime(now) }
+        };
+        let mut waiting = Waiting::default();
+        let mut note =
+            |waited| waiting.note(&status(began + waited), Duration::from_millis(waited));
+        let (waited, moment) =
+            (0..).step_by(200).find_map(|it| Some((it, note(it).ok()?))).unwrap();
+        (waited, moment.0 as i64 - (began + ahead) as i64)
+    }
+
+    #[test]
+    fn it_takes_two_rounds_if_no_shard_is_ahead() {
+        for phase in (200..8000).step_by(200) {
+            assert!(wait_beside_a_shard(0, phase, 100).0 <= 20_200 - phase, "{phase}");
+        }
+    }
+
+    #[test]
+    fn the_moment_covers_a_shard_that_is_ahead_however_long_its_rounds_take() {
+        for phase in (0..10_000).step_by(200) {
+            for (ahead, round_takes) in [(3000, 100), (3000, 9000), (30_000, 100), (30_000, 9000)] {
+                assert!(wait_beside_a_shard(ahead, phase, round_takes).1 >= 0, "{ahead}, {phase}");
+            }
+        }
     }
 
     #[test]
@@ -91,7 +148,8 @@ mod tests {
             };
             let mut waiting = Waiting::default();
             let mut polls = (2000..20_000).step_by(200);
-            let moment = polls.find_map(|now| waiting.note(&status(now)).ok()).unwrap().0;
+            let moment =
+                polls.find_map(|now| waiting.note(&status(now), Duration::ZERO).ok()).unwrap().0;
             let (before, after) = (last_look(begins - 1), (begins..).find(is_look).unwrap());
             assert!(moment + margin <= before || after + margin <= moment, "{begins}, {moment}");
         }

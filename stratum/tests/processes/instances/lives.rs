@@ -132,21 +132,37 @@ fn an_import_fills_only_the_instance_that_it_names() {
 }
 
 #[test]
-fn a_large_new_cluster_gives_each_default_instance_a_shard() {
+fn a_large_new_cluster_keeps_both_default_instances_on_one_shard() {
     let cluster = start(20, &["--shards", "1"]);
     let shards = cluster.status().unwrap().shards;
     let databases = Vec::from_iter(shards.iter().map(|shard| shard.databases.join(" ")));
-    assert_eq!(databases, ["table namespace", "table", "kv"]);
+    assert_eq!(databases, ["table namespace kv", "table"]);
     etcdctl(&endpoints(&cluster), "put colour plain");
     for node in &cluster.file.nodes {
         assert_eq!(etcdctl(node.etcd.as_ref().unwrap(), "get colour"), "colour\nplain");
     }
     let members = etcdctl(&endpoints(&cluster), "member list");
     let is_member = |node| members.contains(&format!(" {node},"));
-    assert!(shards[2].status.log_servers.iter().all(is_member), "{members}");
+    assert!(shards[0].status.log_servers.iter().all(is_member), "{members}");
 
     let archive = tempfile::tempdir().unwrap();
     run(&cluster, &format!("backup start {} --ship-every 1s", archive.path().display()));
     let small = restore_on_one_node(&cluster, archive.path());
     assert_eq!(etcdctl(&endpoints(&small), "get colour"), "colour\nplain");
+}
+
+/// The backup is of a cluster that a3b352b3 founded on 20 nodes.
+#[test]
+fn a_default_store_that_had_a_shard_of_its_own_is_restored() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut unpacking = std::process::Command::new("tar");
+    unpacking.arg("-xf").args(crate::golden::archives("apart-")).arg("-C").arg(folder.path());
+    crate::printed_by(unpacking);
+    let mut restoring = std::process::Command::new(crate::PROGRAM);
+    restoring.arg("restore").arg(folder.path().join("backup"));
+    let cluster = stratum_lab::scratch_cluster::ScratchCluster::launch(restoring, 1).unwrap();
+    assert_eq!(etcdctl(&endpoints(&cluster), "get colour"), "colour\nplain");
+    let shards = cluster.status().unwrap().shards;
+    let databases = Vec::from_iter(shards.iter().map(|shard| shard.databases.join(" ")));
+    assert_eq!(databases, ["table namespace", "table", "kv"]);
 }

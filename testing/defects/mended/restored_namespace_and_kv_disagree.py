@@ -23,7 +23,7 @@ cluster = ClockedCluster(nodes=19 if os.environ.get("CONTROL") else 20, shards=1
 say({shard["id"]: shard["log_servers"] for shard in cluster.status()["shards"]})
 for name in cluster.shard()["log_servers"]:
     cluster.set_wall_clock(cluster.node(name), AHEAD)
-folder = start_backup(cluster)
+folder = start_backup(cluster, "--ship-every", "1s")
 etcd, session = Etcd(cluster._address(None, "etcd")), Session(cluster._address(None, "zookeeper"))
 for step in range(12):  # Until the shards have looked at their clocks again.
     need(etcd.put("warm") and session.make(f"/warm{step}") == 0, "ordinary writes are refused")

@@ -16,4 +16,4 @@ An entry has [the earliest and the latest](../../decisions/replica/time-between-
 ## Tests
 `no_minority_puts_the_true_time_out_of_bounds` tries every poll of up to seven nodes, and now excepts none.
 Also `a_replica_that_has_just_started_is_not_outvoted_by_clocks_that_have_leapt_alike`, `two_of_three_that_have_just_started_take_writes_though_one_wall_clock_is_wrong`,
-`slow_calendar_on_quiet_shard`, and the simulations' "every replica serves".
+`slow_calendar_on_quiet_shard`, `fast_calendar_lengthens_lives`, and the simulations' "every replica serves".

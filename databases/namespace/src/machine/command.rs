@@ -33,6 +33,11 @@ pub enum Command {
     /// Replaces the lines of `/zookeeper/config`.
     ListServers(String),
     Import(stratum_import::Step<super::Record>),
+    /// From format 5: ends a TTL node that is dated ahead and has had its life, unless it has changed.
+    EndLife {
+        path: String,
+        modified: Zxid,
+    },
 }
 
 /// The limits are a node's settings, so they come with the command.

@@ -156,6 +156,7 @@ impl Edit<'_> {
             }
             Command::Expire(session) => self.end_session(session),
             Command::Reap(path) => self.reap(&path),
+            Command::EndLife { path, modified } => self.end_life(&path, modified),
             Command::Clear { session, from } => self.clear(session, &from),
             Command::ListServers(lines) => self.list_servers(lines),
             Command::Import(step) => Ok(stratum_import::apply(self, step)?),

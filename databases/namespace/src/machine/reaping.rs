@@ -9,7 +9,7 @@ use stratum_layers::time::Timer;
 use stratum_stack::{Addressed, Format, WallTime};
 
 use super::{Command, Edit, Namespace};
-use crate::model::{Checked, Code};
+use crate::model::{Checked, Code, Zxid};
 use crate::tree::{Lifetime, Node};
 
 /// An emptied container stays for so many milliseconds. Recipes such as Curator's fail if a parent goes
@@ -17,6 +17,7 @@ use crate::tree::{Lifetime, Node};
 /// varies, so that a periodic job cannot keep meeting that moment.
 const CONTAINER_GRACE: Range<u64> = 5_000..15_000;
 const CONTAINER_GRACE_BEFORE_THIRD_FORMAT: Duration = Duration::from_millis(50);
+const DOUBT_CHECK: Duration = Duration::from_secs(10);
 
 impl Edit<'_> {
     /// Call it whenever a node may have come closer to its end, or put it off.
@@ -34,6 +35,8 @@ impl Edit<'_> {
         let due = due(node)?;
         let at = match node.lifetime {
             Lifetime::Container => self.txn.now() + self.container_grace(),
+            // Its last change was in doubt, which may be over before it is due.
+            Lifetime::Ttl(_) if self.is_dated_ahead(node) => due.min(self.txn.now() + DOUBT_CHECK),
             _ => due,
         };
         Some((timer_key(path), at, Addressed::to::<Namespace>(&Command::Reap(path.into()))))
@@ -60,8 +63,28 @@ impl Edit<'_> {
 
     pub(super) fn reap(&mut self, path: &str) -> Checked {
         let node = Node::load(self.txn, path)?.ok_or(Code::NoNode)?;
-        due(&node).filter(|&due| due <= self.txn.now()).ok_or(Code::NotEmpty)?;
+        let due = due(&node).ok_or(Code::NotEmpty)?;
+        match (node.lifetime, self.txn.past_at_most()) {
+            _ if due <= self.txn.now() => return self.remove(path, node),
+            (Lifetime::Ttl(ttl), Some(past)) => {
+                let end = Command::EndLife { path: path.into(), modified: node.modified.0 };
+                let (at, command) = (due.min(past + ttl), Addressed::to::<Namespace>(&end));
+                self.txn.ask(Timer::Set { key: timer_key(path), at, command });
+            }
+            _ if self.txn.format() >= Format::Fifth => self.schedule_reaping(path, &node),
+            _ => return Err(Code::NotEmpty.into()),
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_life(&mut self, path: &str, modified: Zxid) -> Checked {
+        let node = Node::load(self.txn, path)?.ok_or(Code::NoNode)?;
+        due(&node).filter(|_| node.modified.0 == modified).ok_or(Code::NotEmpty)?;
         self.remove(path, node)
+    }
+
+    fn is_dated_ahead(&self, node: &Node) -> bool {
+        self.txn.format() >= Format::Fifth && node.modified.1 > self.txn.now() + DOUBT_CHECK
     }
 }
 

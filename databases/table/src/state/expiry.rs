@@ -3,12 +3,17 @@
 //!
 //! A plain put or a delete does not read the row that it replaces, so it leaves that row's entry
 //! here. An entry therefore counts only if the row still names its time.
+//!
+//! A row names the earliest end that its life can have. If the time of its write was in doubt, its entry
+//! has a [`Doubt`], and is put off when it comes due.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stratum_stack::{Abort, DatasetId, Fault, Format, Read, Txn, WallTime};
 use stratum_table_api::partition_hash;
+use stratum_types::wire;
 
 use super::chores::{self, Chores, Share};
 use super::features::Followers;
@@ -21,6 +26,25 @@ const LEFT_ONE_IN: u64 = 64;
 /// An expiry adds its key to the store several times, and frees nothing until a compaction.
 const KEY_BYTES_PER_MS_ON_FULL_DISKS: usize = 128;
 const PAUSE_ON_FULL_DISKS: Duration = Duration::from_millis(250);
+const LOOK_PAUSE_MIN: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Doubt {
+    /// What the row says.
+    named: WallTime,
+    /// By then it has surely had its `life`.
+    end: WallTime,
+    life: Duration,
+}
+
+impl Doubt {
+    /// When to look again, unless the row's life is over. The pauses double while the doubt lasts.
+    fn put_off(&mut self, txn: &Txn) -> Option<WallTime> {
+        self.end = txn.past_at_most().map_or(self.end, |past| self.end.min(past + self.life));
+        let now = txn.now();
+        (now < self.end).then(|| self.end.min(now + (now - self.named).max(LOOK_PAUSE_MIN)))
+    }
+}
 
 fn entry(table: DatasetId, at: WallTime, address: &[u8]) -> Key {
     Space::Expiry.key(table, &[&at.0.to_be_bytes(), address])
@@ -44,7 +68,11 @@ pub(super) fn reschedule(
         txn.delete(&old);
     }
     let Some(new) = new else { return Ok(()) };
-    txn.put(&entry(table, new, address), Bytes::new());
+    let (key, life) = (entry(table, new, address), new - txn.now());
+    match txn.now_at_most() + life {
+        end if end > new => txn.put_value(&key, &Doubt { named: new, end, life }),
+        _ => txn.put(&key, Bytes::new()),
+    }
     chores::wake_by(txn, table, new)
 }
 
@@ -71,10 +99,10 @@ pub(super) fn expire_some(
     let (from, until) = (entry(table, chores.expired_before, &[]), Space::Expiry.end(table));
     let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
     let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
-    let mut key_bytes = 0;
+    let (mut key_bytes, mut put_off) = (0, Vec::new());
     let pause_after =
         |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64);
-    for (key, _) in rows {
+    for (key, doubt) in rows {
         if txn.is_step_over() || (is_paced && pause_after(key_bytes) >= PAUSE_ON_FULL_DISKS) {
             next = Some(key);
             break;
@@ -83,14 +111,21 @@ pub(super) fn expire_some(
         txn.delete(&key);
         let (at, address) = parse(&key)?;
         let row = txn.get(&Space::Rows.key(table, &[address]))?.map(StoredRow);
-        let address = Address::parse(address)?;
-        if let Some(row) =
-            row.filter(|row| row.expiry() == Some(at) && owned.contains(&address.hash))
+        let mut doubt = (!doubt.is_empty()).then(|| wire::decode::<Doubt>(&doubt)).transpose()?;
+        let (named, parsed) = (doubt.as_ref().map_or(at, |it| it.named), Address::parse(address)?);
+        let counts = |row: &StoredRow| row.expiry() == Some(named) && owned.contains(&parsed.hash);
+        let Some(row) = row.filter(counts) else { continue };
+        if let Some(doubt) = &mut doubt
+            && let Some(at) = doubt.put_off(txn)
         {
-            expire(txn, table, &address, row)?;
+            txn.put_value(&entry(table, at, address), doubt);
+            put_off.push(at);
+        } else {
+            expire(txn, table, &parsed, row)?;
         }
     }
     let next = next.map(|key| parse(&key).map(|(at, _)| at)).transpose()?;
+    let next = put_off.into_iter().chain(next).min();
     chores.expired_before = next.map_or(now, |next| next.min(now));
     if is_paced {
         chores.expiry_paused_until = now + pause_after(key_bytes);

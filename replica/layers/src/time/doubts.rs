@@ -40,3 +40,11 @@ pub(super) fn note(txn: &mut LayerTxn) -> Result<(), Fault> {
     txn.put_value(DOUBTS, &spells);
     Ok(())
 }
+
+/// Bounds the past by a tick that was sure of its `time`, unless that grew old on its way to the log.
+pub(super) fn settle(txn: &mut LayerTxn, time: WallTime) {
+    if txn.now() - time <= NEGLIGIBLE {
+        // Clocks that agree may be so far apart, and it may have been on its way for as long again.
+        txn.set_past_at_most(txn.now() + 2 * NEGLIGIBLE);
+    }
+}

@@ -71,6 +71,8 @@ pub enum Header {
     Tick(WallTime),
     /// From format 5: a stamp, and the most that the true time could be.
     Between(WallTime, WallTime),
+    /// From format 5: a tick whose time a new poll was sure of, while an earlier doubt reaches past it.
+    SureTick(WallTime),
 }
 
 pub struct Time {
@@ -247,6 +249,19 @@ impl Time {
         Some(due + if leads || on_time { LEADER_DELAY } else { FALLBACK_DELAY } - now)
     }
 
+    async fn next_tick(&self) -> Header {
+        let spells = self.context.view().ok().and_then(|view| doubts::read(&view).ok());
+        let need = TimeNeed { since: Some(self.context.host().now()), starts_lifetime: false };
+        let is_settling = spells.unwrap_or_default().iter().any(|it| it.until > self.best_known())
+            && self.refresh(need).await.is_ok()
+            && self.state.lock().clock.is_sure();
+        if is_settling {
+            Header::SureTick(self.best_known())
+        } else {
+            Header::Tick(self.best_known())
+        }
+    }
+
     async fn keep_ticking(&self) {
         let host = self.context.host();
         loop {
@@ -260,7 +275,7 @@ impl Time {
                     if self.until_tick() != Some(Duration::ZERO) {
                         continue;
                     }
-                    let tick = Header::Tick(self.best_known());
+                    let tick = self.next_tick().await;
                     if self.context.propose(&tick).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                     }
@@ -326,9 +341,10 @@ impl Layer for Time {
     fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let mut state = self.state.lock();
         state.now = match header {
-            Header::Stamp(time) | Header::Tick(time) | Header::Between(time, _) => {
-                state.now.max(time)
-            }
+            Header::Stamp(time)
+            | Header::Tick(time)
+            | Header::SureTick(time)
+            | Header::Between(time, _) => state.now.max(time),
             Header::Guess(time) if state.now == WallTime::default() => time,
             Header::Guess(_) => state.now,
         };
@@ -337,6 +353,10 @@ impl Layer for Time {
         drop(state);
         match header {
             Header::Tick(_) => self.fire_due_timers(txn, &rest)?,
+            Header::SureTick(time) => {
+                doubts::settle(txn, time);
+                self.fire_due_timers(txn, &rest)?;
+            }
             Header::Between(_, latest) => {
                 txn.set_now_at_most(latest);
                 doubts::note(txn)?;

@@ -152,7 +152,7 @@ mod tests {
     #[test]
     fn nodes_that_knew_the_time_still_do_when_wall_clocks_step() {
         for_each_poll(|_, ballots, polled| {
-            if ballots.iter().all(|it| it.running == Some(TRUE)) {
+            if ballots.iter().all(|it| it.counts.running == Some(TRUE)) {
                 let is_near = agree(polled.earliest, TRUE) && agree(polled.latest, TRUE);
                 assert!(is_near, "{polled:?} from {ballots:?}");
             }

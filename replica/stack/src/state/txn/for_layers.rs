@@ -93,6 +93,11 @@ impl LayerTxn {
         self.txn.now_at_most = latest;
     }
 
+    /// Sets [`past_at_most`](Txn::past_at_most) for the rest of this entry.
+    pub fn set_past_at_most(&mut self, latest: WallTime) {
+        self.txn.past_at_most = Some(latest);
+    }
+
     /// Sets [`is_disk_full`](Txn::is_disk_full) for the rest of this entry.
     pub fn set_disk_full(&mut self) {
         self.txn.is_disk_full = true;

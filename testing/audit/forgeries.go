@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -114,10 +115,11 @@ func restoreTooLittle(h History) { h.forge(h.done(Observe).where(isRestored)[0])
 
 func restoreWithNoLeap(h History) { h.forge(h.last(Query, isRestoredRange)).Version = 1 }
 
-// The first restore is of the latest moment.
+// The first restore is of the latest moment, so its newest key is in no other.
 func restoreAKeyOfAnotherMoment(h History) {
 	ranges := h.done(Query).where(isRestoredRange)
-	late, op := ranges[0].Changes[0], h.forge(ranges[len(ranges)-1])
+	late := slices.MaxFunc(ranges[0].Changes, func(a, b Change) int { return cmp.Compare(a.Version, b.Version) })
+	op := h.forge(ranges[len(ranges)-1])
 	op.Changes = append(slices.DeleteFunc(op.Changes, func(it Change) bool { return it.Key == late.Key }), late)
 }
 

@@ -12,9 +12,9 @@ import (
 // castForwarders gives the home shard's replicas, with its leader first, and the other nodes, to
 // which it sends most clients.
 func (c *Cluster) castForwarders() (replicas, forwarders []*Node) {
-	home := c.homeReplicas()
+	home := c.shard().LogServers // Status leaves a replica out if it is slow to answer.
 	for _, node := range c.cast() {
-		if node.isShunned.Store(slices.Contains(home, node)); node.isShunned.Load() {
+		if node.isShunned.Store(slices.Contains(home, node.ID)); node.isShunned.Load() {
 			replicas = append(replicas, node)
 		} else {
 			forwarders = append(forwarders, node)

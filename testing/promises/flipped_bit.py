@@ -72,11 +72,15 @@ def strike(cluster, is_forged, how, tries=30):
     name, partition = f"{'forged' if is_forged else 'plain'} {how}", f"/v1/tables/damaged/rows/{os.urandom(4).hex()}"
     row, right, wrong = f"{partition}/s", f"right value {os.urandom(8).hex()}", f"wrong value {os.urandom(8).hex()}"
 
-    def showing(value, by=any):
-        return {node for node in cluster.nodes if by(value in str(cluster.http("GET", path, node=node)) for path in (row, partition))}
+    def showing(value):
+        return {node for node in cluster.nodes if any(value in str(cluster.http("GET", path, node=node)) for path in (row, partition))}
+
+    def is_right_on(node):
+        (got, found), (scanned, page) = (cluster.http("GET", path, node=node) for path in (row, partition))
+        return got == scanned == 200 and [it["columns"].get("v") for it in (found, *page["rows"])] == [right, right]
 
     def is_everywhere():
-        return showing(right, all) == {*cluster.nodes}
+        return all(map(is_right_on, cluster.nodes))
 
     def is_served(may_show, when=""):
         if (nodes := showing(wrong)) - may_show:

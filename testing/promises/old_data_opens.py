@@ -7,6 +7,7 @@ In one round they are stopped politely. In the other they are killed in mid-writ
 flushed. The new program then starts on the same folders. Every node must show every item with the same versions, counters must
 only go up, writes must work, the replicas must agree, and the new program must restore the backup that the old one wrote.
 
+Set FIRST_RELEASE=1 if OLD is e51ed8b, whose watch cursors are refused.
 DAMAGE is a shell command that runs between the two programs, beside the folders `cluster` and `old-backup`. It shows that this can fail.
 """
 import itertools
@@ -193,7 +194,7 @@ class Scene:
         for command in ["grant billing write table t --prefix p1", "grant billing read kv", "revoke billing read kv"]:
             cluster.must("access", *command.split())
         client = Client(cluster, cluster.nodes[0])
-        self.cursor = client.watch()[1]
+        self.cursor, self.rows_at_cursor = client.watch()[1], {}
         for path in ("/z", "/z/queue", "/z/config"):
             client.zk(wire.CREATE, wire.create(path))
         client.zk(wire.CREATE, wire.create("/z/secret", wire.acl((wire.ALL_RIGHTS, "auth", ""))))
@@ -267,7 +268,8 @@ class Scene:
                  for owner in OWNERS}
         fed = {f"{change['row']['partition']}/{change['row']['sort']}": change for changes in all_of("feed").values() for change in changes}
         fed = {key: (it["row"]["version"], it["row"]["columns"]) for key, it in fed.items() if it["change"] == "written" and key.startswith("p")}
-        for kind, told, shown in [("row", self.rows, rows), ("index", index, all_of("index")), ("feed", self.rows, fed),
+        for kind, told, shown in [("row", self.rows, rows), ("index", index, all_of("index")),
+                                  ("feed", {key: row for key, row in self.rows.items() if row != self.rows_at_cursor.get(key)}, fed),
                                   ("znode", self.znodes, {path: data for path, data in all_of("znode").items() if path not in ("/z", "/z/queue")}),
                                   ("key", self.keys, {key: (pair[3][0], pair[5][0]) for key, pair in all_of("key").items()}),
                                   ("entry", {at: entry for at, entry in self.entries.items() if at >= 3}, all_of("entry"))]:
@@ -324,6 +326,13 @@ class Scene:
         expect(code == 409, f"a write with an earlier fencing token gets {code}")
         client.close()
 
+    def replace_cursor(self, client):
+        """The cursors of e51ed8b name no cluster, and must be refused. The feed is then judged from a new one on."""
+        code, _ = client.ask("GET", f"{T}/watch?once&cursor={quote(self.cursor, safe='')}")
+        expect(code == 410, f"a cursor of the first release gets {code}")
+        self.cursor, self.rows_at_cursor = client.watch()[1], dict(self.rows)
+        self.before = {name: value for name, value in self.before.items() if name[0] != "feed"}
+
     def check_new(self):
         cluster = self.cluster
         client = Client(cluster, cluster.nodes[2])
@@ -332,6 +341,8 @@ class Scene:
             is_gone = client.ask("GET", f"{T}/rows/brief/s")[0] == 404
             expect(not is_gone or time.monotonic() > self.expiry - 0.1, "a row is gone before its TTL")
             return is_gone
+        if os.environ.get("FIRST_RELEASE"):
+            self.replace_cursor(client)
         for node in cluster.nodes:
             compare(self.before, look(cluster, node, self.cursor), f"on {node}")
             has_expired()

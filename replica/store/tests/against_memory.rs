@@ -19,7 +19,11 @@ const CACHE_BYTES: [usize; 4] = [0, 20 << 10, 100 << 10, 16 << 20];
 /// Some are prefixes of others, and a few are too long for a page of the index.
 fn key(random: &mut StdRng) -> Vec<u8> {
     let number = random.random_range(0..300_u16).min(random.random_range(0..300));
-    let zeros = if number % 97 == 50 { 9000 } else { [0, 1, 2, 45][random.random_range(0..4)] };
+    let zeros = match number {
+        50 | 147 => 9000,
+        244 => 70_000,
+        _ => [0, 1, 2, 45][random.random_range(0..4)],
+    };
     [&number.to_be_bytes()[..], &vec![0; zeros]].concat()
 }
 

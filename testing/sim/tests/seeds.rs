@@ -212,10 +212,9 @@ fn shards_of_twenty_replicas_keep_every_promise() {
     assert_reached(&report, "snapshot", "donor_busy");
 }
 
-/// A change to the system's timing may take this seed elsewhere.
 #[test]
 fn a_donor_with_a_stray_row_may_refuse_its_snapshot_before_it_is_outvoted() {
-    let seed = 96_000_384;
-    let report = runner::run(stratum_sim::stack::simulate_wide, seed..seed + 1, 1, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    let report = run(stratum_sim::stack::simulate_stray_donor, 6);
+    assert_reached(&report, "wide", "donor_strayed");
+    assert_reached(&report, "checksum", "copy_refused");
 }

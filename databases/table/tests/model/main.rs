@@ -81,10 +81,13 @@ async fn start_with(sim: &Sim, build: impl Fn() -> Format + Send + Sync + 'stati
 
 #[test]
 fn random_writes_and_reads_match_the_model_on_every_replica() {
-    for seed in 0..20 {
+    let earlier =
+        Format::ALL.into_iter().filter(|it| (Format::PREVIOUS..Format::NEWEST).contains(it));
+    let formats = [Format::NEWEST; 20].into_iter().chain(earlier.flat_map(|it| [it; 4]));
+    for (seed, format) in (0..).zip(formats) {
         let sim = Sim::new(seed);
         sim.run(async {
-            let (mut shard, mut model) = (start(&sim).await, Model::default());
+            let (mut shard, mut model) = (start_in(&sim, format).await, Model::default());
             let writer = shard.database::<Table>(1);
             let mut whole = Whole::start(&sim, &shard).await;
             for round in 1..=300 {

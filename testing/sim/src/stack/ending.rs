@@ -35,7 +35,7 @@ impl StackSystem {
             };
             cluster.expect_success("what is left can be read", finish).await;
         }
-        self.check_no_false_alarm();
+        self.check_no_false_alarm(cluster);
     }
 
     /// This shows what a database keeps outside its store. The faults may not have: a replica that
@@ -128,16 +128,19 @@ impl StackSystem {
         is_tie
     }
 
-    fn check_no_false_alarm(&self) {
-        // A store whose file has a flipped bit rightly raises one alarm each time it is opened.
-        let rotten = self.site.sim.marked("fault.rotten_store_opened");
-        for (alarm, true_ones) in [("checksum.diverged", 0), ("stack.damaged", rotten)] {
-            let is_due = self.hazard == Hazard::Divergence
-                || (self.hazard, alarm) == (Hazard::Misread, "stack.damaged");
-            assert!(
-                is_due || self.site.sim.marked(alarm) <= true_ones,
-                "NoFalseAlarm: {alarm} was marked, but no replica was tampered with"
-            );
+    fn check_no_false_alarm(&self, cluster: &Cluster) {
+        for &node in &self.site.nodes {
+            let machine = cluster.machine(node);
+            // A store whose file has a flipped bit rightly raises one alarm each time it is opened.
+            let rotten = machine.marked("fault.rotten_store_opened");
+            for (alarm, true_ones) in [("checksum.diverged", 0), ("stack.damaged", rotten)] {
+                let is_due = self.hazard == Hazard::Divergence
+                    || (self.hazard, alarm) == (Hazard::Misread, "stack.damaged");
+                assert!(
+                    is_due || machine.marked(alarm) <= true_ones,
+                    "NoFalseAlarm: {node} marked {alarm}, but was not tampered with"
+                );
+            }
         }
     }
 }

@@ -210,6 +210,14 @@ pub fn simulate_wide(sim: &Sim) -> Result<(), String> {
     })
 }
 
+/// As [`simulate_wide`], where one of those who give the snapshots has diverged.
+pub fn simulate_stray_donor(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem::draw_on(Site::draw(sim).grown_to(wide::NODES));
+        StackSystem { is_wide: true, hazard: Hazard::Divergence, ..system }
+    })
+}
+
 /// As [`simulate`], with the key-value store on the same log as the others.
 pub fn simulate_kv(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {

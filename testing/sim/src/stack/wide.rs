@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use stratum_types::NodeId;
 
-use super::StackSystem;
 use super::inspector::Inspector;
+use super::{Hazard, StackSystem};
 use crate::cluster::RECOVERY_TIME_MAX;
 use crate::faults::USUAL_LATENCY;
 use crate::meta::site::GROUP;
@@ -45,6 +45,8 @@ impl StackSystem {
             async || node.meta().set_members(members.clone()).await.map_err(|why| why.to_string());
         cluster.expect_success("the MetaStore joins the log servers", gather).await;
         cluster.expect_health("once it has").await;
+        let may_stray = self.hazard == Hazard::Divergence
+            && !cluster.nodes.iter().any(|&node| self.has_stray_row(node));
         let away = Vec::from_iter(cluster.nodes.iter().filter(|node| !staying.contains(node)));
         tracing::info!("fault.mass_absence {away:?}");
         for &&node in &away {
@@ -57,6 +59,11 @@ impl StackSystem {
         let kept = || Vec::from_iter((log.trimmed() <= left_at).then(|| format!("{left_at}")));
         cluster.expect_progress("the log is trimmed past those who are away", kept).await;
 
+        if may_stray {
+            let donor = self.stage.replica(staying[0], shard).expect("it is healthy");
+            donor.layer::<Inspector>().expect("every stack has it").plant_stray_row();
+            sim.host().mark("wide.donor_strayed");
+        }
         let counts = || ["snapshot.transfer_failed", "checksum.diverged"].map(|it| sim.marked(it));
         let strayed = BTreeSet::from_iter(staying.iter().filter(|&&it| self.has_stray_row(it)));
         let refusals = |&&donor| cluster.machine(donor).marked("checksum.copy_refused");

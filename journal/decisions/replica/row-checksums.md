@@ -34,3 +34,13 @@ compaction before the good files are gone, and old rows and deletions have nothi
 
 ## What is left
 A flipped bit in a key, a deletion, an index or a filter can hide a row from a `get`, or bring an older one back. A range over a spoilt key does fail.
+
+## A second attempt at what is left
+| where the bit flips | outcome |
+| --- | --- |
+| In a filter that is being built | **Mended.** A flipped hash made a `get` pass over the new file and return the older row, for good, and no audit could see it, since ranges use no filter. RocksDB's `detect_filter_construct_corruption` fails the file. Its documents put the cost at 30% of building the filter. |
+| In a key or its kind, between a compaction's two checks | Open, with an expected failure. RocksDB 11.8's `verify_output_flags` also hashes only what reaches the builder. A compaction filter could check each trailer, but runs within the same gap, cannot fail the compaction, and never sees deletions. |
+| In a filter that is cached | Open, and the longest exposed. `block_protection_bytes_per_key` covers rows and indexes only, and the C interface takes no filter of our own. Without filters each `get` would read a block of every unmerged file, of which there are up to 24. Not measured. |
+
+A last check can be moved, but something always follows it. So only ECC memory, or reading each row from two replicas, ends the kind.
+The first test of the filter passed on the old code: it flipped a hash's low bit, which only chooses among cache lines, and so small a filter has one.

@@ -72,11 +72,14 @@ impl RocksEngine {
         // Else each file that is being written takes 70 MB, however little it will hold.
         // And a block's checksum is checked only as it is read, so cached rows need their own.
         // And it is made only once the block is full, so a compaction must read its files back.
-        let named =
-            "allow_fallocate=false;block_protection_bytes_per_key=4;paranoid_file_checks=true";
-        let options = Options::default().get_options_from_string(named);
-        let mut options = options.expect("RocksDB has those options");
+        // Nothing reads a filter back, so that is checked as it is built.
+        let named = "allow_fallocate=false;block_protection_bytes_per_key=4;\
+                     paranoid_file_checks=true;\
+                     block_based_table_factory={detect_filter_construct_corruption=true}";
+        let mut options = Options::default();
         options.set_block_based_table_factory(&table);
+        let mut options =
+            options.get_options_from_string(named).expect("RocksDB has those options");
         options.set_compression_type(DBCompressionType::None);
 
         options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES_POSTPONED as i32);

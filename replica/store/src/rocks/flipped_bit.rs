@@ -26,6 +26,13 @@ fn flip_at(address: u64) {
 /// Nothing else in this process may have those two so close together, not even in memory that
 /// another test has freed, so each caller has words of its own.
 fn flip_in_block(first: &[u8], second: &[u8]) {
+    // Between them are a trailer, three lengths, the key and its kind.
+    let pair_bytes = first.len() + TRAILER_BYTES + 3 + 1 + 8 + second.len();
+    flip_first(pair_bytes, |it| it[0] == first[0] && it.starts_with(first) && it.ends_with(second));
+}
+
+/// Flips a bit at the start of the first `length` bytes of this process's memory that are wanted.
+fn flip_first(length: usize, is_wanted: impl Fn(&[u8]) -> bool) {
     // A search copies what another looks for, so there is one at a time, and it leaves no copy.
     static PAGE: Mutex<[u8; PAGE_BYTES + 64]> = Mutex::new([0; _]);
     let mut page = PAGE.lock();
@@ -35,13 +42,10 @@ fn flip_in_block(first: &[u8], second: &[u8]) {
         let mut ends = line.split([' ', '-']).map(|it| u64::from_str_radix(it, 16).unwrap());
         (ends.next().unwrap()..ends.next().unwrap()).step_by(PAGE_BYTES)
     });
-    // Between them are a trailer, three lengths, the key and its kind.
-    let pair_bytes = first.len() + TRAILER_BYTES + 3 + 1 + 8 + second.len();
-    let is_pair = |it: &[u8]| it[0] == first[0] && it.starts_with(first) && it.ends_with(second);
     let found = pages.into_iter().find_map(|start| {
         let read = memory.read_at(&mut page[..], start);
         let read = read.or_else(|_| memory.read_at(&mut page[..PAGE_BYTES], start)).ok()?;
-        let at = page[..read].windows(pair_bytes).position(is_pair)?;
+        let at = page[..read].windows(length).position(&is_wanted)?;
         Some(start + at as u64)
     });
     page.fill(0);
@@ -64,6 +68,27 @@ fn a_row_that_changes_in_the_block_that_is_being_built_is_not_flushed() {
     assert_eq!(store.snapshot().get(b"a"), Ok(None));
     assert_eq!(written, Err(changed_in_memory()));
     assert_eq!(store.write_if(&mut rows.into_iter(), &check), Ok(()));
+}
+
+#[test]
+fn a_key_that_changes_in_the_filter_that_is_being_built_brings_no_older_row_back() {
+    // RocksDB's hashes of the first two keys, which it holds side by side until the filter is full.
+    // They are inverted, so that the search does not find its own copy.
+    const HASHES: u128 = !0xffd0_d475_7486_a5e7_d31d_61e2_83e0_b7df;
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+    store.write(&mut [(&b"hashed"[..], Some(&b"old"[..]))].into_iter()).unwrap();
+    let rows: [Change; 3] = [(b"hashed", Some(b"new")), (b"hashed too", None), (b"last", None)];
+    let written = store.write(&mut rows.into_iter().inspect(|(key, _)| {
+        if key == b"last" {
+            let inverted = std::hint::black_box(HASHES.to_le_bytes());
+            // So small a filter goes by the high bits alone.
+            let from_top = &inverted[7..];
+            flip_first(from_top.len(), |it| it.iter().zip(from_top).all(|(a, b)| *a == !b));
+        }
+    }));
+    assert_eq!(store.snapshot().get(b"hashed"), Ok(Some("old".into())));
+    assert!(matches!(written, Err(crate::StoreError::Damaged(_))), "the write passed");
 }
 
 /// Merges the keys `a`, `b` and `c`, and calls `meddle` with each row as it is taken up.
@@ -119,4 +144,16 @@ fn a_row_that_changes_between_two_checks_of_a_compaction_is_neither_served_nor_c
     let rows = Vec::from_iter(snapshot.range(&[], END_OF_KEYS, Direction::Forward));
     assert_eq!(rows, [Err(changed_in_memory())]);
     assert_eq!(snapshot.get(b"b"), Ok(Some("next".into())));
+}
+
+#[test]
+#[should_panic(expected = "the row is hidden")] // known issue
+fn a_key_that_changes_between_two_checks_of_a_compaction_hides_no_row() {
+    let folder = tempfile::tempdir().unwrap();
+    let merged = merge_in(folder.path(), b"renamed", |key, _| {
+        if key == b"a" {
+            flip_at(key.as_ptr().expose_provenance() as u64);
+        }
+    });
+    assert_ne!(merged.snapshot().get(b"a"), Ok(None), "the row is hidden");
 }

@@ -82,7 +82,7 @@ impl Node {
         self.check_seeds(&self.map()).map_err(AdminError::Unavailable)
     }
 
-    /// The same, for a call that takes what the map lacks not to exist.
+    /// The same, for a call that reads or changes anything that a restore brings back.
     pub(crate) async fn refresh_whole_map(&self) -> Result<(), AdminError> {
         self.refresh_own_map().await?;
         self.map().check_is_whole().map_err(AdminError::Unavailable)

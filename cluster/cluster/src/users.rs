@@ -29,7 +29,7 @@ impl Node {
 
     /// Waits for no node to hear of the change. Returns whether it takes anything away.
     pub async fn save_users(&self, change: Change) -> Result<bool, ChangeError> {
-        self.refresh_own_map().await.map_err(unavailable)?;
+        self.refresh_whole_map().await.map_err(unavailable)?;
         if self.format() < Format::Third {
             return Err(unavailable("some nodes would ignore users; upgrade every node first"));
         }

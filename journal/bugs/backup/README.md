@@ -40,3 +40,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`recover` emptied a restore that had not ended, and a new log blocked one](commands-during-an-unfinished-restore.md)
 - [`backup wait` retried a refused login for an hour, in silence](wait-hid-a-refused-login.md)
 - [A brief jump of the clocks had the moments before it refused](brief-jump-refused-earlier-moments.md)
+- [An unfinished restore took changes that spoilt it](changes-during-a-restore.md)

@@ -29,3 +29,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [In a graceful stop, writes took effect and got no answer](graceful-stop-dropped-answers.md)
 - [A relay that woke from a pause threw clients off their new connections](woken-relay-took-sessions.md)
 - [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)
+- [Status warned for ever of a bare log on one node](local-bare-log-warned-for-ever.md)

@@ -260,8 +260,11 @@ fn describe(
     let foremost = playing().map(|(_, playing)| playing).max_by_key(|playing| playing.applied);
     let silent =
         record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
-    let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
     let runs_stack = record.purpose.runs_stack();
+    // A bare log's former servers do not answer for it.
+    let complaints = heard()
+        .filter(|(node, _)| runs_stack || chain.home().config.servers.contains(node))
+        .filter_map(|(node, report)| Some((node, report.problem.clone()?)));
     let idle = record.replicas.iter().chain(&live.servers).filter_map(|&node| {
         let is_replica = runs_stack && record.replicas.contains(&node);
         let problem = match reports.get(&node) {

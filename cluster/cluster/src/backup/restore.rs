@@ -91,7 +91,6 @@ impl Backups {
         if self.note_progress(|_| {}).await?.has_ended {
             return Ok(Restored::Earlier);
         }
-        // The users come before the data, since they may close etcd's port.
         if let Some(users) = &map.users {
             self.node
                 .meta()
@@ -132,7 +131,9 @@ impl Backups {
                 .await
                 .map_err(unavailable)?;
         }
-        self.note_progress(|it| it.has_ended = true).await.map(|_| Restored::Now)
+        self.note_progress(|it| it.has_ended = true).await?;
+        self.node.await_all_ports().await;
+        Ok(Restored::Now)
     }
 
     /// A founding needs every member, and the rest of a restore does not.

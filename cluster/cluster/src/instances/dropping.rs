@@ -25,7 +25,7 @@ impl Node {
         if name == Instance::DEFAULT {
             return Err(AdminError::Invalid("a default instance cannot be dropped".into()));
         }
-        self.refresh_own_map().await?;
+        self.refresh_whole_map().await?;
         let unknown = || {
             let why = format!("there is no instance {name:?}; see `stratum instance list`");
             AdminError::NotFound(why)

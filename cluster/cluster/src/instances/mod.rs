@@ -63,7 +63,7 @@ impl Node {
 
     /// The shard of a database's open instance, as of some moment of this call.
     pub async fn find_instance(&self, database: &str, name: &str) -> Result<LogId, AdminError> {
-        self.refresh_own_map().await?;
+        self.refresh_whole_map().await?;
         let mut open = self.map().open_instances_of(database).into_iter();
         open.find(|(_, instance)| instance.name == name).map(|(shard, _)| shard).ok_or_else(|| {
             let why = format!("{database} has no instance {name:?}; see `stratum instance list`");

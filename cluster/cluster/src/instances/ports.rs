@@ -11,7 +11,7 @@ use stratum_net::{Handler, Message, Request};
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
-use crate::map::Stage;
+use crate::map::{Purpose, Stage};
 use crate::{AdminError, Instance, Node};
 
 /// How long a node is given to follow a change, and to say whether it has.
@@ -23,6 +23,8 @@ const LISTEN_RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub(crate) struct Ports {
     /// Those whose instances this node serves.
     databases: Mutex<Vec<&'static str>>,
+    /// How many of those have their default instance's port open.
+    open_defaults: watch::Sender<usize>,
     /// For the shard of each named instance: that its port is open, or why not.
     states: watch::Sender<BTreeMap<LogId, Result<(), String>>>,
 }
@@ -36,6 +38,10 @@ impl Ports {
         self.databases.lock().push(name);
     }
 
+    pub(super) fn note_open_default(&self) {
+        self.open_defaults.send_modify(|count| *count += 1);
+    }
+
     /// Why some instance's port is closed, if any is.
     pub fn failure(&self) -> Option<String> {
         self.states.borrow().values().find_map(|state| state.clone().err())
@@ -45,6 +51,7 @@ impl Ports {
 #[derive(Serialize, Deserialize)]
 enum PortQuestion {
     CouldListen(Instance),
+    /// The home shard stands for all default instances.
     HasReached(LogId, Stage),
 }
 
@@ -122,6 +129,18 @@ impl Node {
             .collect()
     }
 
+    /// Returns once every node that answers takes the clients of every instance.
+    pub(crate) async fn await_all_ports(&self) {
+        let mut confirmations = Vec::new();
+        for (&shard, record) in &self.map().shards {
+            let is_named = matches!(&record.purpose, Purpose::Instance(it) if !it.is_default());
+            if is_named || record.purpose == Purpose::HOME {
+                confirmations.push(self.confirm_stage(shard, Stage::Open));
+            }
+        }
+        join_all(confirmations).await;
+    }
+
     /// It leaves out drained nodes, which may be switched off for good.
     async fn ask_every_node(
         &self,
@@ -157,6 +176,12 @@ impl Node {
             if stage == Stage::Dropped {
                 self.until_map(|map| map.dropped_shards.contains(&shard)).await;
                 self.until_not_hosting(shard).await;
+            }
+            self.until_map(|map| map.find_shard(&Purpose::HOME).is_some()).await;
+            if self.map().find_shard(&Purpose::HOME) == Some(shard) {
+                let mut open = self.ports().open_defaults.subscribe();
+                let _ = open.wait_for(|&count| count == self.ports().databases().len()).await;
+                return;
             }
             let wanted = stage.is_open().then_some(Ok(()));
             let _ = states.wait_for(|all| all.get(&shard) == wanted.as_ref()).await;

@@ -65,6 +65,7 @@ impl Node {
         let _following = host.spawn(instances.clone().follow_map());
         let _ = gateways.wait_for(|all| all.contains_key(Instance::DEFAULT)).await;
         let port = host.network().listen_for_logins(address).await?;
+        self.ports().note_open_default();
         Ok(Gateway::serve_port(&host, port, move |caller| instances.gateway_for(caller)).await)
     }
 }
@@ -73,7 +74,9 @@ impl<F: InstanceFrontend> Instances<F> {
     async fn follow_map(self: Arc<Self>) {
         let (mut changes, mut running) = (self.node.map_changes(), BTreeMap::new());
         loop {
-            let open = self.node.own_map().map(|map| map.open_instances_of(F::Database::NAME));
+            // A restore may yet be given up, and with it whatever clients wrote meanwhile.
+            let map = self.node.own_map().filter(|map| map.restoring_to().is_none());
+            let open = map.map(|map| map.open_instances_of(F::Database::NAME));
             let open = open.unwrap_or_default();
             running.retain(|shard, _| open.contains_key(shard));
             let gateways = open.into_iter().map(|(shard, instance)| {

@@ -13,7 +13,9 @@ use super::START_WAIT;
 use super::consent::GivenUp;
 use super::plan::{affected_shards, full_gap};
 use crate::admin::unavailable;
-use crate::map::{DATASET_IDS_SKIPPED, Key, SHARD_IDS_SKIPPED, ShardRecord, from_json, to_json};
+use crate::map::{
+    DATASET_IDS_SKIPPED, Key, Map, SHARD_IDS_SKIPPED, ShardRecord, from_json, to_json,
+};
 use crate::placement::{union, without};
 use crate::{AdminError, Node};
 
@@ -25,6 +27,13 @@ const ID_WIDENING_EVERY_MS: u64 = 250;
 const ID_WIDENING_CYCLE_MS: u64 = 2_500_000_000;
 /// Past this their skip is not widened, so that they do not run out.
 const WIDENED_ID_MAX: u32 = 1 << 30;
+
+/// A restore would take a shard that a recovery had started empty for one that it had built.
+pub(super) fn check_no_restore(map: &Map) -> Result<(), AdminError> {
+    let why = "the restore has not ended, so bring the nodes back or `stratum resume`, and give \
+               `stratum restore` again. If that fails, restore onto empty nodes";
+    map.restoring_to().map_or(Ok(()), |_| Err(AdminError::Invalid(why.into())))
+}
 
 impl Node {
     /// Asks every node that any other knows of, since the members' own map may be an old one.
@@ -50,6 +59,7 @@ impl Node {
         let map = self.map_of(&registers);
         // No shard of such a map has been assessed.
         self.check_seeds(&map).map_err(unavailable)?;
+        check_no_restore(&map)?;
         let nodes = map.nodes.keys().copied().chain(recovery_survey.members());
         given_up.note_survey(nodes.filter(|&node| !recovery_survey.has_answered(node)));
         for shard in affected_shards(&map, down.clone()) {

@@ -132,12 +132,7 @@ impl Node {
             progress.recovered.meta_store = true;
         }
         if !down.is_empty() {
-            // The restore would take a shard that this had started empty for one that it had built.
-            if self.map().restoring_to().is_some() {
-                let why = "the restore has not ended, so give `stratum restore` again. If that \
-                           fails, restore onto empty nodes";
-                return Err(AdminError::Invalid(why.into()));
-            }
+            meta_store::check_no_restore(&self.map())?;
             let attempt = self.begin_attempt().await?;
             let recovering = async {
                 let plan = self.seal_and_play_out(down, progress).await?;

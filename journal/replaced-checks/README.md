@@ -39,3 +39,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed with time between two bounds](time-between-two-bounds.md)
 - [Two checks that demanded a bug](cut-links-and-create2.md)
 - [Checks that changed when large clusters kept both defaults on one shard](defaults-on-one-shard.md)
+- [Checks that were made as strict as they had been](made-as-strict-as-before.md)

@@ -43,3 +43,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A restored namespace and key-value store disagreed](restored-namespace-and-kv-disagreed.md)
 - [`backup wait` took a round too many](wait-took-a-round-too-many.md)
 - [An unfinished restore took changes that spoilt it](changes-during-a-restore.md)
+- [An outage of the archive made a snapshot start over](outage-restarted-a-snapshot.md)

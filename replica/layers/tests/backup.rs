@@ -1215,6 +1215,38 @@ fn rows_and_entries_of_a_raised_shard_are_in_a_format_that_the_first_build_refus
 }
 
 #[test]
+fn a_snapshot_goes_on_after_an_outage_of_the_archive() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 10 * SECOND, Duration::MAX).await;
+        let large = vec![0; 9 << 20];
+        for bell in 1..4u64 {
+            let key = [&Tag::of("bells").bytes()[..], &bell.to_be_bytes()].concat();
+            rig.shard.store(1).write(&mut [(&key[..], Some(&large[..]))].into_iter()).unwrap();
+        }
+        rig.write_for(1, 2).await;
+        let archive = rig.archive.clone();
+        let parts = || {
+            let objects = archive.objects.lock();
+            Vec::from_iter(objects.keys().filter(|name| name.contains("/rows/")).cloned())
+        };
+        while parts().len() < 2 {
+            sim.sleep(SECOND / 100).await;
+        }
+        archive.is_down.store(true, Relaxed);
+        let begun = parts();
+        sim.sleep(240 * SECOND).await;
+        archive.is_down.store(false, Relaxed);
+        sim.sleep(5 * SECOND).await;
+        assert_eq!(rig.catalog().await.windows().len(), 2);
+        assert!(parts().starts_with(&begun), "it started over");
+        rig.write_for(1, 1).await;
+        sim.sleep(3 * SECOND).await;
+        rig.check_restore(rig.rung[25]).await;
+    });
+}
+
+#[test]
 fn a_row_that_only_the_leader_has_lost_is_not_lost_in_the_backup() {
     for seed in 0..10 {
         let sim = Sim::new(seed);

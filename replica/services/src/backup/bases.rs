@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use stratum_host::Instant;
 use stratum_stack::{Fault, View};
 
 use super::heads::HeadCopy;
@@ -28,18 +29,29 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
+/// A base that is being shipped.
+#[derive(Clone)]
+pub(super) struct Upload {
+    pub base: Base,
+    view: View,
+    parts: u64,
+    next_key: Option<Bytes>,
+    advanced: Instant,
+}
+
 impl Backup {
     pub(super) async fn keep_shipping_bases(
         &self,
         job: &Job,
         mut latest: Option<Base>,
+        mut interrupted: Option<Upload>,
         progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         loop {
-            if let Some(base) = latest {
+            if let (Some(base), None) = (latest, &interrupted) {
                 self.until_base_is_needed(job, base, progress).await?;
             }
-            let shipped = self.ship_base(job, progress).await;
+            let shipped = self.ship_base(job, interrupted.take(), progress).await;
             self.set_held_up("snapshot", shipped.is_err());
             latest = Some(shipped?);
             progress.has_base.store(true, Relaxed);
@@ -82,15 +94,29 @@ impl Backup {
         Ok(())
     }
 
-    async fn ship_base(&self, job: &Job, progress: &Progress) -> Result<Base, BackupError> {
+    async fn ship_base(
+        &self,
+        job: &Job,
+        interrupted: Option<Upload>,
+        progress: &Progress,
+    ) -> Result<Base, BackupError> {
         job.vault.check().await?;
         let span = progress.shipped.borrow().span;
-        let (base, view) = self.audited_view(job, span).await?;
+        let upload = match interrupted {
+            Some(upload) => upload,
+            None => {
+                let (base, view) = self.audited_view(job, span).await?;
+                let (next_key, advanced) = (Some(Bytes::new()), self.context.host().now());
+                Upload { base, view, parts: 0, next_key, advanced }
+            }
+        };
+        let base = upload.base;
         self.unfinished.lock().insert(base, self.context.host().now());
-        let parts = self.ship_rows(job, base, view).await?;
+        let parts = self.ship_rows(job, upload).await?;
         // A later leader goes on from the archive's end, and must skip no entry.
         let is_reached = |until: &Point| until.position() >= base.point.position();
         let _ = progress.shipped.subscribe().wait_for(is_reached).await;
+        *self.upload.lock() = None;
         base.check_first_parts(&job.vault, job.shard, parts).await?;
         self.unfinished.lock().remove(&base);
         job.vault.put(&base.name(job.shard), &parts).await?;
@@ -120,24 +146,32 @@ impl Backup {
     }
 
     /// Returns how many parts they make.
-    async fn ship_rows(&self, job: &Job, base: Base, view: View) -> Result<u64, BackupError> {
+    async fn ship_rows(&self, job: &Job, upload: Upload) -> Result<u64, BackupError> {
         let host = self.context.host();
-        let (mut parts, mut next_key) = (0, Some(Bytes::new()));
+        let Upload { base, view, mut parts, mut next_key, .. } = upload;
         while let Some(from) = next_key {
             let (began, name) = (host.now(), base.part_name(job.shard, parts));
-            let (view, vault) = (view.clone(), job.vault.clone());
+            let (source, format, vault) = (view.clone(), view.format(), job.vault.clone());
             let sealing = move || {
-                read_part(&view, &from)
-                    .map(|(rows, next)| (vault.seal(&name, view.format(), &rows), name, next))
+                read_part(&source, &from)
+                    .map(|(rows, next)| (vault.seal(&name, format, &rows), name, next))
             };
             let (object, name, next) = host.unblock(sealing).await.inspect_err(|fault| {
                 self.context.report(fault.clone());
             })?;
             job.vault.put_sealed(&name, object).await?;
-            (parts, next_key) = (parts + 1, next);
+            (parts, next_key) = (parts + 1, next.clone());
+            let (view, advanced) = (view.clone(), host.now());
+            *self.upload.lock() = Some(Upload { base, view, parts, next_key: next, advanced });
             host.sleep_until(began + PART_TIME_MIN).await;
         }
         Ok(parts)
+    }
+
+    /// Its view keeps the store from freeing what is deleted.
+    pub(super) fn give_up_stalled_upload(&self) {
+        let now = self.context.host().now();
+        self.upload.lock().take_if(|it| now - it.advanced > ABANDONED_AFTER);
     }
 
     /// Their parts could otherwise leave no room for the next. Those of a base that may yet become
@@ -146,7 +180,8 @@ impl Backup {
         let (vault, now) = (&job.vault, self.context.host().now());
         let mut parts = Base::list_parts(vault, job.shard).await?;
         let whole = Base::list(vault, job.shard).await?;
-        parts.retain(|(base, _)| !whole.contains(base));
+        let interrupted = self.upload.lock().as_ref().map(|it| it.base);
+        parts.retain(|&(base, _)| !whole.contains(&base) && Some(base) != interrupted);
         {
             let mut unfinished = self.unfinished.lock();
             unfinished.retain(|base, _| parts.iter().any(|it| it.0 == *base));

@@ -102,13 +102,23 @@ pub struct Backup {
     held_up: Mutex<BTreeMap<&'static str, Instant>>,
     /// Bases that are not whole, and from when their parts may be deleted.
     unfinished: Mutex<BTreeMap<objects::Base, Instant>>,
+    /// From where the next try goes on, if this one fails.
+    upload: Mutex<Option<bases::Upload>>,
 }
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, held_up, unfinished) = Default::default();
+        let (due, held_up, unfinished, upload) = Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
-        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up, unfinished }
+        Self {
+            context,
+            job: watch::Sender::new(None),
+            heard_shipped,
+            due,
+            held_up,
+            unfinished,
+            upload,
+        }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -127,9 +137,10 @@ impl Backup {
         }
     }
 
-    fn forget_delay(&self) {
+    fn stand_down(&self) {
         *self.due.lock() = None;
         self.held_up.lock().clear();
+        *self.upload.lock() = None;
     }
 
     fn failures(&self) -> Counter {
@@ -165,7 +176,7 @@ impl Backup {
         let failures = self.failures();
         loop {
             if self.context.log().members().leader != self.context.me() {
-                self.forget_delay();
+                self.stand_down();
                 self.until_leading(true).await;
             }
             self.due.lock().get_or_insert(host.now() + job.schedule.ship_every);
@@ -175,6 +186,7 @@ impl Backup {
                 failed = self.ship(job) => failed,
             };
             failures.inc();
+            self.give_up_stalled_upload();
             if complaint.replace(why.clone()).as_ref() != Some(&why) {
                 tracing::warn!("the backup of {} is held up: {why}", job.shard);
             }
@@ -207,7 +219,7 @@ impl Service for Backup {
         let mut jobs = self.job.subscribe();
         loop {
             let job = jobs.borrow_and_update().clone();
-            self.forget_delay();
+            self.stand_down();
             self.heard_shipped.send_replace(Position::ZERO);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };

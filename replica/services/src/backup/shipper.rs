@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use super::forks::NotedForks;
 use super::heads::HeadCopy;
-use super::objects::{Point, Shipment};
+use super::objects::{Base, Point, Shipment};
 use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job, Reach, Shipped, TICK};
 
@@ -34,6 +34,13 @@ impl Backup {
         if catalog.end() != Some(from) {
             self.keep_head(job, &catalog).await?;
         }
+        // A base is of use only if the log goes on from it.
+        let is_joined = |base: Base| catalog.end() == Some(from) && base.point.span == from.span;
+        if self.upload.lock().take_if(|it| !is_joined(it.base)).is_some() {
+            let _as_above = self.delete_unfinished(job).await;
+        }
+        // It is put back with its next part, so one that cannot go on is given up.
+        let interrupted = self.upload.lock().take();
         let forks = self.noted_forks(job, &catalog).await?;
         let mut latest = catalog.bases.last().copied();
         if let Some(base) = latest
@@ -45,7 +52,7 @@ impl Backup {
         let progress = Progress { shipped, has_base };
         tokio::select! {
             biased;
-            failed = self.keep_shipping_bases(job, latest, &progress) => failed,
+            failed = self.keep_shipping_bases(job, latest, interrupted, &progress) => failed,
             failed = self.keep_shipping_log(job, from, forks, catalog, &progress) => failed,
         }
     }

@@ -57,7 +57,7 @@ func (c *Client) DropTable(ctx context.Context, name string) error {
 // Describe says how the table is set up now.
 func (t *Table) Describe(ctx context.Context) (Description, error) {
 	request := &pb.DescribeTableRequest{Table: t.name}
-	it, err := ask(t.client.retry(ctx, reads, adminPatience), pb.TableStoreClient.DescribeTable, request)
+	it, err := ask(t.retryAnywhere(ctx, adminPatience), pb.TableStoreClient.DescribeTable, request)
 	if err != nil {
 		return Description{}, err
 	}

@@ -44,6 +44,9 @@ type Client struct {
 	// routes has a *routes for each table's name.
 	routes  sync.Map
 	session atomic.Pointer[session]
+	// opener is the last node to refuse a session. One that is cut off opens sessions that are too
+	// old for the tables that it has not heard of.
+	opener atomic.Pointer[node]
 	// opening is held while a session is opened, so that all waiting writes get the same one.
 	opening chan struct{}
 	// backingOff counts the calls that have met overload and have not ended.
@@ -105,7 +108,7 @@ func askWith[Request proto.Message, Response any](r *retry, method unary[Request
 		return none, err
 	}
 	for {
-		node := r.client.nodes.pick(nil, r.tried)
+		node := r.client.nodes.pick(r.preferred, r.tried)
 		ctx, cancel := context.WithDeadline(r.ctx, r.attemptDeadline())
 		var reached peer.Peer
 		response, err := method(node.stub, ctx, request, grpc.Peer(&reached))

@@ -18,11 +18,13 @@ const (
 	probePauseMax = 2 * time.Second
 )
 
+type dialer func(context.Context, ...grpc.DialOption) (*grpc.ClientConn, error)
+
 // A link is one pipeline to one node. It opens when it is needed, and closes when it is idle. This
 // file has its calls, and stream.go has what moves them.
 type link struct {
 	life context.Context
-	dial func(context.Context) (*grpc.ClientConn, error)
+	dial dialer
 	// suspect is set if the last stream broke or this one is quiet, until the node is heard from.
 	suspect atomic.Bool
 	// queued wakes the sender.
@@ -58,7 +60,7 @@ type call struct {
 	done    chan struct{}
 }
 
-func newLink(life context.Context, dial func(context.Context) (*grpc.ClientConn, error)) *link {
+func newLink(life context.Context, dial dialer) *link {
 	return &link{life: life, dial: dial, queued: make(chan struct{}, 1), pending: map[uint64]*call{}}
 }
 

@@ -81,7 +81,9 @@ func (all *nodes) at(address string) (*node, error) {
 	if known := all.byAddress[address]; known != nil {
 		return known, nil
 	}
-	dial := func(ctx context.Context) (*grpc.ClientConn, error) { return all.dial(ctx, address) }
+	dial := func(ctx context.Context, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+		return all.dial(ctx, address, options...)
+	}
 	calls, err := dial(all.life)
 	if err != nil {
 		return nil, err
@@ -102,9 +104,9 @@ func (all *nodes) at(address string) (*node, error) {
 }
 
 // dial makes a connection that is closed when ctx ends.
-func (all *nodes) dial(ctx context.Context, address string) (*grpc.ClientConn, error) {
+func (all *nodes) dial(ctx context.Context, address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	redial := backoff.Config{BaseDelay: redialPause, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second}
-	connection, err := grpc.NewClient("passthrough:///"+address,
+	connection, err := grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(all.credentials),
 		grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 2 * keepAlive}),
@@ -112,7 +114,7 @@ func (all *nodes) dial(ctx context.Context, address string) (*grpc.ClientConn, e
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connectionWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(messageBytesMax)),
-	)
+	)...)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 	}

@@ -41,7 +41,7 @@ func (t *Table) GetMany(ctx context.Context, keys ...Key) (map[Key]Row, error) {
 		for _, key := range keys[:min(len(keys), batchKeysMax)] {
 			request.Keys = append(request.Keys, key.message())
 		}
-		some, err := ask(t.client.retry(ctx, reads, callPatience), pb.TableStoreClient.BatchGet, request)
+		some, err := ask(t.retryAnywhere(ctx, callPatience), pb.TableStoreClient.BatchGet, request)
 		if err != nil {
 			return nil, err
 		}
@@ -94,7 +94,7 @@ func (t *Table) ScanAll(ctx context.Context) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		yieldPages(yield, func(next []byte) (*pb.RowsPage, error) {
 			request := &pb.ScanTableRequest{Table: t.name, Page: next}
-			return ask(t.client.retry(ctx, reads, callPatience), pb.TableStoreClient.ScanTable, request)
+			return ask(t.retryAnywhere(ctx, callPatience), pb.TableStoreClient.ScanTable, request)
 		})
 	}
 }
@@ -113,7 +113,7 @@ func (t *Table) Query(ctx context.Context, query Query) iter.Seq2[Row, error] {
 			request := &pb.QueryIndexRequest{
 				Table: t.name, Column: query.Column, Equals: equals, From: from, To: before, Page: next, Limit: query.PageRows,
 			}
-			return ask(t.client.retry(ctx, reads, callPatience), pb.TableStoreClient.QueryIndex, request)
+			return ask(t.retryAnywhere(ctx, callPatience), pb.TableStoreClient.QueryIndex, request)
 		})
 	}
 }

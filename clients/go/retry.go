@@ -38,6 +38,8 @@ type retry struct {
 	effect   effect
 	patience time.Duration
 	deadline time.Time
+	// preferred has the nodes that a unary call asks first.
+	preferred []*node
 	// tried has the nodes that failed most lately.
 	tried    []*node
 	failures int

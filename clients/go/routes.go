@@ -20,7 +20,9 @@ const (
 	// That doubles for as long as they go on failing.
 	routesAgeMax          = time.Second
 	routesAgeMaxInTrouble = 50 * time.Millisecond
-	routesWaitMax         = time.Second
+	// nodesAgeMax is the age for calls that need the routes only to know of other nodes.
+	nodesAgeMax   = 10 * time.Second
+	routesWaitMax = time.Second
 	// callsATurn in a row go to the same one of several readers, to share a batch.
 	callsATurn = 32
 	// slicesMax is the number of bits in RoutesResponse.Unchanged.
@@ -52,7 +54,7 @@ type route struct {
 
 // pick gives the best node for a call that was not tried.
 func (r *routes) pick(partition []byte, effect effect, tried []*node) *node {
-	known := r.refresh(len(tried) > 0)
+	known := r.refresh(routesAgeMax, len(tried) > 0)
 	at, _ := slices.BinarySearchFunc(known, xxh3.Hash(partition), func(it route, hash uint64) int {
 		return cmp.Compare(it.LastHash, hash)
 	})
@@ -76,12 +78,15 @@ func (r *routes) pick(partition []byte, effect effect, tried []*node) *node {
 }
 
 // refresh returns the routes that there are, and starts to fetch newer ones if it is time.
-func (r *routes) refresh(isInTrouble bool) []route {
+func (r *routes) refresh(ageMax time.Duration, isInTrouble bool) []route {
 	var known routeSet
 	if current := r.current.Load(); current != nil {
 		known = *current
 	}
-	ageMax, fetchesInTrouble := routesAgeMax, 0
+	if len(known.routes) == 0 {
+		ageMax = routesAgeMax
+	}
+	fetchesInTrouble := 0
 	if isInTrouble {
 		ageMax = min(ageMax, routesAgeMaxInTrouble<<min(known.fetchesInTrouble, 8))
 		fetchesInTrouble = known.fetchesInTrouble + 1

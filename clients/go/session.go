@@ -54,7 +54,11 @@ func (c *Client) liveSession(ctx context.Context, deadline time.Time) (*session,
 	if live := c.session.Load(); live != nil {
 		return live, nil
 	}
-	opened, err := ask(c.retry(ctx, reads, callPatience), pb.TableStoreClient.OpenSession, &pb.OpenSessionRequest{})
+	r := c.retry(ctx, reads, callPatience)
+	if opener := c.opener.Load(); opener != nil {
+		r.preferred = []*node{opener}
+	}
+	opened, err := ask(r, pb.TableStoreClient.OpenSession, &pb.OpenSessionRequest{})
 	if err != nil {
 		return nil, err
 	}

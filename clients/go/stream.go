@@ -46,6 +46,8 @@ type stream struct {
 	// isClosing keeps calls for the next stream. It is guarded by the link's lock.
 	isClosing bool
 	wasHeard  atomic.Bool
+	// hasProgressed is set even if only a piece of a message has moved.
+	hasProgressed atomic.Bool
 	// These are of the replies since the last one that was awaited.
 	unwantedBytes int
 	unwantedSince time.Time
@@ -71,7 +73,7 @@ func (l *link) converse() error {
 }
 
 func (s *stream) open(ctx context.Context) (grpc.ClientStream, error) {
-	connection, err := s.dial(ctx)
+	connection, err := s.dial(ctx, observing(&s.hasProgressed))
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +188,7 @@ func eachFirstField(message []byte, wanted protowire.Type, visit func([]byte)) {
 // watch loses overdue calls, and returns when the stream is to end. It counts time in ticks, so
 // that a pause of this process is not taken for the node's silence.
 func (s *stream) watch(ctx context.Context) error {
-	var silence, idleness time.Duration
+	var silence, stall, idleness time.Duration
 	for ticks := time.Tick(tick); ; {
 		select {
 		case <-ticks:
@@ -203,9 +205,12 @@ func (s *stream) watch(ctx context.Context) error {
 		default:
 			idleness += tick
 		}
+		if stall = min(silence, stall+tick); s.hasProgressed.Swap(false) {
+			stall = 0
+		}
 		s.expire(silence >= quietMax)
 		s.isClosing = idleness >= idleMax
-		isDead := silence >= silenceMax<<min(s.failures, 2)
+		isDead := stall >= silenceMax<<min(s.failures, 2)
 		s.mu.Unlock()
 		if isDead {
 			return fmt.Errorf("the node said nothing for %v", silence)

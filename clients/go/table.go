@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "stratum.example/stratum/tablepb"
 )
@@ -132,6 +133,12 @@ func (t *Table) writeInSession(r *retry, partition []byte, write *pb.WriteReques
 	return reply.GetWrite(), err
 }
 
+// retryAnywhere begins a read that no route places. The routes still name the nodes to turn to.
+func (t *Table) retryAnywhere(ctx context.Context, patience time.Duration) retry {
+	t.routes.refresh(nodesAgeMax, false)
+	return t.client.retry(ctx, reads, patience)
+}
+
 func (t *Table) read(ctx context.Context, partition []byte, request *pb.Call) (*pb.Reply, error) {
 	r := t.client.retry(ctx, reads, callPatience)
 	defer r.end()
@@ -166,6 +173,7 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 		}
 		hasExpired := session != nil && failure.Code == pb.Code_CODE_SESSION_EXPIRED
 		if hasExpired {
+			t.client.opener.Store(node)
 			t.client.session.CompareAndSwap(session, nil)
 		}
 		if err := r.after(node, failure); err != nil {

@@ -66,7 +66,7 @@ func (c Change) Removes() bool {
 // The table needs a feed. With neither rows nor a cursor, the changes are those after the first batch.
 func (t *Table) Watch(ctx context.Context, watch Watch) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
-		w := watcher{client: t.client, request: &pb.WatchRequest{
+		w := watcher{table: t, request: &pb.WatchRequest{
 			Table: t.name, Partition: []byte(watch.Partition), WithRows: watch.WithRows, Cursor: watch.Cursor,
 		}}
 		defer w.hangUp()
@@ -89,7 +89,7 @@ func (t *Table) Watch(ctx context.Context, watch Watch) iter.Seq2[Batch, error] 
 }
 
 type watcher struct {
-	client *Client
+	table *Table
 	// request has the last cursor.
 	request *pb.WatchRequest
 	// These are nil between streams.
@@ -99,7 +99,7 @@ type watcher struct {
 }
 
 func (w *watcher) next(ctx context.Context) (*pb.WatchResponse, error) {
-	r := w.client.retry(ctx, reads, watchPatience)
+	r := w.table.retryAnywhere(ctx, watchPatience)
 	defer r.end()
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		// A quiet feed is no failure, however short the client's timeout.
@@ -126,7 +126,7 @@ func (w *watcher) next(ctx context.Context) (*pb.WatchResponse, error) {
 func (w *watcher) receive(r *retry) (response *pb.WatchResponse, err error) {
 	ctx := r.ctx
 	if w.node == nil {
-		w.node = w.client.nodes.pick(nil, r.tried)
+		w.node = w.table.client.nodes.pick(nil, r.tried)
 		ctx, w.cancel = context.WithCancel(ctx)
 	}
 	defer time.AfterFunc(time.Until(r.attemptDeadline()), w.cancel).Stop()

@@ -115,8 +115,8 @@ async fn serve_connection(
     tokio::select! {
         biased;
         () = until_evicted(host, permit) => Err(io::Error::other(OverBudget)),
-        served = account.schedule(host, serving) => served,
         () = permit.until_narrowed() => Ok(()),
+        served = account.schedule(host, serving) => served,
     }
 }
 

@@ -94,8 +94,8 @@ pub(crate) async fn attend(
     tokio::select! {
         biased;
         () = until_evicted(&host, &permit) => {}
-        _ = permit.account().schedule(&host, serving) => {}
         () = permit.until_narrowed() => {}
+        _ = permit.account().schedule(&host, serving) => {}
     }
 }
 

@@ -82,7 +82,7 @@ impl Client {
 
 impl Table {
     pub async fn describe(&self) -> Result<Description, Error> {
-        let retry = Retry::within(self.deadline, Effect::Reads);
+        let retry = self.retry_anywhere(self.deadline);
         let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
             stub.describe_table(pb::DescribeTableRequest { table: self.name() }).await
         });

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use stratum_table_api::pb;
 
-use crate::retry::{Effect, Retry};
 use crate::table::rows;
 use crate::{Error, Page, Row, Table, Value};
 
@@ -48,7 +47,7 @@ impl Table {
     /// `page` is the last one's `next`, or empty for the first. A `limit` of zero is the server's.
     pub async fn page_of_all(&self, page: Bytes, limit: u32) -> Result<Page, Error> {
         let request = &pb::ScanTableRequest { table: self.name(), page, limit };
-        let retry = Retry::within(self.deadline, Effect::Reads);
+        let retry = self.retry_anywhere(self.deadline);
         let answer =
             self.client.ask(retry, self.client.settings().patience, |mut stub| async move {
                 stub.scan_table(request.clone()).await
@@ -64,7 +63,7 @@ impl Table {
     /// `page` is the last one's `next`, or empty for the first.
     pub async fn page_of_query(&self, Query(query): Query, page: Bytes) -> Result<Page, Error> {
         let request = &pb::QueryIndexRequest { table: self.name(), page, ..query };
-        let retry = Retry::within(self.deadline, Effect::Reads);
+        let retry = self.retry_anywhere(self.deadline);
         let answer =
             self.client.ask(retry, self.client.settings().patience, |mut stub| async move {
                 stub.query_index(request.clone()).await

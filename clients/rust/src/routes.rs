@@ -16,6 +16,8 @@ use crate::{Client, Error};
 /// That doubles for as long as they go on failing.
 const AGE_MAX: Duration = Duration::from_secs(1);
 const AGE_MAX_IN_TROUBLE: Duration = Duration::from_millis(50);
+/// The age for calls that need the routes only to know of other nodes.
+const NODES_AGE_MAX: Duration = Duration::from_secs(10);
 const FETCH_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routes {
@@ -73,11 +75,9 @@ impl Routes {
         let mut state = self.state.lock();
         let sooner = AGE_MAX.min(AGE_MAX_IN_TROUBLE * (1 << state.fetches_in_trouble.min(8)));
         let age_max = if tried.is_empty() { AGE_MAX } else { sooner };
-        if !state.is_fetching && state.fetched.is_none_or(|fetched| fetched.elapsed() > age_max) {
-            state.is_fetching = true;
+        if self.refresh(client, &mut state, age_max) {
             state.fetches_in_trouble =
                 if tried.is_empty() { 0 } else { state.fetches_in_trouble + 1 };
-            tokio::spawn(self.clone().fetch(client.clone()));
         }
         let hash = partition_hash(request.partition());
         let route = state.routes.get(state.routes.partition_point(|route| route.last_hash < hash));
@@ -88,6 +88,22 @@ impl Routes {
                 .or_else(|| route.detour(client.nodes(), tried))
         });
         hinted.unwrap_or_else(|| client.nodes().any(tried))
+    }
+
+    /// For a call that no route places. The routes still name the nodes to turn to.
+    pub fn learn_nodes(self: &Arc<Self>, client: &Client) {
+        let state = &mut *self.state.lock();
+        self.refresh(client, state, if state.routes.is_empty() { AGE_MAX } else { NODES_AGE_MAX });
+    }
+
+    /// Says whether it has started a fetch.
+    fn refresh(self: &Arc<Self>, client: &Client, state: &mut State, age_max: Duration) -> bool {
+        let is_due = !state.is_fetching && state.fetched.is_none_or(|it| it.elapsed() > age_max);
+        if is_due {
+            state.is_fetching = true;
+            tokio::spawn(self.clone().fetch(client.clone()));
+        }
+        is_due
     }
 
     /// Asks some node. Only the routes that differ from those known are sent.

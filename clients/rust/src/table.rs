@@ -202,6 +202,12 @@ impl Table {
         self.routes.table.clone()
     }
 
+    /// Begins a read that no route places.
+    pub(crate) fn retry_anywhere(&self, deadline: Duration) -> Retry {
+        self.routes.learn_nodes(&self.client);
+        Retry::within(deadline, Effect::Reads)
+    }
+
     async fn read(&self, request: Request) -> Result<Response, Error> {
         let mut retry = self.begin(&request, Effect::Reads)?;
         loop {

@@ -10,7 +10,6 @@ use tokio::time::timeout_at;
 use tonic::Streaming;
 
 use crate::nodes::Node;
-use crate::retry::{Effect, Retry};
 use crate::row::time;
 use crate::{Error, IntoBytes, Row, Table};
 
@@ -100,7 +99,7 @@ impl Watcher {
     /// Returns every few seconds even if nothing changes, with a younger cursor. It may be dropped
     /// half way, and called again after [`Error::Refused`], and no change is lost.
     pub async fn next(&mut self) -> Result<Changes, Error> {
-        let mut retry = Retry::within(self.table.deadline.max(SILENCE_MAX), Effect::Reads);
+        let mut retry = self.table.retry_anywhere(self.table.deadline.max(SILENCE_MAX));
         loop {
             let node = match &self.open {
                 Some((node, _)) => node.clone(),

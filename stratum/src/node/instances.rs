@@ -6,7 +6,7 @@ use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_access::{Keys, Permit, Resource, Right};
 use stratum_cluster::backup::InstanceRestoration;
-use stratum_cluster::{InstanceChange, InstanceStatus, NewInstance, Node};
+use stratum_cluster::{AdminError, InstanceChange, InstanceStatus, NewInstance, Node};
 use stratum_types::LogId;
 
 use super::http::{Reply, reply};
@@ -51,9 +51,21 @@ async fn restore(
     reply(super::backups::of(&node).restore_instance(restoration).await)
 }
 
+/// Where clients have rights, a drop takes some away, and so succeeds only once every node has heard.
 async fn drop_instance(
     State(node): State<Node>,
+    Extension(permit): Extension<Permit>,
     Json(DropInstance { name, shard }): Json<DropInstance>,
 ) -> Reply<InstanceChange> {
-    reply(node.drop_instance(&name, shard).await)
+    let has_rights = permit.has_certificate() || node.gate().are_users_enabled() != Some(false);
+    match node.drop_instance(&name, shard).await {
+        Ok(InstanceChange { unconfirmed, .. }) if has_rights && !unconfirmed.is_empty() => {
+            let nodes = Vec::from_iter(unconfirmed.keys().map(ToString::to_string)).join(", ");
+            reply(Err(AdminError::Unavailable(format!(
+                "the drop of {name} is saved, but not confirmed by {nodes}, where its clients may \
+                 still be served; bring those back, or drain them if they are gone"
+            ))))
+        }
+        dropped => reply(dropped),
+    }
 }

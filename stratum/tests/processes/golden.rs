@@ -136,6 +136,26 @@ fn leases_go_off_once_after_an_upgrade_or_a_restore() {
     }
 }
 
+/// a3b352b3 let the users fill their register. 3,000 share a role with a key of 100 KB, and another
+/// role has keys of up to 256 KB.
+#[test]
+fn a_cluster_that_has_stored_oversized_users_and_roles_starts_and_goes_by_them() {
+    let mut cluster = unpack(&archives("oversized-users-")[0]);
+    cluster.restart(NODE).unwrap();
+    let succeeds = |user: &str, line: &str| {
+        let mut command = etcdctl(cluster.node(NODE).etcd.as_ref().unwrap());
+        command.args(["--user", &format!("{user}:secret")]).args(line.split(' '));
+        command.output().unwrap().status.success()
+    };
+    assert!(comes_true(|| succeeds("app", "put small value")));
+    assert!(!succeeds("app", "put other value"));
+    run_etcdctl(&cluster, "--user root:secret user revoke-role app shared");
+    assert!(!succeeds("app", "put small value"));
+    run_etcdctl(&cluster, "--user root:secret role delete unused");
+    run_etcdctl(&cluster, "--user root:secret user grant-role app shared");
+    assert!(comes_true(|| succeeds("app", "put small value")));
+}
+
 fn check_refused(cluster: &mut ScratchCluster, words: &str) {
     let files = |cluster: &ScratchCluster| files_in(&cluster.node(NODE).data);
     let before = files(cluster);

@@ -13,9 +13,9 @@ from ._errors import (
     VersionDiffers,
 )
 from ._mutations import Add, Check, Delete, Mutation, Put, Update, Written
-from ._nodes import Tls
 from ._rows import Duration, Key, Row, Value
 from ._table import Description, Table
+from ._tls import Tls
 from ._watch import Batch, Change, Kind, Watch
 
 __all__ = [

@@ -5,12 +5,13 @@ from collections.abc import Iterable
 from . import table_pb2 as pb
 from ._changes import CHANGE_PATIENCE, change_table
 from ._errors import NoSuchTable
-from ._nodes import Nodes, Tls
+from ._nodes import Nodes
 from ._retry import Retry
 from ._routes import Routes
 from ._rows import Duration, to_seconds
 from ._session import Writer
 from ._table import Table
+from ._tls import Tls
 
 
 class Client:

@@ -1,16 +1,18 @@
 """The nodes that a client knows, and the choice of one."""
 
+import contextlib
 import random
 import threading
 import time
+import weakref
 from collections.abc import Callable, Collection, Iterable
-from dataclasses import dataclass
-from os import PathLike
 from pathlib import Path
 
 import grpc
 
 from ._errors import Invalid
+from ._tls import Revocations, Revoked, Tls
+from ._tunnel import Tunnel
 
 SERVICE = "/stratum.table.v1.TableStore/"
 _AVOID_SECONDS = 5.0
@@ -19,6 +21,7 @@ _AVOID_SECONDS = 5.0
 _CONTACTS_MAX = 4
 # At most one contact is replaced in this time.
 _REPLACEMENT_SECONDS = 0.5
+_LISTS_SECONDS = 1.0
 _OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.enable_http_proxy", 0),
@@ -35,26 +38,18 @@ _OPTIONS = [
 ]
 
 
-@dataclass(frozen=True)
-class Tls:
-    """The paths of PEM files. They are read whenever a node is first called."""
-
-    ca: str | PathLike[str]
-    cert: str | PathLike[str]
-    key: str | PathLike[str]
-
-    @staticmethod
-    def in_folder(folder: str | PathLike[str], name: str) -> "Tls":
-        """As `stratum certs client NAME` leaves them."""
-        return Tls(*(Path(folder, file) for file in ["ca.pem", f"{name}.pem", f"{name}.key"]))
-
-
 class Node:
-    def __init__(self, address: str, tls: Tls | None) -> None:
+    def __init__(self, address: str, tls: Tls | None, revoked: Revoked) -> None:
         self.address = address
         self._avoided_until = 0.0
+        self.tunnel: Tunnel | None = None
         if tls is None:
             self.channel = grpc.insecure_channel(address, _OPTIONS)
+        elif revoked:
+            self.tunnel = Tunnel(address, tls, revoked)
+            options = [*_OPTIONS, ("grpc.default_authority", address)]
+            self.channel = grpc.insecure_channel(self.tunnel.target, options)
+            weakref.finalize(self, self.tunnel.close)
         else:
             pems = (Path(file).read_bytes() for file in [tls.ca, tls.key, tls.cert])
             credentials = grpc.ssl_channel_credentials(*pems)
@@ -65,6 +60,11 @@ class Node:
 
     def is_avoided(self) -> bool:
         return time.monotonic() < self._avoided_until
+
+    def close(self) -> None:
+        self.channel.close()
+        if self.tunnel:
+            self.tunnel.close()
 
 
 class Nodes:
@@ -77,7 +77,10 @@ class Nodes:
         self._tls = tls
         self._lock = threading.Lock()
         self._is_closed = False
-        self._known: dict[str, Node | None] = {it: Node(it, tls) for it in self._seeds}
+        self._revocations = Revocations(tls) if tls else None
+        self._revoked = self._revocations.read() if self._revocations else frozenset()
+        self._next_reading = time.monotonic() + _LISTS_SECONDS
+        self._known: dict[str, Node | None] = {it: Node(it, tls, self._revoked) for it in self._seeds}
         self._contacts = random.sample(list(self._known), min(len(self._known), _CONTACTS_MAX))
         self._next_replacement = 0.0
 
@@ -87,6 +90,7 @@ class Nodes:
 
     def pick(self, tried: Collection[str], hinted: Iterable[str] = ()) -> Node:
         """The first good one of `hinted`, or else a contact, since any node serves any call."""
+        self.heed_revocations()
         with self._lock:
             if self._is_closed:
                 raise Invalid("the client is closed; make a new one")
@@ -104,8 +108,23 @@ class Nodes:
                     or [it for it in hinted + self._contacts if it not in tried]
                     or self._contacts
                 )
-            node = self._known[address] = self._known.get(address) or Node(address, self._tls)
+            node = self._known.get(address) or Node(address, self._tls, self._revoked)
+            self._known[address] = node
             return node
+
+    def heed_revocations(self) -> None:
+        """A new one ends every connection, since nobody knows which certificates gRPC has accepted."""
+        with self._lock:
+            if self._revocations is None or time.monotonic() < self._next_reading:
+                return
+            self._next_reading, before = time.monotonic() + _LISTS_SECONDS, len(self._revoked)
+            # The file may be half copied.
+            with contextlib.suppress(OSError, Invalid):
+                self._revoked = self._revocations.read()
+            if len(self._revoked) > before:
+                for node in filter(None, self._known.values()):
+                    node.close()
+                self._known = dict.fromkeys(self._known)
 
     def _replace_a_contact(self, is_good: Callable[[str], bool]) -> None:
         """Only the seeds are known to be within the client's reach, so they come first."""
@@ -125,4 +144,4 @@ class Nodes:
         with self._lock:
             self._is_closed = True
         for node in filter(None, self._known.values()):
-            node.channel.close()
+            node.close()

@@ -86,7 +86,7 @@ class Retry:
             except grpc.RpcError as failure:
                 code, why = failure.code(), failure.details() or ""
             except ValueError as closed:
-                # Another thread closed the client just as this attempt began.
+                # Another thread closed the channel just as this attempt began.
                 code, why = StatusCode.CANCELLED, str(closed)
             # A cluster that was restored from a backup does not know the old one's sessions.
             is_foreign = code == StatusCode.INVALID_ARGUMENT and "issue that session" in why
@@ -107,6 +107,7 @@ class Retry:
         # Another node would only add a write to the same log's queue.
         if not (is_overloaded and self._changes):
             self.tried.append(node.address)
+        why = (node.tunnel and node.tunnel.failure) or why
         self.pause(f"{node.address}: {why}", is_overloaded=is_overloaded)
 
     def pause(self, why: str, *, is_overloaded: bool = False) -> None:

@@ -1,6 +1,7 @@
 """Which nodes serve which part of a table. It is only a hint, so no call waits for it."""
 
 import bisect
+import contextlib
 import random
 import threading
 import time
@@ -32,6 +33,12 @@ class Routes:
         route = self._route(partition)
         return [*random.sample(list(route.readers), len(route.readers)), *route.writers]
 
+    def anywhere(self) -> list[str]:
+        """No hint, for a call that no route places. The routes still name the nodes to turn to."""
+        with self._lock:
+            self._refresh()
+        return []
+
     def _route(self, partition: bytes) -> pb.Route:
         with self._lock:
             self._refresh()
@@ -43,8 +50,11 @@ class Routes:
     def _refresh(self) -> None:
         if self._fetch is None and time.monotonic() >= self._fresh_until:
             send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
-            send = self._nodes.pick(()).channel.unary_unary(SERVICE + "Routes")
-            self._fetch = send.future(self._request, timeout=_FETCH_TIMEOUT)
+            node = self._nodes.pick(())
+            # Another thread may have just closed the channel.
+            with contextlib.suppress(ValueError):
+                send = node.channel.unary_unary(SERVICE + "Routes")
+                self._fetch = send.future(self._request, timeout=_FETCH_TIMEOUT)
         elif self._fetch is not None and self._fetch.done():
             fetch, self._fetch = self._fetch, None
             self._fresh_until = time.monotonic() + _AGE_MAX

@@ -157,7 +157,7 @@ class Table:
             raise Invalid("the partition key is empty; pass None to watch the whole table")
         request = pb.WatchRequest(table=self.name, cursor=cursor, with_rows=with_rows)
         request.partition = to_bytes(partition or "")
-        return Watch(self._nodes, request, self._timeout)
+        return Watch(self._nodes, self._routes, request, self._timeout)
 
     def describe(self) -> Description:
         request = pb.DescribeTableRequest(table=self.name)
@@ -185,7 +185,7 @@ class Table:
     def _read(
         self, method: str, request: Message, reply: type[Reply], partition: bytes = b""
     ) -> Reply:
-        readers = partial(self._routes.readers, partition) if partition else tuple
+        readers = partial(self._routes.readers, partition) if partition else self._routes.anywhere
         retry = Retry(self._timeout, is_hasty=method == "Get")
         return retry.call(self._nodes, method, request, reply, readers)
 

@@ -11,6 +11,7 @@ import grpc
 from . import table_pb2 as pb
 from ._nodes import SERVICE, Node, Nodes
 from ._retry import Retry
+from ._routes import Routes
 from ._rows import Row, from_ms, from_row
 
 # Twice the time after which a node responds even if nothing has changed.
@@ -56,8 +57,9 @@ class Watch:
     table's timeout it raises `Unavailable`, and can be iterated again. Any thread may close it.
     """
 
-    def __init__(self, nodes: Nodes, request: pb.WatchRequest, timeout: float) -> None:
+    def __init__(self, nodes: Nodes, routes: Routes, request: pb.WatchRequest, timeout: float) -> None:
         self._nodes = nodes
+        self._routes = routes
         self._request = request
         self._timeout = max(timeout, _SILENCE_MAX)
         self._open: tuple[Node, Any] | None = None
@@ -81,11 +83,17 @@ class Watch:
         raise StopIteration
 
     def _receive(self, retry: Retry) -> Batch | None:
+        self._nodes.heed_revocations()
+        hinted = self._routes.anywhere()
         if self._open is None:
-            node = self._nodes.pick(retry.tried)
+            node = self._nodes.pick(retry.tried, hinted)
             send: grpc.UnaryStreamMultiCallable[bytes, bytes]
-            send = node.channel.unary_stream(SERVICE + "Watch")
-            self._open = node, send(self._request.SerializeToString())
+            try:
+                send = node.channel.unary_stream(SERVICE + "Watch")
+                self._open = node, send(self._request.SerializeToString())
+            except ValueError:
+                # Another thread has just closed the channel.
+                return None
         node, responses = self._open
         alarm = threading.Timer(retry.attempt_timeout(), responses.cancel)
         alarm.daemon = True

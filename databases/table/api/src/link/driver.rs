@@ -11,6 +11,7 @@ use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
+use super::progress::Observed;
 use crate::failure::root_cause;
 use crate::{Batch, Dial, shallow, stub};
 
@@ -31,7 +32,7 @@ type Broken = Box<dyn Error + Send + Sync>;
 pub(super) struct Driver<D> {
     pub shared: Arc<Shared>,
     pub address: String,
-    pub dial: D,
+    pub dial: Observed<D>,
     pub silence_max: Duration,
 }
 
@@ -133,16 +134,20 @@ impl<D: Dial> Driver<D> {
     ) -> Result<(), Broken> {
         // Counted in ticks, so that a pause of this process is not taken for the node's silence.
         let mut silence = Duration::ZERO;
+        // The part of it in which not even a piece of a message has moved.
+        let mut stall = Duration::ZERO;
         loop {
             sleep(TICK).await;
             let mut calls = self.shared.calls.lock();
             silence = if heard.swap(false, Relaxed) { Duration::ZERO } else { silence + TICK };
+            stall =
+                if self.dial.take_progress() { Duration::ZERO } else { silence.min(stall + TICK) };
             let is_quiet = silence >= self.silence_max / QUIET_DIVISOR;
             self.shared.suspect.fetch_or(is_quiet, Relaxed);
             calls.expire(Instant::now(), is_quiet);
             if silence.is_zero() {
                 *silence_max = self.silence_max;
-            } else if silence >= *silence_max {
+            } else if stall >= *silence_max {
                 return Err(format!("the node said nothing for {silence:?}").into());
             }
             if calls.is_settled() && silence.is_zero() {

@@ -3,6 +3,7 @@
 
 mod driver;
 mod pending_calls;
+mod progress;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use self::driver::Driver;
 use self::pending_calls::PendingCalls;
+use self::progress::Observed;
 use crate::Dial;
 use crate::pb::call::Request;
 use crate::pb::reply::Response;
@@ -70,7 +72,7 @@ impl Link {
     /// A node that owes replies, and for `silence_max` answers not even a ping, is given up on.
     /// It is suspect after a fifth of that. The next connections get up to four times as long.
     pub fn new(address: &str, dial: impl Dial, silence_max: Duration) -> Self {
-        let shared = Arc::<Shared>::default();
+        let (shared, dial) = (Arc::<Shared>::default(), Observed::new(dial));
         let driver = Driver { shared: shared.clone(), address: address.into(), dial, silence_max };
         Self { shared, driver: tokio::spawn(driver.run()) }
     }

@@ -6,7 +6,7 @@ A new TCP connection needs six or seven round trips to bring 1 MB. The Rust and 
 come, so after 1 s they say that it "said nothing", and close the connection while its bytes are arriving. Every retry begins on a new
 connection and meets the same end, however long the deadline is. The same page comes over HTTP in about two seconds. The scan must succeed.
 
-The client here is `stratum table scan`. The delay is of packets, by a TUN device, in a network namespace of the script's own, so it
+The clients here are `stratum table scan` and the Go one. The delay is of packets, by a TUN device, in a network namespace of the script's own, so it
 takes root. With CONTROL=1 the round trip is 20 ms, and this passes.
 """
 import fcntl
@@ -19,6 +19,7 @@ import time
 import urllib.request
 
 from lib import Cluster, in_background, need, say, sh, verdict
+from lib.serving_clients import GoClient
 
 ROUND_TRIP = 0.02 if "CONTROL" in os.environ else 0.22
 ROWS, PATIENCE = 1000, 30
@@ -81,6 +82,7 @@ in_background(take_packets)
 in_background(deliver_packets)
 cluster.ok("PUT", "/v1/tables/t")
 cluster.ok("POST", "/v1/tables/t/rows/p", [{"sort": f"{k:04}", "put": {"v": "x" * 1000}} for k in range(ROWS)])
+cluster.ok("PUT", "/v1/tables/t/rows/large/s", {"n": 7, "v": "x" * 1_000_000})
 
 began = time.monotonic()
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -88,5 +90,8 @@ page = direct.open(f"http://{from_afar('http')}/v1/tables/t/rows/p", timeout=20)
 need(page.count(b'"sort"') == ROWS, "the page does not come over HTTP either")
 say(f"over HTTP the page takes {time.monotonic() - began:.1f} s")
 
-code, text = cluster.cli("table", "scan", "t", "p", "--node", from_afar("table"), "--timeout", PATIENCE)
-verdict([(code != 0 or len(text.splitlines()) != ROWS) and f"the scan failed after {PATIENCE} s: {text[-200:]}"], "the scan gave every row")
+address = from_afar("table")
+code, text = cluster.cli("table", "scan", "t", "p", "--node", address, "--timeout", PATIENCE)
+go = GoClient(cluster, [address]).order(f"get large s {PATIENCE * 1000}")
+verdict([go != "ok 7" and f"Go did not get a large row: {go}",
+         (code != 0 or len(text.splitlines()) != ROWS) and f"the scan failed after {PATIENCE} s: {text[-200:]}"], "the scan gave every row")

@@ -53,3 +53,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`recover` switched the backup off](recover-forgot-the-backup.md)
 - [`recover` named no hole in a bare log whose etcd was emptied](recover-missed-a-hole-on-etcd.md)
 - [`recover` gave up trimmed entries that lay on another disk than the store](trimmed-entries-on-another-disk.md)
+- [`recover` emptied an instance that was being restored](recover-emptied-a-restoring-instance.md)

@@ -47,7 +47,8 @@ impl Node {
     /// The shards that do not serve, though the members' map did not show that.
     async fn find_further_losses(&self, known: &BTreeSet<LogId>) -> Vec<LogId> {
         let map = self.map_of(&self.survey_meta_store().await.registers());
-        let others = map.shards.iter().filter(|(shard, _)| !known.contains(shard));
+        // An unfinished instance is left to its maker, who would take an empty store for its own.
+        let others = map.shards.iter().filter(|(id, it)| it.stage.is_open() && !known.contains(id));
         let probes = Vec::from_iter(others.map(async |(&shard, record)| {
             let is_down = record.is_recovering
                 || self.probe_through(shard, &record.nodes(), PROBE_WAIT).await.is_err();

@@ -30,3 +30,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A relay that woke from a pause threw clients off their new connections](woken-relay-took-sessions.md)
 - [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)
 - [Status warned for ever of a bare log on one node](local-bare-log-warned-for-ever.md)
+- [Status called a far shard down](status-called-a-far-shard-down.md)

@@ -64,6 +64,32 @@ fn a_write_waits_out_a_holder_that_is_paused_or_cut_off_even_with_a_slow_clock()
 }
 
 #[test]
+fn a_short_renewal_that_its_holder_has_not_applied_ends_the_long_term_before_it() {
+    with_lease_at_n1(async |sim, shard| {
+        let (log, host) = (shard.replica(2), sim.host());
+        let until_renewed = async || {
+            let applied = || log.status().borrow().view().unwrap().position();
+            let before = applied();
+            while applied() == before {
+                host.sleep(MILLISECOND).await;
+            }
+        };
+        // So few reads take long terms.
+        for _ in 0..10 {
+            local_count(&shard, 1);
+            host.sleep(MILLISECOND * 100).await;
+        }
+        until_renewed().await;
+        host.sleep(MILLISECOND * 50).await;
+        assert!((0..100).all(|_| local_count(&shard, 1) == Some(0)));
+        shard.machine(1).set_isolated_work_hung(true);
+        until_renewed().await;
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        assert_ne!(local_count(&shard, 1), Some(0));
+    });
+}
+
+#[test]
 fn a_restarted_follower_still_waits_for_the_holder() {
     with_lease_at_n1(async |_, mut shard| {
         shard.isolate(1);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{Host, Instant};
+use stratum_host::{Drain, Host, Instant};
 use stratum_types::Principal;
 
 use crate::{Account, Budget, Charge, MemoryLimits};
@@ -76,6 +76,7 @@ pub(crate) struct Counted {
     connections: Arc<Connections>,
     pub fixed_cost: Charge,
     pub principal: Principal,
+    pub drain: Drain,
     /// A quota that the client had reached. The connection then counts against none, and must not last.
     pub beyond: Option<Quota>,
 }
@@ -110,6 +111,7 @@ impl Connections {
     pub fn add(
         self: &Arc<Self>,
         principal: Principal,
+        drain: Drain,
         lasting: &Account,
         mut quotas: impl Iterator<Item = Quota>,
     ) -> Counted {
@@ -122,7 +124,7 @@ impl Connections {
         drop(by_client);
         // Those that are turned away must not have others evicted. Their port bounds their number.
         let fixed_cost = lasting.hold(if beyond.is_none() { CONNECTION_BYTES } else { 0 });
-        Counted { connections: self.clone(), fixed_cost, principal, beyond }
+        Counted { connections: self.clone(), fixed_cost, principal, drain, beyond }
     }
 
     /// The caller has said nothing yet, so there is no protocol in which to tell it why.

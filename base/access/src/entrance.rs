@@ -70,7 +70,7 @@ impl Entrance {
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
-        let admits_surplus = self.surplus_max > 0;
+        let (admits_surplus, drain) = (self.surplus_max > 0, self.listener.drain());
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -102,7 +102,7 @@ impl Entrance {
             );
             let quotas = [Some(setting), share, without_grants, files, memory];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
-            let counted = connections.add(principal, &lasting, quotas);
+            let counted = connections.add(principal, drain, &lasting, quotas);
             if let (Some(quota), Some((host, _))) = (counted.beyond, &gate) {
                 connections.report_refusal(host, account.client_name(), quota);
             }

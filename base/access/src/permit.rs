@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stratum_host::Drain;
 use stratum_types::Principal;
 
 use crate::connections::Counted;
@@ -84,6 +85,11 @@ impl Permit {
     /// Whether the client has no room for this connection, which is only to be heard and closed.
     pub fn is_surplus(&self) -> bool {
         self.connection.as_ref().is_some_and(|it| it.beyond.is_some())
+    }
+
+    /// It is asked for when the node that relays this connection is stopping.
+    pub fn drain(&self) -> &Drain {
+        self.connection.as_ref().map_or(&Drain::NEVER, |it| &it.drain)
     }
 
     /// The connection counts for as long as this, or any clone, is kept.

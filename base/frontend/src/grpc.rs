@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -104,9 +105,16 @@ async fn serve_connection(
         let greeting = Box::pin(http2::handshake(stream));
         let mut connection = greeting.await.map_err(io::Error::other)?;
         let pings = connection.ping_pong().expect("nothing else has taken it");
+        let mut drain = pin!(permit.drain().until_asked().fuse());
+        let turns = poll_fn(|context| {
+            if drain.poll_unpin(context).is_ready() {
+                connection.graceful_shutdown();
+            }
+            calls.take_turn(&mut connection, &socket, context)
+        });
         tokio::select! {
             biased;
-            served = poll_fn(|context| calls.take_turn(&mut connection, &socket, context)) => served,
+            served = turns => served,
             () = http2::until_silent(host, pings, &calls.window) => {
                 Err(io::ErrorKind::TimedOut.into())
             }

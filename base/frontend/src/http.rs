@@ -1,13 +1,16 @@
 //! An axum router on an entrance, over HTTP/1.1.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::Ipv4Addr;
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::{Body as _, Incoming};
@@ -89,8 +92,15 @@ pub(crate) async fn attend(
         Ok::<_, Infallible>(response.map(|body| charged_until_sent(body, account, (), None)))
     });
     let mut http = http1::Builder::new();
-    let serving =
-        http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), guarded);
+    let mut connection =
+        pin!(http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), guarded));
+    let mut drain = pin!(permit.drain().until_asked().fuse());
+    let serving = poll_fn(|context| {
+        if drain.poll_unpin(context).is_ready() {
+            connection.as_mut().graceful_shutdown();
+        }
+        connection.poll_unpin(context)
+    });
     tokio::select! {
         biased;
         () = until_evicted(&host, &permit) => {}

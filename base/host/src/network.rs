@@ -8,6 +8,8 @@ use futures::future::BoxFuture;
 use stratum_types::Principal;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::Drain;
+
 /// A dialled connection fails as timed out once the other machine has taken nothing for this long,
 /// be it data or probes. TCP would try for a quarter of an hour, though a new one may well work.
 pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -45,6 +47,11 @@ pub trait Listener: Send + Sync {
     /// most, so that the rest are left for others.
     fn ration(&self) -> Option<usize> {
         None
+    }
+
+    /// Of the last connection that came.
+    fn drain(&self) -> Drain {
+        Drain::NEVER
     }
 
     /// Whether a port for clients would have kept the last connection that came.

@@ -103,10 +103,10 @@ impl Peers {
             handshake::admit(&mut stream, &caller, &self).await.map(|hello| (stream, hello))
         };
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
-            Ok(Ok((stream, Hello { strand: Strand::TUNNEL, .. }))) => {
+            Ok(Ok((stream, Hello { from, strand: Strand::TUNNEL, .. }))) => {
                 // Tunnels carry clients, who must leave the last files to the links.
                 if takes_clients {
-                    self.accept_tunnel(stream, ration).await;
+                    self.accept_tunnel(from.node, stream, ration).await;
                 }
             }
             Ok(Ok((stream, hello))) => {

@@ -22,7 +22,7 @@ use crate::{Message, Peers};
 pub const TUNNELS_MAX: usize = 20_000;
 const OPENING_BYTES_MAX: usize = 64 << 10;
 
-type Handle = dyn Fn(&[u8], Box<dyn Connection>, Option<usize>) + Send + Sync;
+type Handle = dyn Fn(NodeId, &[u8], Box<dyn Connection>, Option<usize>) + Send + Sync;
 
 pub(crate) struct Tunnels {
     handlers: Mutex<foldhash::HashMap<Route, Weak<Handle>>>,
@@ -63,11 +63,11 @@ impl Peers {
     /// pass the stream on, and the [ration](stratum_host::Listener::ration) that it came under.
     pub fn on_tunnel<M: Message>(
         &self,
-        handle: impl Fn(M, Box<dyn Connection>, Option<usize>) + Send + Sync + 'static,
+        handle: impl Fn(NodeId, M, Box<dyn Connection>, Option<usize>) + Send + Sync + 'static,
     ) -> TunnelHandler {
-        let _handle: Arc<Handle> = Arc::new(move |opening, stream, ration| {
+        let _handle: Arc<Handle> = Arc::new(move |from, opening, stream, ration| {
             if let Ok(opening) = wire::decode_message(opening) {
-                handle(opening, stream, ration);
+                handle(from, opening, stream, ration);
             }
         });
         let mut handlers = self.tunnels().handlers.lock();
@@ -78,6 +78,7 @@ impl Peers {
 
     pub(crate) async fn accept_tunnel(
         &self,
+        from: NodeId,
         mut stream: Box<dyn Connection>,
         ration: Option<usize>,
     ) -> Option<()> {
@@ -86,7 +87,7 @@ impl Peers {
         let frame = self.host().timeout(HANDSHAKE_TIME_MAX, reading).await.ok()?.ok()?;
         let (route, opening) = wire::decode_message_prefix::<Route>(&frame).ok()?;
         let handle = self.tunnels().handlers.lock().get(&route)?.upgrade()?;
-        handle(opening, stream, ration);
+        handle(from, opening, stream, ration);
         Some(())
     }
 }

@@ -1,64 +1,82 @@
 #!/usr/bin/env -S python3 -B
 """A node that relays gets SIGTERM while an etcd client and a ZooKeeper client each send it 100 small writes a second.
 
-The relay stops reading at once, but keeps each connection open and says nothing for 750 ms, though all answers have long gone
-through. So the clients go on sending, and every write of that time hangs and then fails with an unknown outcome.
+The relay stopped reading at once, but kept each connection open and said nothing. So the clients went on sending, and every write of
+that time hung and then failed with an unknown outcome.
 
 docs/operations.md: on SIGTERM a node "hangs up on each ZooKeeper client as soon as it owes it nothing", refuses new writes so that they
-can go elsewhere, and takes under half a second. At most a few writes may cross the hang-up. CONTROL=1 stops a node with a replica.
+can go elsewhere, and answers those that it has taken. So the etcd client must be told to go away, and get every answer. The ZooKeeper
+client must be hung up on by its frontend, which alone knows what it is owed, and no write without an answer may have taken effect.
 """
+import re
 import signal
 import time
 
-from lib import Cluster, in_background, need, say, verdict, wire
+from lib import Cluster, in_background, need, say, verdict, wait_for, wire
 from lib.compat_clients import Etcd, Session, put_request
-from lib.log_faults import CONTROL
-
-UNANSWERED_MAX = 20
 
 cluster = Cluster(nodes=6)
 cluster.must("shard", "move", "s1", "n1,n2,n3,n4,n5")
-victim = next(node for node in cluster.roles()[2] if node.id != "n6") if CONTROL else cluster.node("n6")
-time.sleep(2)
-session, etcd = Session(cluster._address(victim, "zookeeper")), Etcd(cluster._address(victim, "etcd"))
-need(session.make("/a") == 0 and etcd.put("a"), "ordinary writes are refused")
-unanswered = {}
+*replicas, relay = cluster.nodes
+sent, answered = {}, {}
+
+
+def metric(node, pattern):
+    return sum(map(float, re.findall(rf"^\S*{pattern}\S* (\S+)$", cluster.http("GET", "/metrics", node=node)[1], re.MULTILINE)))
+
+
+def connect_through_relay():
+    """For a moment after the move, the node may still have its replica."""
+    try:
+        clients = Session(cluster._address(relay, "zookeeper")), Etcd(cluster._address(relay, "etcd"))
+        return metric(relay, "relayed_connections") == 2 and clients
+    except OSError:
+        return None
 
 
 def keep_writing(name, client, send, receive):
     """At a steady rate, as many threads that share one connection do, until that ends."""
-    waiting = unanswered[name] = []
+    waiting, sent[name], answered[name] = [], 0, 0
     client.socket.settimeout(0.002)
-    try:
-        while True:
-            waiting.append(send())
+    while True:
+        try:
+            while waiting:
+                answered[name] += receive(waiting[0])
+                waiting.pop(0)
+        except TimeoutError:
+            pass
+        except OSError:
+            return client.hang_up()
+        if client is not etcd or not etcd.must_go:
+            waiting.append(send(sent[name]))
+            sent[name] += 1
             time.sleep(0.008)
-            try:
-                while waiting:
-                    receive(waiting[0])
-                    waiting.pop(0)
-            except TimeoutError:
-                pass
-    except OSError:
-        client.hang_up()
+        elif not waiting:
+            return client.hang_up()
 
 
-def put():
-    stream = etcd.send(wire.PUT, put_request("a"))
+def put(number):
+    stream = etcd.send(wire.PUT, put_request(f"a/{number}"))
     etcd.flush()
     return stream
 
 
-threads = [in_background(keep_writing, "ZooKeeper", session, lambda: session.send(wire.SET_DATA, wire.set_data("/a")),
-                         lambda _: session.next()),
-           in_background(keep_writing, "etcd", etcd, put, etcd.read)]
-time.sleep(2)
-need(all(thread.is_alive() for thread in threads), "a client was cut off too early")
+need(clients := wait_for(connect_through_relay, 30), "the node does not relay")
+session, etcd = clients
+need(session.make("/a") == 0 and etcd.put("a"), "ordinary writes are refused")
+threads = [in_background(keep_writing, "ZooKeeper", session, lambda number: session.send(wire.CREATE, wire.create(f"/a/{number}")),
+                         lambda _: session.next()[1] == 0),
+           in_background(keep_writing, "etcd", etcd, put, lambda stream: etcd.read(stream) is not None)]
+need(wait_for(lambda: len(answered) == 2 and min(answered.values()) > 50, 30), "the clients are not served")
+finished = [metric(node, 'why="finished"') for node in replicas]
 began = time.monotonic()
-victim.stop(signal.SIGTERM)
-say(f"{victim} took {time.monotonic() - began:.2f} s to stop")
+relay.stop(signal.SIGTERM)
+say(f"{relay} took {time.monotonic() - began:.2f} s to stop")
 for thread in threads:
     thread.join(10)
-counts = {name: len(waiting) for name, waiting in unanswered.items()}
-verdict([count > UNANSWERED_MAX and f"{count} {name} writes got no answer" for name, count in counts.items()],
-        f"writes with no answer: {counts}")
+created = int.from_bytes(cluster.zookeeper(replicas[0]).call(wire.GET_CHILDREN, wire.string("/a") + b"\0")[1][:4], "big")
+verdict([not etcd.must_go and "the etcd client was not told to go away",
+         sent["etcd"] != answered["etcd"] and f"{sent['etcd'] - answered['etcd']} etcd writes got no answer",
+         finished == [metric(node, 'why="finished"') for node in replicas] and "no frontend hung up on the ZooKeeper client",
+         created != answered["ZooKeeper"] and f"{created} ZooKeeper writes took effect, and {answered['ZooKeeper']} were answered"],
+        f"sent: {sent}; answered: {answered}")

@@ -4,7 +4,8 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::FutureExt;
+use futures::future::select;
 use parking_lot::Mutex;
 use stratum_access::Account;
 use stratum_host::{Connection, Host};
@@ -19,30 +20,29 @@ const ANSWER_WAIT: Duration = Duration::from_millis(750);
 /// what the kernel has yet to deliver.
 const LINGER: Duration = Duration::from_millis(100);
 
-/// Ends when the frontend closes, either side fails, or this node is `leaving`. A client that has only
-/// stopped writing still gets its answers.
+/// Ends when the frontend closes, or either side fails. Once this node is `leaving`, the frontend has little
+/// time to close. A client that has only stopped writing still gets its answers.
 pub(super) async fn copy_both_ways(
     host: &Host,
     account: &Account,
     client: Box<dyn Connection>,
     frontend: &mut Box<dyn Connection>,
     leaving: impl Future<Output = ()>,
-    drained: impl Future,
 ) {
     let (mut from_client, mut to_client) = tokio::io::split(client);
     let (from_frontend, to_frontend) = tokio::io::split(frontend);
     let last_request = Mutex::new(host.now());
+    let await_answers = || host.sleep_until(*last_request.lock() + ANSWER_WAIT);
     {
         let requests = pin!(async {
             let note_request = || *last_request.lock() = host.now();
-            let copying = copy(&mut from_client, to_frontend, account, note_request);
-            if let Either::Right((Ok(()), leaving)) = select(pin!(leaving), pin!(copying)).await {
-                leaving.await;
+            match copy(&mut from_client, to_frontend, account, note_request).await {
+                Ok(()) => std::future::pending().await,
+                Err(_) => await_answers().await,
             }
-            let last_request = *last_request.lock();
-            select(pin!(drained), pin!(host.sleep_until(last_request + ANSWER_WAIT))).await;
         });
-        select(pin!(copy(from_frontend, &mut to_client, account, || ())), requests).await;
+        let answers = pin!(copy(from_frontend, &mut to_client, account, || ()));
+        select(answers, select(requests, pin!(leaving.then(|()| await_answers())))).await;
     }
     let closing = async {
         to_client.shutdown().await?;

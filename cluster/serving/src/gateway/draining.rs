@@ -1,24 +1,23 @@
-//! Tells a relay that is stopping when its replicas have answered what it passed on.
+//! Has the frontends end the connections of a relay that is stopping.
 //!
-//! It cannot see that in the bytes. So it asks each replica to outwait the writes that it has.
+//! Only a frontend knows what a client is owed, and how its protocol sends a client elsewhere. So the
+//! relay goes on copying until the frontend closes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Host;
+use stratum_host::Drain;
 use stratum_net::{Handler, Message, Peers, Request};
-use stratum_stack::{Database, Replica};
+use stratum_stack::Database;
+use stratum_types::NodeId;
+use tokio::sync::watch;
 
 use super::Shared;
 
-/// For bytes to get through a tunnel and its frontend.
-const TRANSIT: Duration = Duration::from_millis(25);
-/// A write may be queued behind a commit, or reach its frontend late.
-const ROUNDS: usize = 3;
-
-/// Is answered once the replica has no write under way, or has committed a later entry.
+/// Drains every connection that the sender has relayed here so far.
 #[derive(Serialize, Deserialize)]
 struct AwaitWrites;
 
@@ -27,33 +26,31 @@ impl Message for AwaitWrites {
 }
 
 impl Request for AwaitWrites {
+    /// Whether the relay may close them itself.
     type Reply = bool;
 }
 
-pub(super) fn serve_leaving_relays(peers: &Peers, host: Host, replica: Replica) -> Handler {
-    peers.serve(move |_, AwaitWrites, responder| {
-        let replica = replica.clone();
-        let waiting = async move {
-            responder.reply(&(!replica.has_commands() || replica.probe().await.is_ok()));
-        };
-        host.spawn(waiting).detach();
-    })
+/// The nodes that relay to one frontend.
+#[derive(Clone, Default)]
+pub(super) struct Relays(Arc<Mutex<BTreeMap<NodeId, watch::Sender<()>>>>);
+
+impl Relays {
+    pub fn drain_of(&self, relay: NodeId) -> Drain {
+        Drain::once_dropped(self.0.lock().entry(relay).or_default())
+    }
+
+    pub fn serve_leavers(self, peers: &Peers) -> Handler {
+        peers.serve(move |relay, AwaitWrites, responder| {
+            self.0.lock().remove(&relay);
+            responder.reply(&false);
+        })
+    }
 }
 
 impl<D: Database> Shared<D> {
-    /// Sets `drained`, unless some replica cannot say.
     pub(super) async fn drain_when_leaving(self: Arc<Self>) {
         let _ = self.departure.subscribe().changed().await;
-        for _ in 0..ROUNDS {
-            self.host().sleep(TRANSIT).await;
-            let nodes = self.upstreams.nodes_in_use().into_iter();
-            let replies =
-                join_all(nodes.map(|it| self.peers.call_unlimited(it, &AwaitWrites))).await;
-            if replies.iter().any(|reply| *reply != Ok(true)) {
-                return;
-            }
-        }
-        self.host().sleep(TRANSIT).await;
-        self.drained.send_replace(());
+        let nodes = self.upstreams.nodes_in_use().into_iter();
+        join_all(nodes.map(|it| self.peers.call_unlimited(it, &AwaitWrites))).await;
     }
 }

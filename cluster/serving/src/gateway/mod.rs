@@ -18,7 +18,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use stratum_access::Entrance;
-use stratum_host::{Connection, Handshake, Host, Listener, Task};
+use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Handle};
 use stratum_types::{LogId, Principal};
@@ -43,7 +43,6 @@ struct Shared<D: Database> {
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
-    drained: watch::Sender<()>,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -54,11 +53,13 @@ struct Arrival {
     address: String,
     /// As [`Listener::ration`] was when it came. It is zero for a client that a relay has turned away.
     ration: Option<usize>,
+    drain: Drain,
 }
 
 struct ArrivalListener {
     arrivals: mpsc::UnboundedReceiver<Arrival>,
     ration: Option<usize>,
+    drain: Drain,
     _for_relays: Option<(TunnelHandler, [Handler; 3])>,
 }
 
@@ -81,19 +82,12 @@ impl<D: Database> Gateway<D> {
         entrance: impl FnOnce(Box<dyn Listener>) -> Entrance,
     ) -> (Self, Task) {
         let (to_relay, arrivals) = mpsc::unbounded_channel();
-        let listener = ArrivalListener { arrivals, ration: None, _for_relays: None };
+        let listener =
+            ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
-        let (to_frontend, upstreams, drained) = Default::default();
-        let shared = Arc::new(Shared {
-            served,
-            shard,
-            peers,
-            to_frontend,
-            to_relay,
-            upstreams,
-            departure,
-            drained,
-        });
+        let (to_frontend, upstreams) = Default::default();
+        let shared =
+            Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams, departure });
         let task = shared.host().spawn(shared.clone().keep_relaying(entrance(Box::new(listener))));
         (Self(shared), task)
     }
@@ -102,18 +96,21 @@ impl<D: Database> Gateway<D> {
     /// those that other nodes relay here.
     pub fn listener(&self, replica: &Handle<D>) -> Box<dyn Listener> {
         let (to_frontend, arrivals) = mpsc::unbounded_channel();
-        let tunnels = relay::take_tunnels(&self.0.peers, replica.clone(), to_frontend.clone());
+        let relays = draining::Relays::default();
+        let tunnels = relay::take_tunnels(
+            &self.0.peers,
+            replica.clone(),
+            to_frontend.clone(),
+            relays.clone(),
+        );
         let checks = upstreams::answer_checks(&self.0.peers, replica.clone());
         let hellos = surplus::take_hellos(&self.0.peers, to_frontend.clone());
-        let drains = draining::serve_leaving_relays(
-            &self.0.peers,
-            self.0.host().clone(),
-            replica.replica().clone(),
-        );
+        let drains = relays.serve_leavers(&self.0.peers);
         *self.0.to_frontend.lock() = Some(to_frontend);
         Box::new(ArrivalListener {
             arrivals,
             ration: None,
+            drain: Drain::NEVER,
             _for_relays: Some((tunnels, [checks, hellos, drains])),
         })
     }
@@ -170,21 +167,26 @@ impl Arrival {
         address: String,
         ration: Option<usize>,
     ) -> Self {
-        Self { handshake: Box::pin(std::future::ready(Ok((stream, principal)))), address, ration }
+        let handshake = Box::pin(std::future::ready(Ok((stream, principal))));
+        Self { handshake, address, ration, drain: Drain::NEVER }
     }
 }
 
 #[async_trait]
 impl Listener for ArrivalListener {
     async fn accept(&mut self) -> io::Result<(Handshake, String)> {
-        let Some(Arrival { handshake, address, ration }) = self.arrivals.recv().await else {
+        let Some(Arrival { handshake, address, ration, drain }) = self.arrivals.recv().await else {
             return std::future::pending().await;
         };
-        self.ration = ration;
+        (self.ration, self.drain) = (ration, drain);
         Ok((handshake, address))
     }
 
     fn ration(&self) -> Option<usize> {
         self.ration
+    }
+
+    fn drain(&self) -> Drain {
+        self.drain.clone()
     }
 }

@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 
 use super::copying::copy_both_ways;
+use super::draining::Relays;
 use super::surplus::is_hello;
 use super::{Arrival, Arrivals, Shared};
 
@@ -48,12 +49,14 @@ pub(super) fn take_tunnels<D: Database>(
     peers: &Peers,
     replica: Handle<D>,
     frontend: Arrivals,
+    relays: Relays,
 ) -> TunnelHandler {
-    peers.on_tunnel(move |RelayedClient { principal, address }, mut stream, ration| {
+    peers.on_tunnel(move |relay, RelayedClient { principal, address }, mut stream, ration| {
         if replica.read_stale().is_ok() && !replica.replica().is_leaving() {
             let accepting =
                 async move { stream.write_u8(ACCEPTED).await.map(|()| (stream, principal)) };
-            let _ = frontend.send(Arrival { handshake: Box::pin(accepting), address, ration });
+            let (handshake, drain) = (Box::pin(accepting), relays.drain_of(relay));
+            let _ = frontend.send(Arrival { handshake, address, ration, drain });
         }
     })
 }
@@ -96,7 +99,7 @@ impl<D: Database> Shared<D> {
             && is_hello(&early);
         let (rest, output) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(early).chain(rest), output));
-        let (mut departure, mut drained) = (self.departure.subscribe(), self.drained.subscribe());
+        let mut departure = self.departure.subscribe();
         if let Some((mut tunnel, mut in_use)) =
             reached.filter(|_| !is_abandoned && !*departure.borrow())
         {
@@ -107,14 +110,7 @@ impl<D: Database> Shared<D> {
             let _counted = stratum_host::Task::stopped_by(move || _ = open.dec());
             let _charge = permit.lasting_account().hold(TUNNEL_BYTES);
             let (account, leaving) = (permit.account(), departure.changed().map(drop));
-            let copying = copy_both_ways(
-                self.host(),
-                account,
-                stream,
-                &mut tunnel.stream,
-                leaving,
-                drained.changed(),
-            );
+            let copying = copy_both_ways(self.host(), account, stream, &mut tunnel.stream, leaving);
             tokio::select! {
                 biased;
                 _ = in_use.changed() => {}

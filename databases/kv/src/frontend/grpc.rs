@@ -263,10 +263,13 @@ fn replies<Out: Message + 'static>(
 ) -> Response {
     let (replica, outdated) =
         (frontend.handle.replica().clone(), frontend.until_outdated(permit, login));
+    let (drain, stopped) =
+        (permit.drain().until_asked(), || Status::unavailable("etcdserver: server stopped"));
     let ending = async move {
         tokio::select! {
             biased;
-            _ = replica.until_leaving() => Status::unavailable("etcdserver: server stopped"),
+            () = replica.until_leaving() => stopped(),
+            () = drain => stopped(),
             outdated = outdated => outdated,
         }
     };

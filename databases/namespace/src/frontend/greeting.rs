@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::FutureExt;
 use stratum_access::users::Login;
 use stratum_access::{Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
@@ -85,12 +86,17 @@ impl Protocol for Frontend {
                 is_stranger = false;
                 greeted();
             }
-            connection.run(of_user.as_ref().unwrap_or(permit)).await
+            let waking = permit.drain().until_asked().then(|()| std::future::pending());
+            tokio::select! {
+                biased;
+                never = waking => never,
+                ended = connection.run(of_user.as_ref().unwrap_or(permit)) => ended,
+            }
         }
         .await;
         self.note_hangup(why);
         if matches!(why, Hangup::Finished | Hangup::Unavailable) {
-            let _ = self.host().timeout(FAREWELL_WAIT, self.close(&mut socket)).await;
+            let _ = self.host().timeout(FAREWELL_WAIT, self.close(&mut socket, permit)).await;
         }
         if is_stranger {
             drop(socket);
@@ -118,9 +124,9 @@ impl Frontend {
         self.traffic.hung_up(why);
     }
 
-    async fn close(&self, socket: &mut FramedSocket) -> Result<(), Closed> {
+    async fn close(&self, socket: &mut FramedSocket, permit: &Permit) -> Result<(), Closed> {
         socket.close().await?;
-        if self.is_open() { Ok(()) } else { socket.linger().await }
+        if self.is_open() && !permit.drain().is_asked() { Ok(()) } else { socket.linger().await }
     }
 
     /// A four-letter word is answered here, and goes no further.

@@ -153,7 +153,7 @@ impl<'a> Connection<'a> {
             && let Some((kind, frame_bytes)) = self.peek()?
         {
             let is_due = match kind {
-                Kind::Write => self.writes.has_room_for(frame_bytes),
+                Kind::Write => !permit.drain().is_asked() && self.writes.has_room_for(frame_bytes),
                 Kind::Lookup => self.barriers.is_fresh(self.begun + 1),
                 Kind::Ping | Kind::Other => true,
             };
@@ -171,7 +171,8 @@ impl<'a> Connection<'a> {
                 break;
             }
         }
-        if self.should_move() { Err(Hangup::Finished) } else { Ok(None) }
+        let is_drained = permit.drain().is_asked() && self.answered == self.begun;
+        if is_drained || self.should_move() { Err(Hangup::Finished) } else { Ok(None) }
     }
 
     /// The kind and the length of the next request. The pings before it were answered as they came.

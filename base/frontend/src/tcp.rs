@@ -18,8 +18,8 @@ use crate::{FramedSocket, until_evicted};
 
 /// A storm of connections leaves other tasks a turn after this many.
 const ACCEPTS_PER_TURN: u64 = 16;
-/// If the next turn takes this long to come, callers wait to be accepted, and requests to be read.
-const TURN_WAIT_MAX: Duration = Duration::from_millis(50);
+/// Callers that wait to be accepted for this long, without a break, are a backlog.
+const ACCEPT_WAIT_MAX: Duration = Duration::from_millis(50);
 
 /// What [`serve_tcp`] does with its connections.
 pub trait Protocol: Send + Sync + 'static {
@@ -40,6 +40,9 @@ pub trait Protocol: Send + Sync + 'static {
 
     /// The node is too busy to hear its callers promptly.
     fn note_backlog(&self) {}
+
+    /// A connection of this client was turned away unheard.
+    fn note_backlog_of(&self, _client: &str) {}
 
     /// A connection was turned away, or its `converse` was dropped.
     fn note_closed(&self, why: Closed);
@@ -79,8 +82,8 @@ impl From<OverBudget> for Closed {
 /// What a connection's task tells the acceptor, by its number. Each is said once at most.
 enum Progress {
     Greeted(u64),
-    /// Its client has reached a quota.
-    Surplus(u64),
+    /// Its client, which it names, has reached a quota.
+    Surplus(u64, String),
     Ended(u64),
 }
 
@@ -88,7 +91,8 @@ enum Progress {
 struct Connections {
     strangers: BTreeMap<u64, Task>,
     known: BTreeMap<u64, Task>,
-    surplus: BTreeMap<u64, Task>,
+    /// Each with its client, if that is known.
+    surplus: BTreeMap<u64, (Task, Option<String>)>,
 }
 
 impl Connections {
@@ -99,7 +103,10 @@ impl Connections {
     fn note(&mut self, progress: Progress) {
         match progress {
             Progress::Greeted(number) => self.known.extend(self.strangers.remove_entry(&number)),
-            Progress::Surplus(number) => self.surplus.extend(self.strangers.remove_entry(&number)),
+            Progress::Surplus(number, client) => {
+                let task = self.strangers.remove(&number);
+                self.surplus.extend(task.map(|task| (number, (task, Some(client)))));
+            }
             Progress::Ended(number) => {
                 self.strangers.remove(&number);
                 self.known.remove(&number);
@@ -125,10 +132,13 @@ pub async fn serve_tcp(
     entrance.admit_surplus(connections_max);
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
+    let (mut waiting_since, mut was_idle) = (host.now(), true);
     loop {
         if connections.surplus.len() > entrance.surplus_max {
-            connections.surplus.pop_first();
-            protocol.note_backlog();
+            match connections.surplus.pop_first() {
+                Some((_, (_, Some(client)))) => protocol.note_backlog_of(&client),
+                _ => protocol.note_backlog(),
+            }
         }
         open.set(connections.len() as i64);
         let accepted = tokio::select! {
@@ -138,7 +148,11 @@ pub async fn serve_tcp(
                 continue;
             }
             accepted = entrance.accept() => accepted,
+            never = async { was_idle = true; std::future::pending().await } => never,
         };
+        if std::mem::take(&mut was_idle) {
+            waiting_since = host.now();
+        }
         let Ok((mut admission, address)) = accepted else {
             // Most likely the process is out of files.
             connections.evict_stranger();
@@ -149,8 +163,9 @@ pub async fn serve_tcp(
             continue;
         }
         number += 1;
+        let (is_unwelcome, client) = peek(&mut admission);
         let is_surplus = match connections.len() < connections_max {
-            true => is_unwelcome(&mut admission),
+            true => is_unwelcome,
             false => !connections.evict_stranger(),
         };
         let attending = attend(
@@ -164,27 +179,27 @@ pub async fn serve_tcp(
         );
         if is_surplus {
             host.mark("frontend.full");
-            connections.surplus.insert(number, host.spawn(attending));
+            connections.surplus.insert(number, (host.spawn(attending), client));
         } else {
             connections.strangers.insert(number, host.spawn(attending));
         }
         if number.is_multiple_of(ACCEPTS_PER_TURN) {
-            let yielded = host.now();
             stratum_host::yield_now().await;
-            if host.now() - yielded > TURN_WAIT_MAX {
+            if host.now() - waiting_since > ACCEPT_WAIT_MAX {
                 protocol.note_backlog();
             }
         }
     }
 }
 
-/// Whether it is known already that the caller will not be served. It must then take no place, or a
-/// burst of such callers would evict strangers that have one.
-fn is_unwelcome(admission: &mut Admission) -> bool {
-    let Some(outcome) = admission.now_or_never() else { return false };
+/// Whether it is known already that the caller will not be served, and its client. Such a caller must take
+/// no place, or a burst of them would evict strangers that have one.
+fn peek(admission: &mut Admission) -> (bool, Option<String>) {
+    let Some(outcome) = admission.now_or_never() else { return (false, None) };
     let is_welcome = outcome.as_ref().is_ok_and(|(_, permit)| !permit.is_surplus());
+    let client = outcome.as_ref().ok().map(|(_, permit)| permit.account().client_name().into());
     *admission = Box::pin(std::future::ready(outcome));
-    !is_welcome
+    (!is_welcome, client)
 }
 
 /// A connection's whole life.
@@ -205,7 +220,8 @@ async fn attend(
                 let socket = FramedSocket::new(stream, same.account());
                 let caller = Caller { socket, permit: &same, address, greeted };
                 if is_surplus || same.is_surplus() {
-                    let _ = report.send(Progress::Surplus(number));
+                    let _ =
+                        report.send(Progress::Surplus(number, same.account().client_name().into()));
                     protocol.hear_surplus(caller).await;
                 } else {
                     protocol.converse(caller).await;

@@ -21,6 +21,11 @@ Dials set `IP_BIND_ADDRESS_NO_PORT`. A client that has closed its side is dialle
 ## Tests
 `a_dial_from_a_given_address_reserves_no_port`. The script shows the bug only on a few cores, so run it under `taskset`.
 
-## What is left
-The script is still open. On four cores that compilers also used, the storm ended in five runs of five, within 35 s. But in one of them 222 live sessions expired.
-The cause was not traced. One guess is that hellos which wait at a relay do not slow expiry, as those at a replica do.
+## Live sessions still expired
+After that fix the storm ended within 35 s on four busy cores. But 222 live sessions expired in one run of five, and later 31 in one of two.
+
+A hello whose client had left by the time it was read renewed nothing. And a hello that a relay passed on for a client that had given up did not count as a backlog, so the replicas,
+which had little to do, counted silence at full speed. Now each hello that goes unanswered renews its session, and is [a backlog of its client](one-client-delayed-all-expiry.md).
+The two were not measured apart. `zk_abandoned_hello_renews_nothing` shows the first without a storm.
+
+The cost is that timeouts run slowly while more than eight clients keep trying a full port with live sessions. A message from the relay that it is behind was not needed.

@@ -559,19 +559,32 @@ fn renewals_go_round_a_cut_link_to_the_expiry_leader() {
 #[test]
 fn a_renewal_counts_though_its_node_fails_before_reporting_it() {
     with_client(async |sim, mut shard| {
-        ping(sim, &shard, 3, 2).await;
-        sim.sleep(SECOND).await;
-        ping(sim, &shard, 3, 1).await;
-        match sim.seed() % 3 {
-            0 => shard.machine(3).kill(),
-            1 => shard.machine(3).pause(),
-            _ => shard.restart(3).await,
-        }
-        sim.sleep(TIMEOUT).await;
-        assert_eq!(expiries(&shard, 2), 0);
-        sim.sleep(AMPLY + SECOND - TIMEOUT).await;
-        assert_eq!(expiries(&shard, 2), 1);
+        assert_an_unreported_renewal_counts(sim, &mut shard).await;
     });
+}
+
+#[test]
+fn a_renewal_counts_though_its_node_is_cut_from_the_expiry_leader_and_then_fails() {
+    with_client(async |sim, mut shard| {
+        sim.cut("n3", "n1");
+        ping(sim, &shard, 3, 5).await;
+        assert_an_unreported_renewal_counts(sim, &mut shard).await;
+    });
+}
+
+async fn assert_an_unreported_renewal_counts(sim: &Sim, shard: &mut TestShard) {
+    ping(sim, shard, 3, 2).await;
+    sim.sleep(SECOND).await;
+    ping(sim, shard, 3, 1).await;
+    match sim.seed() % 3 {
+        0 => shard.machine(3).kill(),
+        1 => shard.machine(3).pause(),
+        _ => shard.restart(3).await,
+    }
+    sim.sleep(TIMEOUT).await;
+    assert_eq!(expiries(shard, 2), 0);
+    sim.sleep(AMPLY + SECOND - TIMEOUT).await;
+    assert_eq!(expiries(shard, 2), 1);
 }
 
 #[test]
@@ -620,6 +633,31 @@ fn a_frontends_backlog_lengthens_timeouts_fourfold_at_most() {
         assert_eq!(expiries(&shard, 3), 0);
         backlog_for(AMPLY * 4 - TIMEOUT * 3).await;
         assert_eq!(expiries(&shard, 3), 1);
+    });
+}
+
+#[test]
+fn one_clients_backlog_slows_only_the_watches_that_may_be_its_own_and_many_slow_all() {
+    with_client(async |sim, shard| {
+        let (of_another, of_unknown, is_storm) = (8, 9, sim.seed() % 2 == 0);
+        join_all(
+            [of_another, of_unknown].map(|id| send(&shard, 2, Start { id, timeout: TIMEOUT })),
+        )
+        .await;
+        frontend(&shard, 2).keep_alive_for::<Bells>(CLIENT, "0");
+        frontend(&shard, 2).keep_alive_for::<Bells>(of_another, "another");
+        let after_backlog_for = async |period: Duration| {
+            for _ in 0..period.as_millis() / 100 {
+                for client in 0..if is_storm { 9 } else { 1 } {
+                    frontend(&shard, 3 + client % 2).note_backlog_of::<Bells>(&client.to_string());
+                }
+                sim.sleep(SECOND / 10).await;
+            }
+            [CLIENT, of_another, of_unknown].map(|id| rings(&shard, 3, id).len())
+        };
+        assert_eq!(after_backlog_for(AMPLY).await, [0, usize::from(!is_storm), 0]);
+        assert_eq!(after_backlog_for(TIMEOUT * 3 - AMPLY).await, [0, usize::from(!is_storm), 0]);
+        assert_eq!(after_backlog_for(AMPLY * 4 - TIMEOUT * 3).await, [1, 1, 1]);
     });
 }
 

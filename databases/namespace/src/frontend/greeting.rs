@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use stratum_access::users::Login;
-use stratum_access::{Permit, Right};
+use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
 use stratum_stack::{BriefReader, FailureKind, Fault, View};
@@ -66,6 +66,10 @@ impl Protocol for Frontend {
         self.liveness.note_backlog();
     }
 
+    fn note_backlog_of(&self, client: &str) {
+        self.liveness.note_backlog_of::<Namespace>(client);
+    }
+
     async fn converse(&self, caller: Caller<'_>) {
         let Caller { mut socket, permit, address, greeted } = caller;
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
@@ -108,7 +112,7 @@ impl Protocol for Frontend {
         if permit.allows(Right::Read, WHOLE)
             && let Ok(hello) = self.hear_hello(&mut socket, true).await
         {
-            let _ = self.renew_at_once(&hello);
+            self.hear_unanswered(&hello, socket.account());
         }
         self.note_hangup(Hangup::Full);
     }
@@ -187,7 +191,12 @@ impl Frontend {
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
             biased;
-            why = until_gone(socket) => return Err(why),
+            why = until_gone(socket) => {
+                if stranger.is_none() || login.is_some() {
+                    self.hear_unanswered(&hello, socket.account());
+                }
+                return Err(why);
+            }
             joined = joining => joined.unwrap_or(Err(Hangup::CutOff))?,
         };
         let Some((epoch, password)) = joined else {
@@ -201,7 +210,7 @@ impl Frontend {
             Welcome { session: epoch.session, password, timeout }.answer(&hello, socket.output());
             if let Some(stranger) = stranger {
                 login = Some(self.log_in_first(socket, stranger).await?);
-                self.keep_alive(epoch.session);
+                self.keep_alive(epoch.session, socket.account());
             }
         }
 
@@ -225,11 +234,12 @@ impl Frontend {
             (Some(_), None) => return Ok(None),
             (Some(_), Some(password)) => password,
         };
-        let is_resume = self.renew_at_once(hello)?;
-        let place = self.joining.enter(pinned.served().account().payer(), is_resume);
+        let client = pinned.served().account();
+        let is_resume = self.renew_at_once(hello, client)?;
+        let place = self.joining.enter(client.payer(), is_resume);
         if self.joining.has_backlog() {
             self.host().mark("namespace.hello_waited");
-            self.note_backlog();
+            self.note_backlog_of(client.client_name());
         }
         let (_turn, caller) = (place.until_called().await, stratum_stack::Caller::default());
         loop {
@@ -253,12 +263,19 @@ impl Frontend {
         }
     }
 
+    /// A client that tries in vain to resume its session is alive, and its next try may not even be heard.
+    fn hear_unanswered(&self, hello: &Hello, client: &Account) {
+        if self.renew_at_once(hello, client) == Ok(true) {
+            self.note_backlog_of(client.client_name());
+        }
+    }
+
     /// So that the session does not expire while its hello waits. Says whether there may be one.
-    fn renew_at_once(&self, hello: &Hello) -> Result<bool, Hangup> {
+    fn renew_at_once(&self, hello: &Hello, client: &Account) -> Result<bool, Hangup> {
         let mut reader = BriefReader::new(self.handle.read_stale()?);
         let found = reader.read_at_once(|view| session_of(view, hello));
         if let (Ok(Ok(Some(_))), Some(session)) = (&found, hello.resume) {
-            self.keep_alive(session);
+            self.keep_alive(session, client);
         }
         Ok(!matches!(found, Ok(Ok(None))))
     }
@@ -270,7 +287,10 @@ impl Frontend {
         hello: &Hello,
     ) -> Result<Option<Zxid>, Hangup> {
         let mut standing = self.standing(pinned, self.handle.read_stale()?, *hello).await?;
-        hello.resume.zip(standing.held_since).inspect(|&(session, _)| self.keep_alive(session));
+        hello
+            .resume
+            .zip(standing.held_since)
+            .inspect(|&(session, _)| self.keep_alive(session, pinned.served().account()));
         if !standing.has_passed {
             standing = self.standing(pinned, self.handle.read().await?, *hello).await?;
         }

@@ -146,7 +146,7 @@ impl Frontend {
         .await;
     }
 
-    fn keep_alive(&self, session: SessionId) {
-        self.liveness.keep_alive::<Namespace>(session.number());
+    fn keep_alive(&self, session: SessionId, client: &stratum_access::Account) {
+        self.liveness.keep_alive_for::<Namespace>(session.number(), client.client_name());
     }
 }

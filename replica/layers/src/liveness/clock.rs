@@ -5,11 +5,14 @@
 //! so a client that could not be heard is not taken for dead. And every barrier moves it on, so a
 //! dead client expires however slow the log is, and whatever other clients do.
 
+use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use stratum_host::Instant;
 use stratum_types::NodeId;
+
+use super::Client;
 
 /// The most that one tick adds. An answer of the log that takes longer is late. Every timeout is this
 /// much longer, which covers the delays that are shorter.
@@ -19,6 +22,10 @@ pub(super) const OUTAGE: Duration = Duration::from_secs(5);
 /// While some frontend has a backlog of clients to hear, the clock runs so many times slower. It does
 /// not stop, since one client can keep up a backlog for ever.
 const BACKLOG_SLOWDOWN: u32 = 4;
+/// So many clients' backlogs slow only their own timeouts. More are a storm, and others will be in it too.
+pub(super) const BACKLOGS_MAX: usize = 8;
+/// Giving credit visits every watch, so it waits until this much is due. [`TICK_MAX`] covers the wait.
+const CREDIT_MIN: Duration = Duration::from_millis(140);
 
 /// A time on this clock.
 pub(super) type Reading = Duration;
@@ -39,6 +46,8 @@ pub(super) struct Clock {
     reading: Reading,
     ticked: Instant,
     backlog_until: Instant,
+    /// Until when each lasts, and by how much this clock has run too fast for that client.
+    backlogs: BTreeMap<Client, (Instant, Duration)>,
     answered: Instant,
     log_leader: Option<NodeId>,
     /// Since the last barrier that passed.
@@ -53,13 +62,32 @@ impl Clock {
     /// What a tick would make it show.
     pub fn read(&self, now: Instant) -> Reading {
         let slowdown = if self.ticked < self.backlog_until { BACKLOG_SLOWDOWN } else { 1 };
+        self.read_slowed(now, slowdown)
+    }
+
+    fn read_slowed(&self, now: Instant, slowdown: u32) -> Reading {
         self.reading + (now - self.ticked).min(TICK_MAX) / slowdown
     }
 
     /// For when a barrier has passed, and no commit is awaited.
     pub fn tick(&mut self, now: Instant) -> Reading {
-        (self.reading, self.ticked) = (self.read(now), now);
+        let (reading, slowed) = (self.read(now), self.read_slowed(now, BACKLOG_SLOWDOWN));
+        self.backlogs.values_mut().for_each(|(_, credit)| *credit += reading - slowed);
+        (self.reading, self.ticked) = (reading, now);
         self.reading
+    }
+
+    /// What is to be added to some clients' deadlines, so that their timeouts run slowly.
+    pub fn take_credits(&mut self) -> Vec<(Client, Duration)> {
+        let is_due =
+            |(until, credit): &(Instant, Duration)| *until <= self.ticked || *credit >= CREDIT_MIN;
+        if !self.backlogs.values().any(is_due) {
+            return Vec::new();
+        }
+        let credits =
+            self.backlogs.iter_mut().map(|(&client, (_, credit))| (client, take(credit))).collect();
+        self.backlogs.retain(|_, (until, _)| self.ticked < *until);
+        credits
     }
 
     pub fn last_tick(&self) -> Reading {
@@ -69,6 +97,14 @@ impl Clock {
     /// Some frontend has a backlog. Its next report, which is due within a tick, says if it still has.
     pub fn note_backlog(&mut self, now: Instant) {
         self.backlog_until = now + TICK_MAX;
+    }
+
+    pub fn note_backlog_of(&mut self, client: Client, now: Instant) {
+        if self.backlogs.len() < BACKLOGS_MAX || self.backlogs.contains_key(&client) {
+            self.backlogs.entry(client).or_default().0 = now + TICK_MAX;
+        } else {
+            self.note_backlog(now);
+        }
     }
 
     pub fn note_failure(&mut self, is_refusal: bool) {

@@ -38,6 +38,8 @@ struct Watched {
     check_at: Reading,
     /// The replica that answers its client before the renewals count.
     reporter: Option<NodeId>,
+    /// The hash of the client that last renewed it.
+    client: Option<u32>,
 }
 
 impl Deadlines {
@@ -54,10 +56,11 @@ impl Deadlines {
             restarts: 0,
             check_at: deadline,
             reporter: None,
+            client: None,
         };
         // A session that is resumed keeps its place, unless its timeout has become shorter.
         if let Some(old) = self.watched.get_mut(&key).filter(|old| old.check_at <= deadline) {
-            return *old = Watched { check_at: old.check_at, ..watched };
+            return *old = Watched { check_at: old.check_at, client: old.client, ..watched };
         }
         self.stop(key);
         self.watched.insert(key, watched);
@@ -88,8 +91,8 @@ impl Deadlines {
         }
     }
 
-    pub fn note_reporter(&mut self, key: Key, reporter: Option<NodeId>) {
-        self.watched.entry(key).and_modify(|watched| watched.reporter = reporter);
+    pub fn note_reporter(&mut self, key: Key, reporter: Option<NodeId>, client: Option<u32>) {
+        self.watched.entry(key).and_modify(|it| (it.reporter, it.client) = (reporter, client));
     }
 
     /// Once for each watch, so that a replica which keeps failing keeps nobody alive.
@@ -137,9 +140,27 @@ impl Deadlines {
         self.checks.first().is_some_and(|&(at, _)| at <= self.clock.last_tick())
     }
 
+    fn give_credits(&mut self, reading: Reading) {
+        let credits = self.clock.take_credits();
+        if credits.is_empty() {
+            return;
+        }
+        for (key, watched) in &mut self.watched {
+            let own = credits.iter().filter(|((asker, client), _)| {
+                *asker == key.0 && watched.client.is_none_or(|it| it == *client)
+            });
+            if let Some(credit) = own.map(|&(_, credit)| credit).max() {
+                watched.deadline = (watched.deadline + credit)
+                    .min(reading + watched.timeout)
+                    .max(watched.deadline);
+            }
+        }
+    }
+
     /// Ticks the clock, looks at the watches whose time has come, and puts off the renewed.
     pub fn overdue(&mut self, now: Instant) -> Vec<Key> {
         let reading = self.clock.tick(now);
+        self.give_credits(reading);
         let (mut overdue, mut put_off) = (Vec::new(), Vec::new());
         let due = self.checks.iter().take(CHECKS_PER_TICK_MAX).take_while(|(at, _)| *at <= reading);
         for &(_, key) in due {

@@ -11,13 +11,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use stratum_host::Instant;
-use stratum_net::Responder;
+use stratum_net::{Handler, Request};
 use stratum_stack::Position;
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use super::clock::{Clock, Delay, OUTAGE};
-use super::report::{Receipt, Report};
+use super::report::{Attributed, Receipt, Report};
 use super::{Header, Key, Liveness, State, Term};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,10 +36,12 @@ const LOG_LEADER_PATIENCE: Patience = Patience { time: Duration::from_millis(500
 /// A report waits for two barriers and an expiry at most.
 const FOLLOWER_PATIENCE: Patience = Patience { time: Duration::from_millis(1200), rounds: 3 };
 
+type Reply = Box<dyn FnOnce(&Receipt) + Send>;
+
 /// The reports that wait for the next tick.
 #[derive(Default)]
 pub(super) struct PendingReports {
-    waiting: Mutex<Vec<(Responder<Report>, Vec<Key>)>>,
+    waiting: Mutex<Vec<(Reply, Vec<Key>)>>,
     urgent: Notify,
 }
 
@@ -54,10 +56,10 @@ impl Liveness {
                 && self.holds(&Header::Claim { over, by, support }).await
                 && by == self.context.me()
             {
-                let expiry_leader = self.clone();
-                let _serving = self.context.peers().serve(move |from, report, responder| {
-                    expiry_leader.hear(from, report, responder);
-                });
+                let _serving = [
+                    self.take_reports::<Report>(Self::attribute),
+                    self.take_reports(|_, it, _| it),
+                ];
                 self.preside(over + 1).await;
                 self.state.lock().was_deposed = true;
                 // Their senders then turn to the next leader at once.
@@ -128,22 +130,35 @@ impl Liveness {
         }
     }
 
-    fn hear(&self, from: NodeId, report: Report, responder: Responder<Report>) {
+    fn take_reports<R: Request<Reply = Receipt>>(
+        self: &Arc<Self>,
+        attribute: fn(&Self, R, NodeId) -> Attributed,
+    ) -> Handler {
+        let this = self.clone();
+        self.context.peers().serve(move |from, report, responder| {
+            this.hear(attribute(&this, report, from), Box::new(|receipt| responder.reply(receipt)));
+        })
+    }
+
+    fn hear(&self, report: Attributed, reply: Reply) {
+        let Attributed { report, from, incarnation, clients, backlogs } = report;
         let (now, mut state) = (self.context.host().now(), self.state.lock());
-        state.reporters.hear(from, now);
+        state.reporters.hear(from, incarnation, now);
         // A client that waits for the receipt is told nothing that could be lost.
         let unconfirmed_at = report.asked.is_empty().then_some(from);
+        let mut clients = clients.into_iter();
         for (key, age) in report.renewed {
             state.deadlines.renew(key, age, now);
-            state.deadlines.note_reporter(key, unconfirmed_at);
+            state.deadlines.note_reporter(key, unconfirmed_at, clients.next().flatten());
         }
         if report.has_backlog {
             state.deadlines.clock.note_backlog(now);
         }
+        backlogs.into_iter().for_each(|client| state.deadlines.clock.note_backlog_of(client, now));
         let (mut waiting, is_urgent) =
             (self.pending_reports.waiting.lock(), !report.asked.is_empty());
         if waiting.len() < WAITING_MAX {
-            waiting.push((responder, report.asked));
+            waiting.push((reply, report.asked));
         }
         if is_urgent {
             self.pending_reports.urgent.notify_one();
@@ -165,9 +180,9 @@ impl Liveness {
             }
             let is_serving = self.note_barrier(position.is_some());
             if let Some(position) = position {
-                for (responder, asked) in waiting {
+                for (reply, asked) in waiting {
                     let receipt = self.state.lock().receipt(position, asked, host.now());
-                    responder.reply(&receipt);
+                    reply(&receipt);
                 }
             }
             self.renew_for_lost_reporters();
@@ -204,7 +219,7 @@ impl Liveness {
     /// Such a replica may have answered pings that it never reported. So its clients count as heard now.
     fn renew_for_lost_reporters(&self) {
         let (now, state) = (self.context.host().now(), &mut *self.state.lock());
-        for node in state.reporters.take_lost(now, |it| self.context.peers().incarnation(it)) {
+        for node in state.reporters.take_lost(now) {
             state.deadlines.renew_all_reported_by(node, now);
         }
     }

@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 
 use self::deadlines::Deadlines;
 use self::expiry_leader::PendingReports;
-use self::report::Renewals;
+use self::report::{Attributed, Renewals, Report};
 use self::reporters::Reporters;
 use crate::time::Time;
 
@@ -59,6 +59,8 @@ pub enum KeepAlive {
 
 /// The asker and its ID.
 type Key = (Tag, u64);
+/// The asker, and a hash of what it calls one of its clients.
+type Client = (Tag, u32);
 /// The timeout, where the watch was last started, and what to do on expiry.
 type Row = (Duration, Position, Addressed);
 
@@ -246,7 +248,7 @@ impl Liveness {
     }
 
     async fn run(self: Arc<Self>) {
-        let _forwarding = self.forward_reports();
+        let _forwarding = [self.forward::<Report>(), self.forward::<Attributed>()];
         loop {
             self.needed.notified().await;
             tokio::select! {

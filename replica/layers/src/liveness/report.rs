@@ -1,5 +1,7 @@
 //! Every replica's part: taking its frontends' renewals to the expiry leader.
 
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use stratum_host::{FutureSet, Instant};
 use stratum_net::{Message, Request};
 use stratum_stack::{Database, Failure, FailureKind, Format, Position, Status, Tag};
+use stratum_types::{Incarnation, NodeId};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::clock::{OUTAGE, TICK_MAX};
-use super::{Key, Liveness};
+use super::clock::{BACKLOGS_MAX, OUTAGE, TICK_MAX};
+use super::{Client, Key, Liveness};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Long enough to outlast a change of expiry leader.
@@ -26,6 +30,26 @@ pub(super) struct Report {
     pub asked: Vec<Key>,
     /// Clients wait to be heard at the sender. It is false before the third format.
     pub has_backlog: bool,
+}
+
+/// A report that says whose it is, from the fifth format on.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Attributed {
+    pub report: Report,
+    /// The replica that made it. Another may have passed it on.
+    pub from: NodeId,
+    pub incarnation: Option<Incarnation>,
+    /// The hashes of the clients that made the renewals, in their order, as far as they are known.
+    pub clients: Vec<Option<u32>>,
+    /// Some of these clients' connections wait to be heard.
+    pub backlogs: BTreeSet<Client>,
+}
+
+impl Attributed {
+    pub fn without_attribution(&self) -> Report {
+        let has_backlog = self.report.has_backlog || !self.backlogs.is_empty();
+        Report { has_backlog, ..self.report.clone() }
+    }
 }
 
 /// The sender was still the expiry leader after the report came, with the log at `position`.
@@ -44,21 +68,45 @@ impl Request for Report {
     type Reply = Receipt;
 }
 
+impl Message for Attributed {
+    const NAME: &'static str = "liveness.attributed";
+}
+
+impl Request for Attributed {
+    type Reply = Receipt;
+}
+
 #[derive(Default)]
 pub(super) struct Renewals {
-    unconfirmed: HashMap<Key, Instant>,
+    /// When, and the hash of the client.
+    unconfirmed: HashMap<Key, (Instant, Option<u32>)>,
     /// There is none while nothing is watched and nothing waits.
     confirmed: Option<Instant>,
     has_backlog: bool,
+    backlogs: BTreeSet<Client>,
+}
+
+fn hash(client: &str) -> u32 {
+    xxh3_64(client.as_bytes()) as u32
 }
 
 impl Liveness {
     /// Renews a watch of `D`'s. It never waits, and [`confirmed`](Self::confirmed) tells when it
     /// has counted.
     pub fn keep_alive<D: Database>(&self, id: u64) {
+        self.renew((const { Tag::of(D::NAME) }, id), None);
+    }
+
+    /// The same, and the watch then ends on time whatever [backlogs](Self::note_backlog_of) a few other
+    /// clients have.
+    pub fn keep_alive_for<D: Database>(&self, id: u64, client: &str) {
+        self.renew((const { Tag::of(D::NAME) }, id), Some(hash(client)));
+    }
+
+    fn renew(&self, key: Key, client: Option<u32>) {
         let mut renewals = self.renewals.lock();
         let now = self.context.host().now();
-        renewals.unconfirmed.insert((const { Tag::of(D::NAME) }, id), now);
+        renewals.unconfirmed.insert(key, (now, client));
         if renewals.confirmed.is_none() {
             renewals.confirmed = Some(now);
             self.needed.notify_one();
@@ -69,6 +117,15 @@ impl Liveness {
     /// reconnections. All timeouts then run at a quarter of their speed, for about a second.
     pub fn note_backlog(&self) {
         self.renewals.lock().has_backlog = true;
+    }
+
+    /// The same for one client of `D`, which keeps only its own connections waiting. That slows its own
+    /// timeouts, and those of `D` whose clients are unknown. Many clients' backlogs slow all.
+    pub fn note_backlog_of<D: Database>(&self, client: &str) {
+        let mut renewals = self.renewals.lock();
+        if renewals.backlogs.len() <= BACKLOGS_MAX {
+            renewals.backlogs.insert((const { Tag::of(D::NAME) }, hash(client)));
+        }
     }
 
     /// For each [`keep_alive`](Self::keep_alive) on this node before this instant, either the watch
@@ -113,8 +170,9 @@ impl Liveness {
         renewed: Vec<(Key, Duration)>,
         asked: Vec<Key>,
     ) -> Result<Vec<Option<Duration>>, Failure> {
+        let report = Report { renewed, asked, has_backlog: false };
         let (host, report) =
-            (self.context.host(), Arc::new(Report { renewed, asked, has_backlog: false }));
+            (self.context.host(), Arc::new(self.attribute(report, self.context.me())));
         let asking = async {
             let mut deliveries = FutureSet::default();
             loop {
@@ -143,7 +201,7 @@ impl Liveness {
                 if liveness.deliver(&report).await.is_some() {
                     let mut renewals = liveness.renewals.lock();
                     renewals.confirmed = renewals.confirmed.max(Some(sent));
-                    renewals.unconfirmed.retain(|_, at| *at >= sent);
+                    renewals.unconfirmed.retain(|_, (at, _)| *at >= sent);
                 }
                 sent
             });
@@ -154,32 +212,41 @@ impl Liveness {
     }
 
     /// There is none while nothing is watched and nothing waits.
-    fn next_report(&self, now: Instant) -> Option<Report> {
+    fn next_report(&self, now: Instant) -> Option<Attributed> {
         let is_idle = self.state.lock().deadlines.is_empty();
         let may_tell_backlog = self.context.format() >= Format::Third;
         let mut renewals = self.renewals.lock();
-        let has_backlog = std::mem::take(&mut renewals.has_backlog) && may_tell_backlog;
+        let noted = (take(&mut renewals.has_backlog), take(&mut renewals.backlogs));
+        let (has_backlog, backlogs) = if may_tell_backlog { noted } else { Default::default() };
         if is_idle && renewals.unconfirmed.is_empty() {
             renewals.confirmed = None;
             return None;
         }
         renewals.confirmed.get_or_insert(now);
-        let mut renewed =
-            Vec::from_iter(renewals.unconfirmed.iter().map(|(&key, &at)| (key, now - at)));
+        let mut renewed = Vec::from_iter(
+            renewals.unconfirmed.iter().map(|(&key, &(at, by))| ((key, now - at), by)),
+        );
         drop(renewals);
         // A simulation must replay exactly.
         renewed.sort_unstable();
-        Some(Report { renewed, asked: Vec::new(), has_backlog })
+        let (renewed, clients) = renewed.into_iter().unzip();
+        let report = Report { renewed, asked: Vec::new(), has_backlog };
+        Some(Attributed { clients, backlogs, ..self.attribute(report, self.context.me()) })
     }
 
-    async fn deliver(&self, report: &Report) -> Option<Receipt> {
+    pub(super) fn attribute(&self, report: Report, from: NodeId) -> Attributed {
+        let incarnation = self.context.peers().incarnation(from);
+        Attributed { report, from, incarnation, clients: Vec::new(), backlogs: BTreeSet::new() }
+    }
+
+    async fn deliver(&self, report: &Attributed) -> Option<Receipt> {
         let host = self.context.host();
         let receipt = if self.state.lock().deadlines.is_empty() {
             // There is no expiry leader then. But this replica may merely be behind.
             let barrier = self.barrier().await?;
             let state = self.state.lock();
             let (position, left) =
-                (barrier.max(state.changed_until), vec![None; report.asked.len()]);
+                (barrier.max(state.changed_until), vec![None; report.report.asked.len()]);
             state.deadlines.is_empty().then_some(Receipt { position, left })?
         } else {
             let expiry_leader = self.state.lock().term.expiry_leader?;

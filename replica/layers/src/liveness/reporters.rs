@@ -9,24 +9,20 @@ use stratum_types::{Incarnation, NodeId};
 /// A replica reports at least every three quarters of a second, however slow the log is.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
-/// When each last reported, and in which incarnation it began to.
+/// When each last reported, in which incarnation it began to, and the latest that it has shown.
 #[derive(Default)]
-pub(super) struct Reporters(BTreeMap<NodeId, (Instant, Option<Incarnation>)>);
+pub(super) struct Reporters(BTreeMap<NodeId, (Instant, [Option<Incarnation>; 2])>);
 
 impl Reporters {
-    pub fn hear(&mut self, node: NodeId, now: Instant) {
-        self.0.entry(node).or_default().0 = now;
+    pub fn hear(&mut self, node: NodeId, incarnation: Option<Incarnation>, now: Instant) {
+        let (heard, [first, latest]) = self.0.entry(node).or_default();
+        (*heard, *first, *latest) = (now, first.or(incarnation), incarnation.or(*latest));
     }
 
     /// Those that have fallen silent or restarted. Each is named once.
-    pub fn take_lost(
-        &mut self,
-        now: Instant,
-        incarnation_of: impl Fn(NodeId) -> Option<Incarnation>,
-    ) -> Vec<NodeId> {
-        let lost = self.0.extract_if(.., |&node, (heard, first)| {
-            now - *heard > SILENCE_MAX
-                || incarnation_of(node).is_some_and(|it| it != *first.get_or_insert(it))
+    pub fn take_lost(&mut self, now: Instant) -> Vec<NodeId> {
+        let lost = self.0.extract_if(.., |_, (heard, [first, latest])| {
+            now - *heard > SILENCE_MAX || first != latest
         });
         lost.map(|(node, _)| node).collect()
     }

@@ -6,12 +6,12 @@ use std::sync::LazyLock;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, Kind, MessageDescriptor, SerializeOptions,
-};
+use prost_reflect::{DescriptorPool, DeserializeOptions, DynamicMessage, Kind, MessageDescriptor};
 use serde_json::value::RawValue;
-use serde_json::{Deserializer, Serializer, Value};
+use serde_json::{Deserializer, Value};
 use tonic::Status;
+
+use super::encoded::Encoded;
 
 pub(super) struct Method {
     pub grpc_path: &'static str,
@@ -66,17 +66,16 @@ impl Method {
 
     /// A line for each message of a frame of gRPC replies. Our frames hold only whole ones.
     pub fn json_of(&self, mut frame: Bytes) -> Vec<u8> {
-        let (options, mut json) = (SerializeOptions::new().use_proto_field_name(true), Vec::new());
+        let mut json = Vec::new();
         let (before, after) = if self.is_stream { (r#"{"result":"#, "}\n") } else { ("", "\n") };
         while frame.has_remaining() {
             let (_is_compressed, length) = (frame.get_u8(), frame.get_u32() as usize);
-            let message = DynamicMessage::decode(self.response.clone(), frame.split_to(length));
             json.extend(before.bytes());
-            (message.expect("the method encoded this message"))
-                .serialize_with_options(&mut Serializer::new(&mut json), &options)
+            serde_json::to_writer(&mut json, &Encoded(&self.response, &frame.split_to(length)))
                 .expect("every message has a form in JSON");
             json.extend(after.bytes());
         }
+        json.shrink_to_fit();
         json
     }
 }

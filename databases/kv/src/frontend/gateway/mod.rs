@@ -1,6 +1,7 @@
 //! etcd's JSON gateway: the same methods over HTTP/1.1. A request is turned into protobuf, takes the
 //! path of a gRPC call with all of its checks, and has its answers turned back.
 
+mod encoded;
 mod methods;
 
 use std::convert::Infallible;
@@ -28,7 +29,7 @@ use super::{Frontend, overloaded, probes};
 
 /// About what a JSON value takes while it is turned into protobuf, besides its bytes.
 const VALUE_BYTES: usize = 512;
-/// An answer is held as protobuf, as a tree of values, and as JSON.
+/// About how many times longer an answer is as JSON than as protobuf.
 pub(super) const ANSWER_COPIES: usize = 4;
 /// As good as none, and far from overflowing a clock.
 const TIMEOUT_MAX: Duration = Duration::from_hours(24 * 365);

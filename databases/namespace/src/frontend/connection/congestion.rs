@@ -39,7 +39,7 @@ impl Connection<'_> {
         if congestion.next_check.poll_unpin(context).is_ready() {
             let still_for = host.now() - congestion.moved;
             if !can_hear && still_for >= patience(self.timeout) {
-                self.frontend.keep_alive(self.epoch.session);
+                self.frontend.keep_alive(self.epoch.session, self.socket.account());
                 return Err(Hangup::TooSlow);
             }
             congestion.is_stuck |= still_for >= CHECK_INTERVAL;

@@ -108,7 +108,7 @@ impl Connection<'_> {
         // A client that hears from us stays here, and it is not its fault if its pings lie unread.
         let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
         if has_input || is_relieved || is_served_unheard {
-            self.frontend.keep_alive(self.epoch.session);
+            self.frontend.keep_alive(self.epoch.session, self.socket.account());
             if let Some(congestion) = &mut self.congestion {
                 congestion.moved = self.frontend.host().now();
             }

@@ -135,7 +135,7 @@ impl<'a> Connection<'a> {
 
     pub async fn run(&mut self, permit: &Permit) -> Result<Infallible, Hangup> {
         // This tells the expiry leader where the client is.
-        self.frontend.keep_alive(self.epoch.session);
+        self.frontend.keep_alive(self.epoch.session, self.socket.account());
         self.take_requests()?;
         loop {
             let deferred = self.exchange_until(|this, _| this.serve_backlog(permit)).await?;

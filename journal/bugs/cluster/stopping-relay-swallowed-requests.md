@@ -21,4 +21,5 @@ A relayed ZooKeeper write reads one more atomic value, and a relayed connection 
 of one commit's time, which had no effect. A replica of an earlier release does not drain, so the relay serves on for 750 ms and then cuts what is in flight, as a3b352b3 did.
 
 ## Test
-`stopping_relay_swallows_requests`, which was [replaced](../../replaced-checks/stopping-relay.md).
+`stopping_relay_swallows_requests`, which was [replaced](../../replaced-checks/stopping-relay.md). An independent tester (a model) found that the guess
+also lost answers to writes that a frontend held behind listings: `stopping_relay_drops_pipelined_answer`.

@@ -3,7 +3,6 @@
 
 docs/namespace.md: each hello "renews its session as soon as it is read". So after 10 s of that the session must be alive.
 """
-import signal
 import socket
 import time
 
@@ -16,11 +15,8 @@ address = cluster._address(None, "zookeeper")
 session = Session(address, seconds=4)
 session.hang_up()
 for _ in range(40):
-    cluster.nodes[0].send(signal.SIGSTOP)
-    time.sleep(0.01)
     with socket.create_connection(address) as connection:
-        connection.send(string(i32(0) + i64(0) + i32(4000) + i64(session.id) + string(session.password)))
-    time.sleep(0.01)
-    cluster.nodes[0].send(signal.SIGCONT)
-    time.sleep(0.25)
+        time.sleep(0.25)
+        # The flag holds it back, so that it arrives together with the close.
+        connection.send(string(i32(0) + i64(0) + i32(4000) + i64(session.id) + string(session.password)), socket.MSG_MORE)
 verdict([Session(address, resume=session).is_expired and "the session expired"], "the session is alive")

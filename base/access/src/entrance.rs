@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_host::{Connection, Host, Listener, assert_not_control};
 use stratum_types::Principal;
@@ -33,6 +34,8 @@ pub struct Entrance {
     pub surplus_max: usize,
     pub needs: Needs,
     pub has_tls: bool,
+    /// Its callers pass another entrance after this one. So it need not wait until the grants are known.
+    pub is_relay: bool,
     /// For a named instance, such as `kv/staging`. Only the grants on that give rights to its database.
     pub instance: Option<Arc<str>>,
     pub budget: Budget,
@@ -68,14 +71,22 @@ impl Entrance {
         let (gate, budget) = (self.gate.clone(), self.budget.clone());
         let (memory, instance) = (self.connection_memory.clone(), self.instance.clone());
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
+        let is_relay = self.is_relay;
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(share_of(all)));
         let (admits_surplus, drain) = (self.surplus_max > 0, self.listener.drain());
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
+            let mut knows_grants = true;
             let permit = match &gate {
                 _ if principal == Principal::Anyone => Some(Permit::UNLIMITED),
+                Some((_, gate)) if is_relay => {
+                    gate.permit(&principal).now_or_never().or_else(|| {
+                        knows_grants = false;
+                        gate.permit(&Principal::Unauthenticated).now_or_never()
+                    })
+                }
                 Some((host, gate)) => host.timeout(GRANTS_WAIT, gate.permit(&principal)).await.ok(),
                 None => None,
             };
@@ -90,7 +101,8 @@ impl Entrance {
                 Principal::Client(name) => budget.open_account(name),
                 node => budget.open_account(&node.to_string()),
             };
-            let without_grants = (!permit.has_grants()).then_some(Quota::WithoutGrants);
+            let without_grants =
+                (knows_grants && !permit.has_grants()).then_some(Quota::WithoutGrants);
             let lasting = memory.open_account(account.client_name());
             if principal == Principal::Unauthenticated {
                 account.set_stranger(true);
@@ -132,6 +144,7 @@ impl From<Box<dyn Listener>> for Entrance {
             surplus_max: 0,
             needs: |_| None,
             has_tls: false,
+            is_relay: false,
             instance: None,
             budget: Budget::default(),
             connection_memory: ConnectionMemory::default(),

@@ -163,10 +163,11 @@ pub async fn serve_tcp(
             continue;
         }
         number += 1;
-        let (is_unwelcome, client) = peek(&mut admission);
-        let is_surplus = match connections.len() < connections_max {
-            true => is_unwelcome,
-            false => !connections.evict_stranger(),
+        let (is_surplus, client) = match connections.len() < connections_max {
+            true => peek(&mut admission),
+            // The stranger counts against quotas until its task has gone.
+            false if connections.evict_stranger() => (false, None),
+            false => (true, peek(&mut admission).1),
         };
         let attending = attend(
             host.clone(),

@@ -93,7 +93,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn hosts(&self, shard: LogId) -> Hosts {
-        let map = self.map();
+        let map = self.map_for_relays();
         let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
         let is_down = |node: NodeId| self.peers().health_if_watched(node).is_down();
         let leads = |node: NodeId| Some(node) == map.sequencer(shard);

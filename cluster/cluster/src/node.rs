@@ -74,6 +74,7 @@ struct Inner {
     /// Why the cluster will not have it, if it will not.
     refusal: watch::Sender<Option<String>>,
     map: RwLock<Map>,
+    borrowed_map: RwLock<Map>,
     /// The map's, for those who must not wait for its lock.
     format: Mutex<Format>,
     /// The changes to the map's registers that have been heard, and are not yet on it.
@@ -139,6 +140,7 @@ impl Node {
             storage,
             stalls: Arc::default(),
             map: RwLock::default(),
+            borrowed_map: RwLock::default(),
             format: Mutex::default(),
             map_changes: watch::Sender::new(()),
             saved_gist: Arc::default(),
@@ -156,6 +158,7 @@ impl Node {
         futures::join!(
             self.follow_map(),
             self.keep_saving_map(),
+            self.borrow_map_until_heard(),
             self.follow_grants(),
             self.stamp_folder(),
             self.register(),
@@ -204,7 +207,8 @@ impl Node {
                 self.loglets().audit(id, chain);
             }
         }
-        *self.0.format.lock() = self.format().max(map.format);
+        *self.0.format.lock() =
+            self.format().max(map.format).max(self.borrowed_map().read().format);
         self.host().advance_logical_time(map.logical_time);
         self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
         drop(map);
@@ -301,6 +305,10 @@ impl Node {
 
     pub(crate) fn map_changes(&self) -> watch::Receiver<()> {
         self.0.map_changes.subscribe()
+    }
+
+    pub(crate) fn borrowed_map(&self) -> &RwLock<Map> {
+        &self.0.borrowed_map
     }
 
     pub(crate) fn saved_gist(&self) -> &Arc<tokio::sync::Mutex<Gist>> {

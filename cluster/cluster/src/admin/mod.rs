@@ -65,6 +65,7 @@ impl Node {
             self.serve_address_lists(),
             self.serve_disk_surveys(),
             self.serve_port_questions(),
+            self.lend_map(),
         ]
     }
 

@@ -51,7 +51,7 @@ impl Node {
     /// Takes the clients of every instance of a database, whether or not it has a replica here. Each
     /// named one has its own port. At `address` are the default, and any that a caller names over TLS.
     ///
-    /// That port opens once this node has heard of its cluster. It fails only if it cannot.
+    /// That port opens once this node has heard of its cluster, from any node. It fails only if it cannot.
     pub async fn serve_instances<F: InstanceFrontend>(
         &self,
         address: &str,
@@ -73,7 +73,9 @@ impl<F: InstanceFrontend> Instances<F> {
     async fn follow_map(self: Arc<Self>) {
         let (mut changes, mut running) = (self.node.map_changes(), BTreeMap::new());
         loop {
-            let open = self.node.own_map().map(|map| map.open_instances_of(F::Database::NAME));
+            let open = Some(self.node.map_for_relays())
+                .filter(|map| self.node.check_seeds(map).is_ok())
+                .map(|map| map.open_instances_of(F::Database::NAME));
             let open = open.unwrap_or_default();
             running.retain(|shard, _| open.contains_key(shard));
             let gateways = open.into_iter().map(|(shard, instance)| {

@@ -1,6 +1,7 @@
 //! What there is in the cluster, and where. Each record is one MetaStore register, in JSON so that
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
+mod borrowed;
 mod dropped;
 mod edit;
 mod history;

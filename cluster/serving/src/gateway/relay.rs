@@ -65,7 +65,7 @@ impl<D: Database> Shared<D> {
     pub(super) async fn keep_relaying(self: Arc<Self>, mut entrance: Entrance) {
         let surplus =
             (entrance.surplus_max > 0).then(|| Arc::new(Semaphore::new(entrance.surplus_max)));
-        entrance.capacity = Some(TUNNELS_MAX);
+        (entrance.capacity, entrance.is_relay) = (Some(TUNNELS_MAX), true);
         let _checking = self.host().spawn(self.clone().keep_checking_upstreams());
         let _draining = self.host().spawn(self.clone().drain_when_leaving());
         let mut connections = FuturesUnordered::new();

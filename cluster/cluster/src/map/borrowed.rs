@@ -1,0 +1,89 @@
+//! The part of another node's map that a node relays by, until it has heard from the MetaStore.
+//!
+//! It may be old, so nothing else goes by it. A relay that is led to the wrong node finds no frontend
+//! there, and the frontend that it finds checks all else.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_log::Versioned;
+use stratum_net::{Handler, Message, Request};
+
+use super::{Key, Map, Purpose};
+use crate::Node;
+
+/// A MetaStore that is up answers sooner.
+const ASK_PAUSE: Duration = Duration::from_secs(2);
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+/// A node with no map, or whose map lacks the asker, answers with none.
+#[derive(Serialize, Deserialize)]
+struct BorrowMap;
+
+impl Message for BorrowMap {
+    const NAME: &'static str = "cluster.borrow_map";
+}
+
+impl Request for BorrowMap {
+    type Reply = Option<BTreeMap<String, Versioned>>;
+}
+
+impl Map {
+    fn registers_for_relays(&self) -> BTreeMap<String, Versioned> {
+        let shards =
+            self.instances().map(|(shard, ..)| shard).chain(self.find_shard(&Purpose::HOME));
+        let nodes = self.nodes.keys().copied().map(Key::Node);
+        let keys = shards.map(Key::Shard).chain(nodes).chain([Key::Cluster, Key::Format]);
+        let found = keys.filter_map(|key| self.registers.get_key_value(&key.to_string()));
+        found.map(|(key, register)| (key.clone(), register.clone())).collect()
+    }
+}
+
+impl Node {
+    /// This node's map, or the borrowed one until then.
+    pub(crate) fn map_for_relays(&self) -> impl Deref<Target = Map> {
+        let own = self.map();
+        let borrowed = own.cluster.is_none().then(|| self.borrowed_map().read());
+        borrowed.filter(|it| it.cluster.is_some()).unwrap_or(own)
+    }
+
+    pub(crate) fn lend_map(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |from, BorrowMap, responder| {
+            let map = node.own_map().filter(|map| map.nodes.contains_key(&from));
+            responder.reply(&map.map(|map| map.registers_for_relays()));
+        })
+    }
+
+    pub(crate) async fn borrow_map_until_heard(&self) {
+        loop {
+            self.host().sleep(ASK_PAUSE).await;
+            for lender in self.first_seeds().chain(self.peers().recent_callers()) {
+                if self.map().cluster.is_some() {
+                    break;
+                }
+                let asking = self.peers().call_unless_down(lender, BorrowMap, ANSWER_WAIT);
+                if let Ok(Some(registers)) = asking.await {
+                    self.absorb_borrowed(&registers);
+                }
+            }
+            if self.map().cluster.is_some() {
+                return *self.borrowed_map().write() = Map::default();
+            }
+        }
+    }
+
+    fn absorb_borrowed(&self, registers: &BTreeMap<String, Versioned>) {
+        let mut borrowed = self.borrowed_map().write();
+        registers.iter().for_each(|(key, register)| borrowed.absorb(key, register));
+        for (&node, record) in
+            borrowed.nodes.iter().filter(|(it, _)| self.peers().address(**it).is_none())
+        {
+            self.peers().set_address(node, record.peer_address.clone());
+        }
+        drop(borrowed);
+        self.absorb([]);
+    }
+}

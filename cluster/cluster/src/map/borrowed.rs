@@ -35,7 +35,8 @@ impl Map {
         let shards =
             self.instances().map(|(shard, ..)| shard).chain(self.find_shard(&Purpose::HOME));
         let nodes = self.nodes.keys().copied().map(Key::Node);
-        let keys = shards.map(Key::Shard).chain(nodes).chain([Key::Cluster, Key::Format]);
+        let keys =
+            shards.map(Key::Shard).chain(nodes).chain([Key::Cluster, Key::Format, Key::Restore]);
         let found = keys.filter_map(|key| self.registers.get_key_value(&key.to_string()));
         found.map(|(key, register)| (key.clone(), register.clone())).collect()
     }

@@ -65,7 +65,7 @@ impl Node {
                 if self.map().cluster.is_some() {
                     break;
                 }
-                let asking = self.peers().call_unless_down(lender, BorrowMap, ANSWER_WAIT);
+                let asking = self.peers().call(lender, &BorrowMap, ANSWER_WAIT);
                 if let Ok(Some(registers)) = asking.await {
                     self.absorb_borrowed(&registers);
                 }

@@ -48,11 +48,11 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.own_map()?.datasets.get(D::NAME)?.get(name).cloned()
+        self.whole_map()?.datasets.get(D::NAME)?.get(name).cloned()
     }
 
     fn list(&self) -> Vec<(String, Arc<Dataset>)> {
-        let datasets = self.own_map().and_then(|map| map.datasets.get(D::NAME).cloned());
+        let datasets = self.whole_map().and_then(|map| map.datasets.get(D::NAME).cloned());
         datasets.into_iter().flatten().collect()
     }
 

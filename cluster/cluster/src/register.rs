@@ -1,6 +1,7 @@
 //! Putting this node on the map, unless another process already runs under its ID, or its config
 //! and its data folder are not of one cluster.
 
+use std::ops::Deref;
 use std::time::Duration;
 
 use stratum_meta::MEMBERS_MAX;
@@ -73,6 +74,11 @@ impl Node {
             "its seeds {unknown:?} have not joined the cluster of its data folder; if this lasts, \
              either `seeds` or the folder is another cluster's"
         ))
+    }
+
+    /// There is none until a restore has ended.
+    pub(crate) fn whole_map(&self) -> Option<impl Deref<Target = Map>> {
+        self.own_map().filter(|map| map.restoring_to().is_none())
     }
 
     /// For a client's or an operator's call, which must not act on another cluster's map.

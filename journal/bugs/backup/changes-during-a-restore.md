@@ -17,6 +17,8 @@ Until the restore has ended, nothing else reads or changes what it brings back, 
 The restore then returns only once each node that answers has opened its ports, or a script's next call could be refused.
 `recover` makes its check on the surveyed registers, before it writes any.
 
+Our first fix forgot the tables, which we took to be guarded: only a look-up that missed was. A second tester wrote to one, and `unfinished_restore_serves_tables` now does.
+
 To merge a new grant with the saved ones was weighed, and dropped: a repeat could not tell a revocation from a grant that was still to come.
 
 ## Cost

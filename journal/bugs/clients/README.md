@@ -25,3 +25,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`ns get` succeeded though its output was lost](ns-get-lost-its-output.md)
 - [`ns lock --wait` hung for as long as the cluster stalled](lock-overstayed-its-wait.md)
 - [Calls that changed nothing kept a real change of a table out](idle-changes-starved-a-real-one.md)
+- [Any revocation stopped some sound Python clients](python-tunnel-stopped-sound-clients.md)

@@ -64,7 +64,7 @@ fn a_write_waits_out_a_holder_that_is_paused_or_cut_off_even_with_a_slow_clock()
 }
 
 #[test]
-fn a_short_renewal_that_its_holder_has_not_applied_ends_the_long_term_before_it() {
+fn a_short_renewal_cuts_no_wait_short_until_its_holder_has_applied_it() {
     with_lease_at_n1(async |sim, shard| {
         let (log, host) = (shard.replica(2), sim.host());
         let until_renewed = async || {

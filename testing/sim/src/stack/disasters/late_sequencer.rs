@@ -2,7 +2,6 @@
 
 use futures::FutureExt;
 use stratum_host::sim::Sim;
-use stratum_layers::time::Time;
 use stratum_table::Table;
 
 use crate::ms;
@@ -22,21 +21,25 @@ pub fn a_sequencer_that_wakes_during_a_recovery_acknowledges_no_lost_write(
         let is_here = |it: &String| dataset.shard_of(table::place_of(it.as_bytes()).hash) == SHARD;
         let partition = (0..100).map(|it| format!("p{it}")).find(is_here).expect("it has some");
         let handle = scene.replica(sequencer).database::<Table>().expect("it has the table");
-        // So that it appends as soon as it wakes, and does not first ask the others for the time.
-        let time = scene.replica(sequencer).layer::<Time>().expect("it is a standard stack");
-        time.stamp().await.expect("all run");
-        sim.isolate(&sequencer.to_string());
+        // The others' clocks reach it while it is frozen, so that it appends as soon as it wakes.
+        for other in &scene.servers[1..] {
+            sim.delay(&other.to_string(), &sequencer.to_string(), ms(10));
+        }
+        let command =
+            table::command(partition.as_bytes(), 1, 0, Write { deletes: false, needs: None });
+        let mut proposing = std::pin::pin!(handle.propose(&command).into_future());
+        assert!(sim.host().timeout(ms(5), &mut proposing).await.is_err());
         scene.cluster.machine(sequencer).freeze();
+        sim.sleep(ms(30)).await;
+        sim.isolate(&sequencer.to_string());
         scene.servers[2..].iter().for_each(|&node| scene.cluster.machine(node).wipe());
         sim.sleep(ms(5000)).await;
 
         let writing = async {
             sim.next_mark("recover.play_out_begun").await;
             scene.cluster.machine(sequencer).resume();
-            let command =
-                table::command(partition.as_bytes(), 1, 0, Write { deletes: false, needs: None });
             let host = sim.host();
-            let proposing = host.timeout(ms(10_000), handle.propose(&command).into_future());
+            let proposing = host.timeout(ms(10_000), proposing);
             let (written, ()) =
                 futures::join!(proposing, sim.sleep(ms(20)).map(|()| sim.heal_all()));
             scene.kill(sequencer);

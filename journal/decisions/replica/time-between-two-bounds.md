@@ -22,7 +22,8 @@ A command bears the bounds that a majority's clocks gave after it was made. Live
 
 ## Wrong guesses
 The first version stored the latest time plus the time to live, and no more. Seeds 2 and 25 of `tables` failed: a clock that was hours ahead made rows of seconds last for hours.
-So a life that began in doubt is now looked at again. Once a tick is sure of the time, the life counts from that tick, if that is sooner.
+So a life that began in doubt is now looked at again. As soon as a poll is sure again, an entry says so, and the life counts from there if that is sooner.
+To count from the tick that looked at it doubled the life, and failed seed 4 of `rows_last_their_true_time_whatever_a_minority_of_clocks_does`.
 A row is first looked at when it could first be due, since until then a later write could name the same time.
 
 We first thought that the backup needed no change. But without the vote's guess, a node that starts with a slow clock stamps a quiet shard's old time again.
@@ -37,7 +38,7 @@ A round trip before each batch of writes. Five nodes and the load shared four bu
 | 20,000 operations, 89% of them reads | 4.0 and 4.4 ms | 0.80 and 0.86 |
 | 20,000 writes | 5.1 and 7.2 ms | 0.78 and 1.00 |
 
-While some servers are silent, one that starts with its clock ahead lengthens each new life by its error, or until the others return and by about one life more. A database of your own must cut its deadlines back itself. One with no replica and a slow clock holds expiry up until another returns.
+While some servers are silent, one that starts with its clock ahead lengthens each new life by its error. Once the others return, such a life counts from then. A database of your own must cut its deadlines back itself. One with no replica and a slow clock holds expiry up until another returns.
 Before format 5, commands that start a life are refused in doubt.
 
 ## What is left

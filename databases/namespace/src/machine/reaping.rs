@@ -64,11 +64,11 @@ impl Edit<'_> {
     pub(super) fn reap(&mut self, path: &str) -> Checked {
         let node = Node::load(self.txn, path)?.ok_or(Code::NoNode)?;
         let due = due(&node).ok_or(Code::NotEmpty)?;
-        match (node.lifetime, self.txn.past_at_most()) {
+        match (node.lifetime, self.txn.doubt_ended()) {
             _ if due <= self.txn.now() => return self.remove(path, node),
-            (Lifetime::Ttl(ttl), Some(past)) => {
+            (Lifetime::Ttl(ttl), Some(ended)) => {
                 let end = Command::EndLife { path: path.into(), modified: node.modified.0 };
-                let (at, command) = (due.min(past + ttl), Addressed::to::<Namespace>(&end));
+                let (at, command) = (due.min(ended + ttl), Addressed::to::<Namespace>(&end));
                 self.txn.ask(Timer::Set { key: timer_key(path), at, command });
             }
             _ if self.txn.format() >= Format::Fifth => self.schedule_reaping(path, &node),

@@ -26,6 +26,8 @@ const LEFT_ONE_IN: u64 = 64;
 /// An expiry adds its key to the store several times, and frees nothing until a compaction.
 const KEY_BYTES_PER_MS_ON_FULL_DISKS: usize = 128;
 const PAUSE_ON_FULL_DISKS: Duration = Duration::from_millis(250);
+/// [`Txn::doubt_ended`] says nothing of a doubt up to this.
+const DOUBT_UNNOTED_MAX: Duration = Duration::from_secs(1);
 const LOOK_PAUSE_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -40,7 +42,9 @@ struct Doubt {
 impl Doubt {
     /// When to look again, unless the row's life is over. The pauses double while the doubt lasts.
     fn put_off(&mut self, txn: &Txn) -> Option<WallTime> {
-        self.end = txn.past_at_most().map_or(self.end, |past| self.end.min(past + self.life));
+        if let Some(ended) = txn.doubt_ended() {
+            self.end = self.end.min((ended + self.life).max(self.named + DOUBT_UNNOTED_MAX));
+        }
         let now = txn.now();
         (now < self.end).then(|| self.end.min(now + (now - self.named).max(LOOK_PAUSE_MIN)))
     }

@@ -20,31 +20,39 @@ pub(super) struct Spell {
     /// Those of its last entry.
     pub position: Position,
     time: WallTime,
+    /// Whether the time has been sure since.
+    pub is_settled: bool,
 }
 
 pub(super) fn read(rows: &impl Read) -> Result<Vec<Spell>, Fault> {
     Ok(rows.get_value(DOUBTS)?.unwrap_or_default())
 }
 
-/// Notes the entry that is being applied, if its time is in doubt.
-pub(super) fn note(txn: &mut LayerTxn) -> Result<(), Fault> {
+/// Notes the entry that is being applied, and says so, if its time is in doubt.
+pub(super) fn note(txn: &mut LayerTxn) -> Result<bool, Fault> {
     let (time, until) = (txn.now(), txn.now_at_most());
     if until - time <= NEGLIGIBLE {
-        return Ok(());
+        return Ok(false);
     }
     let mut spells = read(&**txn)?;
     let last = spells.pop_if(|last| time - last.time < GAP_MIN);
     let (from, until) = last.map_or((time, until), |last| (last.from, last.until.max(until)));
-    spells.push(Spell { from, until, position: txn.position(), time });
+    spells.push(Spell { from, until, position: txn.position(), time, is_settled: false });
     spells.drain(..spells.len().saturating_sub(SPELLS_MAX));
     txn.put_value(DOUBTS, &spells);
-    Ok(())
+    Ok(true)
 }
 
-/// Bounds the past by a tick that was sure of its `time`, unless that grew old on its way to the log.
-pub(super) fn settle(txn: &mut LayerTxn, time: WallTime) {
-    if txn.now() - time <= NEGLIGIBLE {
-        // Clocks that agree may be so far apart, and it may have been on its way for as long again.
-        txn.set_past_at_most(txn.now() + 2 * NEGLIGIBLE);
+/// Ends the spells, and says so, if all their entries come `before` a poll that was sure of `time`.
+pub(super) fn settle(txn: &mut LayerTxn, time: WallTime, before: Position) -> Result<bool, Fault> {
+    let mut spells = read(&**txn)?;
+    if spells.iter().any(|it| it.position >= before) {
+        return Ok(false);
     }
+    for spell in &mut spells {
+        // Clocks that agree may be so far apart.
+        (spell.until, spell.is_settled) = (spell.until.min(time + NEGLIGIBLE), true);
+    }
+    txn.put_value(DOUBTS, &spells);
+    Ok(true)
 }

@@ -71,8 +71,8 @@ pub enum Header {
     Tick(WallTime),
     /// From format 5: a stamp, and the most that the true time could be.
     Between(WallTime, WallTime),
-    /// From format 5: a tick whose time a new poll was sure of, while an earlier doubt reaches past it.
-    SureTick(WallTime),
+    /// From format 5: a stamp that was sure, by a poll from after the entries before that position.
+    Settle(WallTime, Position),
 }
 
 pub struct Time {
@@ -81,6 +81,7 @@ pub struct Time {
     /// The first timer may be due sooner than was thought.
     rescheduled: Notify,
     poll_wanted: Notify,
+    doubted: Notify,
     /// The number of the last poll that has ended, and whether this node was cut off in it.
     polled: watch::Sender<(u64, bool)>,
 }
@@ -97,6 +98,8 @@ struct State {
     polls_begun: u64,
     /// Whether this apply batch has had a stamp.
     is_stamped: bool,
+    /// Whether the last spell of doubt is still to be settled.
+    is_in_doubt: bool,
 }
 
 impl Time {
@@ -112,6 +115,7 @@ impl Time {
             state: Mutex::default(),
             rescheduled: Notify::new(),
             poll_wanted: Notify::new(),
+            doubted: Notify::new(),
             polled: watch::Sender::default(),
         }
     }
@@ -189,6 +193,11 @@ impl Time {
         if txn.format() < Format::Third {
             return self.fire(txn, tick, TIMERS_PER_TURN_MAX, Queue::first);
         }
+        if txn.format() >= Format::Fifth
+            && let Some(last) = doubts::read(&**txn)?.pop().filter(|it| it.is_settled)
+        {
+            txn.set_doubt_ended(last.until);
+        }
         let (owners, now) = (self.state.lock().timers.owners(), txn.now());
         for owner in owners {
             self.fire(txn, tick, TIMERS_PER_TURN_MAX, |it| it.first_of(owner))?;
@@ -249,17 +258,26 @@ impl Time {
         Some(due + if leads || on_time { LEADER_DELAY } else { FALLBACK_DELAY } - now)
     }
 
-    async fn next_tick(&self) -> Header {
-        let spells = self.context.view().ok().and_then(|view| doubts::read(&view).ok());
-        let need = TimeNeed { since: Some(self.context.host().now()), starts_lifetime: false };
-        let is_settling = spells.unwrap_or_default().iter().any(|it| it.until > self.best_known())
-            && self.refresh(need).await.is_ok()
-            && self.state.lock().clock.is_sure();
-        if is_settling {
-            Header::SureTick(self.best_known())
-        } else {
-            Header::Tick(self.best_known())
+    /// The sooner a doubt is settled, the less it lengthens lives.
+    async fn keep_settling(&self) {
+        let host = self.context.host();
+        loop {
+            self.doubted.notified().await;
+            while self.state.lock().is_in_doubt {
+                host.sleep(FALLBACK_DELAY * if self.leads() { 1 } else { 4 }).await;
+                let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
+                let need = TimeNeed { since: Some(host.now()), starts_lifetime: false };
+                if self.refresh(need).await.is_ok() && self.state.lock().clock.is_sure() {
+                    let _tried_again =
+                        self.context.propose(&Header::Settle(self.best_known(), applied)).await;
+                }
+            }
         }
+    }
+
+    fn set_in_doubt(&self, is_in_doubt: bool) {
+        self.state.lock().is_in_doubt = is_in_doubt;
+        self.doubted.notify_one();
     }
 
     async fn keep_ticking(&self) {
@@ -275,7 +293,7 @@ impl Time {
                     if self.until_tick() != Some(Duration::ZERO) {
                         continue;
                     }
-                    let tick = self.next_tick().await;
+                    let tick = Header::Tick(self.best_known());
                     if self.context.propose(&tick).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                     }
@@ -343,7 +361,7 @@ impl Layer for Time {
         state.now = match header {
             Header::Stamp(time)
             | Header::Tick(time)
-            | Header::SureTick(time)
+            | Header::Settle(time, _)
             | Header::Between(time, _) => state.now.max(time),
             Header::Guess(time) if state.now == WallTime::default() => time,
             Header::Guess(_) => state.now,
@@ -353,13 +371,16 @@ impl Layer for Time {
         drop(state);
         match header {
             Header::Tick(_) => self.fire_due_timers(txn, &rest)?,
-            Header::SureTick(time) => {
-                doubts::settle(txn, time);
-                self.fire_due_timers(txn, &rest)?;
+            Header::Settle(time, before) => {
+                if doubts::settle(txn, time, before)? {
+                    self.set_in_doubt(false);
+                }
             }
             Header::Between(_, latest) => {
                 txn.set_now_at_most(latest);
-                doubts::note(txn)?;
+                if doubts::note(txn)? {
+                    self.set_in_doubt(true);
+                }
             }
             Header::Stamp(_) | Header::Guess(_) => {}
         }
@@ -373,6 +394,7 @@ impl Layer for Time {
             let (at, _): (WallTime, Addressed) = wire::decode(&value)?;
             timers.insert(at, row);
         }
+        self.set_in_doubt(doubts::read(view)?.last().is_some_and(|it| !it.is_settled));
         let now = Self::stored_in(view)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
@@ -440,6 +462,6 @@ impl Time {
             let counts = time.state.lock().clock.counts(time.context.host().now());
             responder.reply(&counts);
         });
-        futures::join!(self.keep_ticking(), self.keep_reading_wall_clocks());
+        futures::join!(self.keep_ticking(), self.keep_settling(), self.keep_reading_wall_clocks());
     }
 }

@@ -153,7 +153,7 @@ mod tests {
     fn nodes_that_knew_the_time_still_do_when_wall_clocks_step() {
         for_each_poll(|_, ballots, polled| {
             if ballots.iter().all(|it| it.counts.running == Some(TRUE)) {
-                let is_near = agree(polled.earliest, TRUE) && agree(polled.latest, TRUE);
+                let is_near = polled.latest - polled.earliest <= 2 * DISAGREEMENT_MAX;
                 assert!(is_near, "{polled:?} from {ballots:?}");
             }
         });

@@ -49,7 +49,7 @@ pub struct Txn {
     position: Position,
     now: WallTime,
     now_at_most: WallTime,
-    past_at_most: Option<WallTime>,
+    doubt_ended: Option<WallTime>,
     is_disk_full: bool,
     batch_ends: bool,
 }
@@ -150,10 +150,10 @@ impl Txn {
         self.now.max(self.now_at_most)
     }
 
-    /// No earlier entry is from after this. A timer's command has it once clocks that had disagreed agree
-    /// again, and may then cut a life that [`now_at_most`](Self::now_at_most) made far too long.
-    pub fn past_at_most(&self) -> Option<WallTime> {
-        self.past_at_most
+    /// No earlier entry whose time was in doubt by over a second is from after this. A timer's command
+    /// has it once the clocks agree again, and may cut a life that [`now_at_most`](Self::now_at_most) made long.
+    pub fn doubt_ended(&self) -> Option<WallTime> {
+        self.doubt_ended
     }
 
     /// Whether new data was being refused when this entry was proposed. Background work that adds
@@ -243,7 +243,7 @@ impl Txn {
             job_rows: None,
             now: WallTime::default(),
             now_at_most: WallTime::default(),
-            past_at_most: None,
+            doubt_ended: None,
             is_disk_full: false,
             batch_ends: false,
         }
@@ -276,8 +276,8 @@ impl Txn {
 
     /// Another at the same point of the log, on other rows.
     pub(crate) fn copy_onto(&self, base: View) -> Self {
-        let Self { position, now, now_at_most, past_at_most, is_disk_full, owner, .. } = *self;
-        Self { position, now, now_at_most, past_at_most, is_disk_full, owner, ..Self::new(base) }
+        let Self { position, now, now_at_most, doubt_ended, is_disk_full, owner, .. } = *self;
+        Self { position, now, now_at_most, doubt_ended, is_disk_full, owner, ..Self::new(base) }
     }
 
     pub(crate) fn has_asks(&self) -> bool {
@@ -290,7 +290,7 @@ impl Txn {
                        add that, and list it in the database's `NEEDS`";
             return Err(Fault::Fatal(why.into()));
         }
-        (self.now, self.now_at_most, self.past_at_most) = Default::default();
+        (self.now, self.now_at_most, self.doubt_ended) = Default::default();
         self.is_disk_full = false;
         self.position += 1;
         self.entry_began = self.writes.len();

@@ -93,9 +93,9 @@ impl LayerTxn {
         self.txn.now_at_most = latest;
     }
 
-    /// Sets [`past_at_most`](Txn::past_at_most) for the rest of this entry.
-    pub fn set_past_at_most(&mut self, latest: WallTime) {
-        self.txn.past_at_most = Some(latest);
+    /// Sets [`doubt_ended`](Txn::doubt_ended) for the rest of this entry.
+    pub fn set_doubt_ended(&mut self, latest: WallTime) {
+        self.txn.doubt_ended = Some(latest);
     }
 
     /// Sets [`is_disk_full`](Txn::is_disk_full) for the rest of this entry.

@@ -10,7 +10,7 @@ So the instance was started empty. A restore takes any store that plays for one 
 When we mended this for whole restores, we looked for other commands that could meet a restore, and not for other restores that could meet `recover`.
 
 ## Fix
-Both searches take only open shards. A restore whose log has lost its majority then fails, and can be given again.
+Both searches take only open shards. A restore whose log has lost its majority then waits, until it is given again or its instance is dropped.
 
 To drop unfinished instances in `recover` was weighed. But its map may be old, and an instance that has opened since would be erased.
 

@@ -81,10 +81,8 @@ async fn start_with(sim: &Sim, build: impl Fn() -> Format + Send + Sync + 'stati
 
 #[test]
 fn random_writes_and_reads_match_the_model_on_every_replica() {
-    let earlier =
-        Format::ALL.into_iter().filter(|it| (Format::PREVIOUS..Format::NEWEST).contains(it));
-    let formats = [Format::NEWEST; 20].into_iter().chain(earlier.flat_map(|it| [it; 4]));
-    for (seed, format) in (0..).zip(formats) {
+    let formats = Format::ALL.into_iter().filter(|&it| it >= Format::PREVIOUS);
+    for (format, seed) in formats.flat_map(|it| (0..20).map(move |seed| (it, seed))) {
         let sim = Sim::new(seed);
         sim.run(async {
             let (mut shard, mut model) = (start_in(&sim, format).await, Model::default());

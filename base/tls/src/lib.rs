@@ -19,6 +19,7 @@ mod revocations;
 mod secured;
 mod subject;
 mod trust;
+mod version_1;
 
 pub use authority::{Authority, Validity};
 pub use credentials::{BlockingStream, Credentials};

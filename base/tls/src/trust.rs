@@ -10,12 +10,14 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{CipherSuite, ClientConfig, InconsistentKeys, RootCertStore, ServerConfig};
 
 use crate::callers::Callers;
 use crate::files::Pems;
 use crate::lists::lists_in;
 use crate::revocations::Revocations;
+use crate::version_1::{WithVersion1, parse_version_1};
 use crate::{Subject, invalid};
 
 pub(crate) struct Trust {
@@ -57,16 +59,20 @@ impl Trust {
         let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(invalid)?;
+        let algorithms = provider.signature_verification_algorithms;
+        let callers = Arc::new(WithVersion1 { webpki: callers, authorities, algorithms });
         let callees = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(invalid)?;
 
+        let own = certified_key(&chain, &key, &provider)
+            .map_err(|why| invalid(format!("the key does not suit the certificate: {why}")))?;
+        let own = Arc::new(SingleCertAndKey::from(own));
         let mut calling = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
             .map_err(invalid)?
             .with_webpki_verifier(callees.clone())
-            .with_client_auth_cert(chain.clone(), key.clone_key())
-            .map_err(|why| invalid(format!("the key does not suit the certificate: {why}")))?;
+            .with_client_cert_resolver(own.clone());
         // Our own ports do not ask for this, but an etcd that keeps a log does.
         calling.alpn_protocols = vec![b"h2".into()];
         // A resumed session shows no certificate, so it would outlive expiry and revocation.
@@ -78,8 +84,7 @@ impl Trust {
                 .with_safe_default_protocol_versions()
                 .map_err(invalid)?
                 .with_client_cert_verifier(Arc::new(newcomers))
-                .with_single_cert(chain.clone(), key.clone_key())
-                .map_err(invalid)?;
+                .with_cert_resolver(own.clone());
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
             let offering = |protocol: &[u8]| {
@@ -128,6 +133,21 @@ impl Trust {
             None => self.callers.verify_client_cert(own, rest, now).map(drop),
         };
         checked.and_then(|()| self.revocations.check(own, rest)).map_err(invalid)
+    }
+}
+
+fn certified_key(
+    chain: &[CertificateDer<'static>],
+    key: &PrivateKeyDer,
+    provider: &CryptoProvider,
+) -> Result<CertifiedKey, rustls::Error> {
+    let Some(own) = parse_version_1(&chain[0]) else {
+        return CertifiedKey::from_der(chain.into(), key.clone_key(), provider);
+    };
+    let key = provider.key_provider.load_private_key(key.clone_key())?;
+    match key.public_key().is_some_and(|it| *it == *own.public_key().raw) {
+        true => Ok(CertifiedKey::new(chain.into(), key)),
+        false => Err(InconsistentKeys::KeyMismatch.into()),
     }
 }
 

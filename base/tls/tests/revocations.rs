@@ -180,3 +180,26 @@ async fn a_root_is_not_revoked_with_a_certificate_that_has_its_serial_number() {
     site.shell("cp own.crl ca.crl");
     assert_eq!(site.admitted([&thief, &honest]).await, [false, true]);
 }
+
+#[tokio::test]
+async fn a_certificate_of_version_1_counts_unless_it_is_expired_forged_or_revoked() {
+    let site = Site::new();
+    site.authority("own", "-subj /CN=Example");
+    site.shell(&format!(
+        "openssl req -x509 {NEW_KEY} -keyout forger.key -out forger.pem -subj /CN=Example"
+    ));
+    let issue = |(serial, (by, days))| {
+        site.shell(&format!(
+            "openssl req -new {NEW_KEY} -keyout {serial}.key -out {serial}.csr -subj /CN=c{serial}
+             openssl x509 -req -in {serial}.csr -CA {by}.pem -CAkey {by}.key -set_serial {serial} \
+                 -days {days} -out {serial}.pem"
+        ));
+        Credentials::load(Files::in_folder(site.folder.path(), &format!("{serial}"))).unwrap()
+    };
+    let issuers = [("own", 1), ("own", 1), ("own", 0), ("forger", 1), ("1", 1)];
+    let callers: [_; 5] = std::array::from_fn(|at| issue((at + 1, issuers[at])));
+    site.revoke("own", "2");
+    site.shell("cp own.crl ca.crl; cat 1.pem >> 5.pem; sleep 1.1");
+    callers[4].reload().unwrap();
+    assert_eq!(site.admitted(callers.each_ref()).await, [true, false, false, false, false]);
+}

@@ -14,6 +14,7 @@ use super::{Frontend, Streaming, overloaded};
 use crate::Refusal::Compacted;
 use crate::history::Revision;
 use crate::pb::compare::{Operand, Target};
+use crate::pb::event::Kind;
 use crate::pb::request_op::Request;
 use crate::pb::{self, SortOrder};
 
@@ -71,14 +72,28 @@ struct Observer {
     name: Bytes,
     leader: Option<Bytes>,
     /// There are none before the first look.
-    changes: Option<Streaming<Revision>>,
+    changes: Option<Streaming<pb::Event>>,
 }
 
 impl Observer {
+    /// A leader's new value is taken from its event, since that revision may be compacted by now.
     async fn next(&mut self) -> Result<(pb::LeaderResponse, Charge), Status> {
         let changes = self.changes.as_mut().expect("it has looked once");
-        let revision = changes.try_next().await?.ok_or(Compacted)?;
-        self.look(revision).await
+        let event = changes.try_next().await?.ok_or(Compacted)?;
+        let revision = event.kv.as_ref().map_or(0, |kv| kv.mod_revision);
+        if self.leader.is_some() && event.kind() == Kind::Put {
+            let told = pb::LeaderResponse { header: self.frontend.header(revision), kv: event.kv };
+            let charge = self.frontend.account().hold(told.encoded_len());
+            return Ok((told, charge));
+        }
+        drop(event);
+        match self.look(revision).await {
+            // etcd always looks for the next leader in the newest revision.
+            Err(failure) if failure.message() == Status::from(Compacted).message() => {
+                self.look(0).await
+            }
+            found => found,
+        }
     }
 
     /// Zero is the newest revision.
@@ -91,7 +106,7 @@ impl Observer {
         let found = found?;
         // Copied, so that it cannot keep the value for as long as the stream lasts.
         let leader = found.kv.as_ref().map(|kv| Bytes::copy_from_slice(&kv.key));
-        if self.changes.is_none() || leader != self.leader {
+        if revision == 0 || leader != self.leader {
             let pb::RangeRequest { key, range_end, .. } = line(&self.name, SortOrder::Ascend);
             let (key, range_end) = leader.clone().map_or((key, range_end), |it| (it, Bytes::new()));
             let seen =

@@ -1,7 +1,6 @@
 //! The Lock service. The keys are laid out as by etcd's `concurrency` package, so the two mix:
 //! each contender has a key under the lock's name, and the oldest key holds it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -163,19 +162,14 @@ impl Frontend {
         self.txn(pb::TxnRequest { compare, success, failure: Vec::new() }).await
     }
 
-    /// Each revision in which one watch has events. It ends if the watch is cancelled. The caller
+    /// The events of one watch, which end if the watch is cancelled. The caller
     /// has checked the client's rights.
-    pub(super) fn changes(self: Arc<Self>, watch: pb::WatchCreate) -> Streaming<Revision> {
+    pub(super) fn changes(self: Arc<Self>, watch: pb::WatchCreate) -> Streaming<pb::Event> {
         let create = pb::WatchRequest { request: Some(watch_request::Request::Create(watch)) };
-        let revisions = |response: pb::WatchResponse| {
-            let changed = response.events.into_iter().flat_map(|event| event.kv);
-            // Collected, so that the values are not kept.
-            stream::iter(changed.map(|kv| kv.mod_revision).collect::<BTreeSet<_>>()).map(Ok)
-        };
         let permit = Permit::UNLIMITED.charging(self.account().clone());
         let responses = self.watch_within(permit, stream::iter([Ok(create)]).boxed(), false);
         let open = responses.try_take_while(|response| future::ok(!response.canceled));
-        open.map_ok(revisions).try_flatten().boxed()
+        open.map_ok(|response| stream::iter(response.events).map(Ok)).try_flatten().boxed()
     }
 }
 

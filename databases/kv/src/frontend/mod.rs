@@ -94,6 +94,7 @@ pub struct Shared {
     liveness: Arc<Liveness>,
     settings: Settings,
     hub: Hub,
+    key_orders: watch::KeyOrders,
     listings: Listings,
     is_long_cut_off: AtomicBool,
     calls: Counter,
@@ -110,6 +111,7 @@ impl Frontend {
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: watch::Rules::start_hub(&handle),
+            key_orders: Default::default(),
             listings: Listings::default(),
             is_long_cut_off: AtomicBool::default(),
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),

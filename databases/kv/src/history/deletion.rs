@@ -76,9 +76,14 @@ impl Deletion {
             && self.span.contains(key)
     }
 
-    /// Whether the history from `revision` on lacks changes to keys in `span`.
-    pub fn holds_up(&self, span: &Span, revision: Revision) -> bool {
-        revision <= self.next.revision
-            && (span.contains(&self.span.from) || self.span.contains(&span.from))
+    /// The first revision from `revision` on whose changes to keys in `span` are not all recorded.
+    pub fn first_holding_up(
+        state: &impl Read,
+        span: &Span,
+        revision: Revision,
+    ) -> Result<Option<Revision>, Fault> {
+        let meets = |it: &Self| span.contains(&it.span.from) || it.span.contains(&span.from);
+        let revisions = Self::all(state)?.filter(meets).map(|it| it.next.revision);
+        Ok(revisions.filter(|&it| it >= revision).min())
     }
 }

@@ -17,6 +17,7 @@
 //! ```
 
 mod deletion;
+mod key_order;
 mod leaps;
 mod lease;
 mod scan;
@@ -31,6 +32,7 @@ use stratum_stack::{Direction, Fault, Read, Txn};
 use stratum_types::wire;
 
 pub use self::deletion::Deletion;
+pub use self::key_order::KeyOrder;
 pub use self::lease::{Lease, LeaseId};
 pub use self::scan::{in_order, rows_scanned, scan, stamps_in};
 pub use self::span::Span;
@@ -69,7 +71,7 @@ pub struct Totals {
     pub compacted: Revision,
     /// The first change whose rows may still be there.
     pub swept: Stamp,
-    /// The changes before this may have lost their previous values, to a full disk.
+    /// The changes before this may have lost their previous values.
     pub stripped: Stamp,
     /// Of the keys and values of all versions that are kept.
     pub bytes: u64,
@@ -231,9 +233,18 @@ impl Change {
     }
 
     /// Removes only the value that this change replaced, if an earlier revision put it.
-    pub fn strip(&self, txn: &mut Txn) {
-        if let Some(before) = self.before.filter(|it| it.modified.revision < self.stamp.revision) {
+    pub fn strip(mut self, txn: &mut Txn, totals: &mut Totals) {
+        let revision = self.stamp.revision;
+        let Some(before) = self.before.as_mut().filter(|it| it.modified.revision < revision) else {
+            return;
+        };
+        if txn.is_disk_full() {
+            // There is no room to write the change again, so its value counts until it is forgotten.
             txn.delete(&before.modified.after(&[VALUE]));
+        } else if before.value_bytes > 0 {
+            txn.delete(&before.modified.after(&[VALUE]));
+            totals.bytes -= std::mem::take(&mut before.value_bytes) as u64;
+            txn.put_value(&self.stamp.after(&[CHANGE]), &self);
         }
     }
 

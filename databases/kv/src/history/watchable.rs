@@ -17,7 +17,7 @@ impl Watchable for Kv {
     fn versions(view: &View, scope: &Scope) -> Result<RangeInclusive<u64>, Abort<Failure>> {
         let (from, until) = scope.bounds();
         let span = Span { from: from.into(), until: until.map(Bytes::from) };
-        if Deletion::all(view)?.any(|it| it.holds_up(&span, 0)) {
+        if Deletion::first_holding_up(view, &span, 0)?.is_some() {
             let why = "a large deletion of these keys is still being recorded; retry shortly";
             return Err(Abort::Rejected(FailureKind::Unavailable.because(why)));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
-use stratum_stack::Addressed;
+use stratum_stack::{Addressed, Format};
 
 use super::{Command, Edit, Kv};
 use crate::Refusal::{Compacted, FutureRevision};
@@ -16,6 +16,8 @@ use crate::refusal::Checked;
 const STEP_WEIGHT: usize = 192 << 10;
 /// Lets events that are on their way to watchers still find their previous values.
 const GRACE: Duration = Duration::from_secs(1);
+/// How much of the values that the compacted revision replaced is kept, for a watch from there.
+const KEPT_BYTES_MAX: usize = 2 << 20;
 const SWEEP: Bytes = Bytes::from_static(b"sweep");
 
 impl Edit<'_> {
@@ -38,18 +40,18 @@ impl Edit<'_> {
         self.totals.compacted = revision;
     }
 
-    /// The changes of the compacted revision itself stay, since a watch may begin with them. On a
-    /// full disk the values that they replaced go all the same: no later write may be possible.
+    /// The changes of the compacted revision itself stay, since a watch may begin with them. The
+    /// values that they replaced may go all the same, since there may be no later write to compact.
     pub(super) fn sweep(&mut self) -> Checked {
         let Totals { compacted, swept, stripped, .. } = self.totals;
-        let is_done = if swept.revision < compacted || !self.txn.is_disk_full() {
+        let is_done = if swept.revision < compacted || !self.must_strip()? {
             let (step, rest) = self.next_step(swept, compacted)?;
             step.iter().for_each(|change| change.forget(self.txn, &mut self.totals));
             (self.totals.swept, self.totals.stripped) = (rest, rest);
-            rest.revision >= compacted && !self.txn.is_disk_full()
+            rest.revision >= compacted && !self.must_strip()?
         } else {
             let (step, rest) = self.next_step(stripped, compacted + 1)?;
-            step.iter().for_each(|change| change.strip(self.txn));
+            step.into_iter().for_each(|change| change.strip(self.txn, &mut self.totals));
             self.totals.stripped = rest;
             rest.revision > compacted
         };
@@ -57,6 +59,19 @@ impl Edit<'_> {
             Job::ask_for_next(self.txn, SWEEP, Addressed::to::<Kv>(&Command::Sweep));
         }
         Ok(())
+    }
+
+    /// Whether the disk is full, or else the compacted revision has replaced many values or large ones.
+    fn must_strip(&self) -> Checked<bool> {
+        let Totals { compacted, swept, stripped, .. } = self.totals;
+        if self.txn.is_disk_full() || self.txn.format() < Format::Fifth {
+            return Ok(self.txn.is_disk_full());
+        } else if stripped > swept {
+            return Ok(true);
+        }
+        let (step, rest) = self.next_step(swept, compacted + 1)?;
+        let bytes: usize = step.iter().flat_map(|it| it.before).map(|it| it.value_bytes).sum();
+        Ok(rest.revision <= compacted || bytes > KEPT_BYTES_MAX)
     }
 
     /// Some of the changes from `first` to before the revision `end`, and where the rest begin.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, stream};
 use stratum_kv::pb::{self, request_op::Request};
 
 use crate::limits::{all_of, put_many};
@@ -57,6 +58,48 @@ fn it_is_seen_whole_by_reads_writes_leases_and_watchers_while_it_is_under_way() 
         assert_eq!(events.len(), 2 * all as usize);
         assert_eq!(BTreeSet::from_iter(&events).len(), events.len());
     });
+}
+
+#[test]
+fn a_watcher_of_a_part_gets_exactly_that_though_keys_were_recorded_out_of_turn() {
+    for lease in [0, 7] {
+        simulate(async |rig| {
+            rig.frontend.grant(pb::GrantRequest { ttl: 600, id: 7 }).await.unwrap();
+            put_many(&rig, KEYS, lease).await;
+            let before = rig.frontend.range(everything()).await.unwrap();
+            let start_revision = before.header.unwrap().revision + 1;
+            let deleting = async {
+                match lease {
+                    0 => drop(rig.frontend.delete(delete_everything()).await.unwrap()),
+                    id => _ = rig.frontend.revoke(pb::LeaseId { id }).await.unwrap(),
+                }
+            };
+            let putting = async {
+                while count_at(&rig, 0).await == before.count {}
+                let keys = (0..KEYS).rev().step_by(97).chain([3, 5999, 6, 9999]);
+                try_join_all(keys.map(|n| rig.frontend.put(put(format!("k{n}"), ""))))
+                    .await
+                    .unwrap();
+            };
+            tokio::join!(deleting, putting);
+
+            for (from, until) in
+                [("k", "k1"), ("k3", "k6"), ("k29", "k3"), ("k99", "l"), ("a", "z")]
+            {
+                let (key, range_end) = (from.into(), until.into());
+                let create =
+                    pb::WatchCreate { key, range_end, start_revision, ..Default::default() };
+                let request = Some(pb::watch_request::Request::Create(create));
+                let requests = stream::iter([Ok(pb::WatchRequest { request })]);
+                let mut responses = rig.frontend.clone().watch(requests.boxed(), false);
+                assert!(next(&mut responses).await.created);
+                let told = next(&mut responses).await.events.into_iter().flat_map(|it| it.kv);
+                let told = told.filter(|it| it.mod_revision == start_revision).map(|it| it.key);
+                let own = before.kvs.iter().map(|it| it.key.clone());
+                assert!(told.eq(own.filter(|it| *it >= from && *it < until)), "from {from}");
+            }
+        });
+    }
 }
 
 #[test]

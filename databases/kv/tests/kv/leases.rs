@@ -49,20 +49,29 @@ fn a_revocation_is_answered_with_the_revision_that_deleted_its_last_key() {
 
 #[test]
 fn a_revocation_whose_last_step_has_been_compacted_away_names_no_other_revision() {
-    simulate_in(Format::Third, async |rig| {
-        let id = grant(&rig, 0).await.unwrap();
-        put_many(&rig, 10_000, id).await;
-        let mut revoking = std::pin::pin!(rig.frontend.revoke(pb::LeaseId { id }));
-        // Its task is then starved, from the first step until after a compaction.
-        tokio::select! {
-            biased;
-            _ = &mut revoking => unreachable!(),
-            () = async { while count_at(&rig, 0).await == 10_000 {} } => {}
-        }
-        rig.sim.sleep(SETTLING).await;
-        assert!(has_all_ended(&rig).await);
-        assert_eq!(revoking.await.unwrap_err().message(), "etcdserver: request timed out");
-    });
+    for format in [Format::Third, Format::Fourth, Format::NEWEST] {
+        simulate_in(format, async |rig| {
+            let id = grant(&rig, 0).await.unwrap();
+            put_many(&rig, 10_000, id).await;
+            let before = rig.frontend.status(pb::Empty {}).await.unwrap().header.unwrap().revision;
+            let mut revoking = std::pin::pin!(rig.frontend.revoke(pb::LeaseId { id }));
+            // Its task is then starved, from the first step until after a compaction.
+            tokio::select! {
+                biased;
+                _ = &mut revoking => unreachable!(),
+                () = async { while count_at(&rig, 0).await == 10_000 {} } => {}
+            }
+            rig.sim.sleep(SETTLING).await;
+            assert!(has_all_ended(&rig).await);
+            let answer = revoking.await;
+            if format == Format::Third {
+                assert_eq!(answer.unwrap_err().message(), "etcdserver: request timed out");
+            } else {
+                // All steps have the first one's revision.
+                assert_eq!(answer.unwrap().header.unwrap().revision, before + 1);
+            }
+        });
+    }
 }
 
 const SETTLING: Duration = Duration::from_secs(10);

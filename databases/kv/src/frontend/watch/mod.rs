@@ -10,6 +10,7 @@
 //! evicted. A stream yields often, so that it keeps within its client's share of the thread.
 
 mod hub;
+mod key_orders;
 mod page;
 mod requests;
 
@@ -24,9 +25,10 @@ use stratum_serving::hub::{Mail, Mailbox};
 use tonic::{Code, Status};
 
 pub(super) use self::hub::{Hub, Rules};
+pub(super) use self::key_orders::KeyOrders;
 use self::page::{Page, bytes_of};
 use super::{Frontend, Streaming, no_leader, overloaded};
-use crate::history::{Deletion, Revision, Span, Totals};
+use crate::history::{Revision, Span, Totals};
 use crate::machine::Event;
 use crate::pb;
 
@@ -265,15 +267,11 @@ impl Stream {
         } else if !posted.is_empty() {
             let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));
             (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
-        } else if self
-            .frontend
-            .sound(Deletion::all(&view))?
-            .any(|it| it.holds_up(&watcher.span, watcher.next))
-        {
-            (Ok(None), self.heard)
         } else if watcher.next >= totals.earliest() {
-            let page = Page::of_history(&self.frontend.host, watcher, &view, &totals, page_bytes);
-            (page.map(Some), totals.revision)
+            (
+                Page::of_history(&self.frontend, watcher, &view, &totals, page_bytes).await,
+                totals.revision,
+            )
         } else {
             self.cancel(
                 id,

@@ -8,9 +8,10 @@ use prost::Message;
 use stratum_host::Host;
 use stratum_stack::{BriefReader, Fault, View};
 
-use super::Watcher;
+use super::{PAGE_BYTES_MIN, Watcher};
+use crate::frontend::Frontend;
 use crate::frontend::grpc::MESSAGE_BYTES_MAX;
-use crate::history::{Change, Revision, Stamp, Totals, stamps_in, weight};
+use crate::history::{Change, Deletion, KeyOrder, Revision, Stamp, Totals, stamps_in, weight};
 use crate::pb::{self, event::Kind};
 
 #[derive(Default)]
@@ -23,18 +24,57 @@ pub struct Page {
 }
 
 impl Page {
-    /// A watcher of a few keys finds its changes by their versions. If each of a crowd read every
-    /// key's changes, the history could grow faster than they catch up.
-    pub fn of_history(
-        host: &Host,
+    /// There is none if the watcher must wait.
+    pub async fn of_history(
+        frontend: &Frontend,
         watcher: &Watcher,
         view: &View,
         totals: &Totals,
         work_max: usize,
-    ) -> Result<Self, Fault> {
+    ) -> Result<Option<Self>, Fault> {
         if watcher.next > totals.revision {
-            return Ok(Self::default());
+            return Ok(Some(Self::default()));
         }
+        let unfinished = Deletion::first_holding_up(view, &watcher.span, watcher.next)?;
+        if unfinished == Some(watcher.next) {
+            Ok(None)
+        } else if work_max > PAGE_BYTES_MIN && KeyOrder::is_large(view, watcher.next)? {
+            Box::pin(Self::of_large_revision(frontend, watcher, view, work_max)).await
+        } else {
+            Self::of_revisions(&frontend.host, watcher, view, unfinished, work_max).map(Some)
+        }
+    }
+
+    async fn of_large_revision(
+        frontend: &Frontend,
+        watcher: &Watcher,
+        view: &View,
+        work_max: usize,
+    ) -> Result<Option<Self>, Fault> {
+        let empty = Self { rest: Some(watcher.next + 1), ..Self::default() };
+        // It does not hold this watcher up, so it is of other keys.
+        if Deletion::all(view)?.any(|it| it.next.revision == watcher.next) {
+            return Ok(Some(empty));
+        }
+        let Some(order) = frontend.key_order(view, watcher.next).await else { return Ok(None) };
+        if !order.has_puts && watcher.request.filters.contains(&Kind::Delete.into()) {
+            return Ok(Some(empty));
+        }
+        let changes = order.changes_in(view, &watcher.span)?.map(|it| Ok((it?, None)));
+        let page = Self::fill(watcher, view, changes, work_max)?;
+        Ok(Some(Self { rest: page.rest.or(empty.rest), work: page.work + PAGE_BYTES_MIN, ..page }))
+    }
+
+    /// A watcher of a few keys finds its changes by their versions. If each of a crowd read every
+    /// key's changes, the history could grow faster than they catch up. The page ends before an
+    /// `unfinished` revision.
+    fn of_revisions(
+        host: &Host,
+        watcher: &Watcher,
+        view: &View,
+        unfinished: Option<Revision>,
+        work_max: usize,
+    ) -> Result<Self, Fault> {
         let mut work_left = work_max;
         // Keys that were deleted weigh nothing, and a range may have millions. A brief read gives up
         // at those. It must wait for the disk, or a watcher of a cold key would never find it.
@@ -42,17 +82,22 @@ impl Page {
         BriefReader::new(view.clone())
             .warm(|view| stamps = stamps_in(view, &watcher.span, watcher.next, &mut work_left));
         let stamps = stamps.inspect_err(|_| host.mark("kv.versions_were_slow"));
+        let is_whole = |stamp: &Stamp| unfinished.is_none_or(|it| stamp.revision < it);
         let page = match stamps.ok().flatten() {
             Some(stamps) => {
-                let changes = stamps.into_iter().map(|it| Ok((Change::at(view, it)?, None)));
+                let changes = stamps
+                    .into_iter()
+                    .take_while(is_whole)
+                    .map(|it| Ok((Change::at(view, it)?, None)));
                 Self::fill(watcher, view, changes, work_max)?
             }
             None => {
-                let changes = Change::since(view, Stamp::first_of(watcher.next));
+                let changes = Change::since(view, Stamp::first_of(watcher.next))
+                    .take_while(|it| it.as_ref().map_or(true, |it| is_whole(&it.stamp)));
                 Self::fill(watcher, view, changes.map(|it| Ok((it?, None))), work_max)?
             }
         };
-        Ok(Self { work: page.work + work_max - work_left, ..page })
+        Ok(Self { work: page.work + work_max - work_left, rest: page.rest.or(unfinished), ..page })
     }
 
     /// Each change comes with its value, or else `view` has that. The page ends with the revision
@@ -80,9 +125,9 @@ impl Page {
                 break;
             }
             unsorted.extend(stamp.is_unsorted().then_some(last));
-            page.work += weight(key.len());
             let kind = if after.is_some() { Kind::Put } else { Kind::Delete }.into();
             if !watcher.span.contains(&key) || watcher.request.filters.contains(&kind) {
+                page.work += weight(key.len());
                 continue;
             }
             let prev_kv =
@@ -96,7 +141,7 @@ impl Page {
                 None => pb::KeyValue { key, mod_revision: last, ..Default::default() },
             };
             let event = pb::Event { kind, kv: Some(kv), prev_kv };
-            page.work += event.encoded_len();
+            page.work += weight(event.encoded_len());
             page.events.push(event);
         }
         unsorted.into_iter().for_each(|revision| page.sort_by_key(revision));

@@ -1,0 +1,95 @@
+//! Callers' certificates of version 1, which `openssl x509 -req` makes before OpenSSL 3.2, and which
+//! webpki does not read. They have no extensions, so only the issuer and the dates are to be checked.
+
+use std::sync::Arc;
+
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use x509_parser::certificate::X509Certificate;
+use x509_parser::x509::X509Version;
+
+use crate::lists::{has_issued, key_of, parse_certificate};
+
+/// Takes those that one of the `authorities` has signed itself, and leaves all others to `webpki`.
+#[derive(Debug)]
+pub(crate) struct WithVersion1 {
+    pub webpki: Arc<dyn ClientCertVerifier>,
+    pub authorities: Vec<CertificateDer<'static>>,
+    pub algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ClientCertVerifier for WithVersion1 {
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer,
+        intermediates: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let Some(own) = parse_version_1(own) else {
+            return self.webpki.verify_client_cert(own, intermediates, now);
+        };
+        // Only webpki can judge an authority's limits on names.
+        let is_issuer = |authority: X509Certificate| {
+            authority.subject().as_raw() == own.issuer().as_raw()
+                && matches!(authority.name_constraints(), Ok(None))
+                && has_issued(key_of(&authority), &own)
+        };
+        let now = now.as_secs().cast_signed();
+        if !self.authorities.iter().flat_map(|it| parse_certificate(it)).any(is_issuer) {
+            Err(CertificateError::UnknownIssuer.into())
+        } else if now < own.validity().not_before.timestamp() {
+            Err(CertificateError::NotValidYet.into())
+        } else if now > own.validity().not_after.timestamp() {
+            Err(CertificateError::Expired.into())
+        } else {
+            Ok(ClientCertVerified::assertion())
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let Some(own) = parse_version_1(own) else {
+            return self.webpki.verify_tls12_signature(message, own, signed);
+        };
+        (self.algorithms.mapping.iter())
+            .filter(|(scheme, _)| *scheme == signed.scheme)
+            .flat_map(|(_, algorithms)| *algorithms)
+            .any(|it| it.verify_signature(key_of(&own), message, signed.signature()).is_ok())
+            .then(HandshakeSignatureValid::assertion)
+            .ok_or(CertificateError::BadSignature.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let Some(own) = parse_version_1(own) else {
+            return self.webpki.verify_tls13_signature(message, own, signed);
+        };
+        let key = own.public_key().raw.into();
+        verify_tls13_signature_with_raw_key(message, &key, signed, &self.algorithms)
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.webpki.root_hint_subjects()
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.webpki.supported_verify_schemes()
+    }
+}
+
+pub(crate) fn parse_version_1(der: &[u8]) -> Option<X509Certificate<'_>> {
+    let is_plain =
+        |it: &X509Certificate| it.version() == X509Version::V1 && it.extensions().is_empty();
+    parse_certificate(der).ok().filter(is_plain)
+}

@@ -13,7 +13,7 @@ from lib import Cluster, need, say, verdict
 from lib.compat_clients import REVOKE, Etcd, Watches, prefix
 from lib.wire import field
 
-KEYS, PADDING = int(os.environ.get("KEYS", 66_000)), int(os.environ.get("PADDING", 1000))
+KEYS, PADDING = int(os.environ.get("KEYS", "66000")), int(os.environ.get("PADDING", "1000"))
 
 cluster = Cluster(nodes=3, shards=1)
 address = cluster._address(None, "etcd")

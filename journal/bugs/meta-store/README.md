@@ -32,3 +32,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A store of two asked for `recover` when one disk went back](two-members-asked-for-recover.md)
 - [A superseded member never heard that it was](superseded-and-not-woken.md)
 - [An emptied member counted as sound once it had the start of the log](partial-copy-counted-as-sound.md)
+- [A half-copied member passed for one that was put back](partial-copy-passed-for-put-back.md)

@@ -19,6 +19,7 @@ pub mod histories;
 pub mod lease;
 pub mod lives;
 pub mod log;
+pub mod losses;
 mod quorum;
 mod set;
 

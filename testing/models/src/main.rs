@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stratum_models::{check, growth, histories, lease, lives, log};
+use stratum_models::{check, growth, histories, lease, lives, log, losses};
 
 /// Searches a protocol model for a run that breaks a promise.
 #[derive(Parser)]
@@ -21,6 +21,13 @@ enum Command {
         bounds: growth::Bounds,
         #[arg(long)]
         weaken: Option<growth::Weakening>,
+    },
+    /// Which of its disks count as lost.
+    Losses {
+        #[command(flatten)]
+        bounds: losses::Bounds,
+        #[arg(long)]
+        weaken: Option<losses::Weakening>,
     },
     /// Recoveries of the MetaStore.
     Histories {
@@ -49,6 +56,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Lives { bounds, weaken } => check(lives::Lives { bounds, weakening: weaken }),
         Command::Growth { bounds, weaken } => check(growth::Growth { bounds, weakening: weaken }),
+        Command::Losses { bounds, weaken } => check(losses::Losses { bounds, weakening: weaken }),
         Command::Histories { bounds, weaken } => {
             check(histories::Histories { bounds, weakening: weaken })
         }

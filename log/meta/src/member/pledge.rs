@@ -11,6 +11,7 @@ use super::{MemberSlot, Standing};
 use crate::raft::Ballot;
 use crate::refounding::{
     Install, MemberState, PIECE_BYTES_MAX, Pledge, Pledged, ReadPiece, ReadState, StagePiece,
+    WasPutBack,
 };
 use crate::storage::{Contents, Snapshot};
 
@@ -88,9 +89,9 @@ pub struct Transfers {
 }
 
 impl MemberSlot {
-    pub(super) fn listen_for_refounding(self: &Arc<Self>) -> [Handler; 5] {
+    pub(super) fn listen_for_refounding(self: &Arc<Self>) -> [Handler; 6] {
         let peers = self.peers();
-        let [a, b, c, d, e] = std::array::from_fn(|_| self.clone());
+        let [a, b, c, d, e, f] = std::array::from_fn(|_| self.clone());
         [
             peers
                 .serve(move |_, ReadState, responder| _ = a.state().map(|it| responder.reply(&it))),
@@ -105,6 +106,9 @@ impl MemberSlot {
                 _ = d.stage_piece(piece).map(|()| responder.reply(&()))
             }),
             peers.serve(move |_, install, responder| e.install(install, responder)),
+            peers.serve(move |_, WasPutBack, responder| {
+                responder.reply(&f.read(|it| it.was_put_back).unwrap_or_default())
+            }),
         ]
     }
 

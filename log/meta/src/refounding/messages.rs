@@ -57,6 +57,11 @@ impl MemberState {
     }
 }
 
+/// Whether a node that is rolled back has an older copy of its disk, and not a partial one.
+#[derive(Serialize, Deserialize)]
+pub struct WasPutBack;
+request!(WasPutBack, "meta.was_put_back", bool);
+
 /// Has a node store `ballot` and take a new ID. It refuses unless `ballot` exceeds its vote.
 #[derive(Serialize, Deserialize)]
 pub struct Pledge {

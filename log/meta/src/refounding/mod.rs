@@ -22,6 +22,7 @@ pub use attempt::Attempt;
 pub use coordinator::{keep_refounding, resume};
 pub use messages::{
     Install, MemberState, PIECE_BYTES_MAX, Pledge, Pledged, ReadPiece, ReadState, StagePiece,
+    WasPutBack,
 };
 pub use past::Refoundings;
 pub use survey::{Awaited, Mode, Nodes, SURVEY_TIME_MAX, Survey, Verdict};

@@ -9,7 +9,7 @@ pub use stratum_log::Awaited;
 use stratum_net::{CallError, Peers};
 use stratum_types::{History, NodeId};
 
-use super::{MemberState, ReadState};
+use super::{MemberState, ReadState, WasPutBack};
 use crate::growth::Growth;
 use crate::member::{Enquire, Occupancy, majority};
 use crate::reach::Reach;
@@ -51,6 +51,8 @@ pub struct Survey {
     witnesses: Nodes,
     /// The voters that had kept their IDs until they pledged.
     were_living: Nodes,
+    /// The nodes whose machines saw their disks go back.
+    put_back: Nodes,
     /// The longest that any node has adopted.
     pub history: History,
     /// Whether a tentative seed may be the best log.
@@ -59,7 +61,8 @@ pub struct Survey {
 
 impl Survey {
     pub fn new(peers: Peers, growth: Arc<Growth>) -> Self {
-        let (asked, states, old_builds, remembered, witnesses, were_living) = Default::default();
+        let (asked, states, old_builds, remembered, witnesses, were_living, put_back) =
+            Default::default();
         let (history, is_for_recovery) = (peers.history(), false);
         Self {
             peers,
@@ -70,6 +73,7 @@ impl Survey {
             remembered,
             witnesses,
             were_living,
+            put_back,
             history,
             is_for_recovery,
         }
@@ -86,6 +90,7 @@ impl Survey {
             history,
             is_for_recovery,
             were_living,
+            put_back: self.put_back.clone(),
             ..Self::new(self.peers.clone(), self.growth.clone())
         }
     }
@@ -103,7 +108,14 @@ impl Survey {
             let read = async |&node| (node, peers.call_unless_down(node, ReadState, limit).await);
             for (node, reply) in join_all(Vec::from_iter(nodes.iter().map(read))).await {
                 match reply {
-                    Ok(state) => self.add(node, state),
+                    Ok(state) => {
+                        if state.is_rolled_back
+                            && let Ok(true) = peers.call_unless_down(node, WasPutBack, limit).await
+                        {
+                            self.put_back.insert(node);
+                        }
+                        self.add(node, state);
+                    }
                     Err(CallError::Unhandled(_)) => {
                         if let Ok(found) = peers.call_unless_down(node, Enquire, limit).await {
                             self.old_builds.insert(node, matches!(found, Occupancy::Empty(_)));
@@ -245,7 +257,9 @@ impl Survey {
             }
         };
         // If every disk went back, an operator has put the whole cluster back on purpose.
-        let went_back = |node| self.answer(node).is_some_and(|state| state.is_rolled_back);
+        let went_back = |node| {
+            self.put_back.contains(&node) && self.answer(node).is_some_and(|it| it.is_rolled_back)
+        };
         let is_put_back = self.voters().into_iter().all(went_back);
         let lost = |voters| if is_put_back { 0 } else { self.lost_among(voters).len() };
         let is_current =

@@ -58,6 +58,8 @@ pub struct Contents {
     pub history: History,
     /// Raft is not told of this at a start. It only shows whether a snapshot lacks committed entries.
     committed: Option<LogId>,
+    /// It [is rolled back](Self::is_rolled_back) because its machine found an older copy.
+    pub was_put_back: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Contents {
             file_id: Some(me.disk()),
             history,
             committed: None,
+            was_put_back: false,
         }
     }
 
@@ -198,6 +201,7 @@ impl Contents {
     pub(super) fn note_progress(&mut self) {
         if self.is_rolled_back && !self.predates_lives() {
             self.is_rolled_back = self.membership().get_node(&self.me).is_none();
+            self.was_put_back &= self.is_rolled_back;
         }
     }
 

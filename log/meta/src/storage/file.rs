@@ -49,8 +49,10 @@ pub enum Loaded {
 pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
     let (watermark, bytes) = (disk.watermark(FOLDER), disk.read_whole(Path::new(PATH))?);
     let mut loaded = bytes.map_or(Ok(Loaded::Missing), |bytes| parse(&bytes, watermark.get()))?;
-    if let Loaded::Found { contents, is_intact: false, .. } = &mut loaded {
-        contents.is_rolled_back |= reach_watermark(disk, contents).get() > Some(contents.reach());
+    if let Loaded::Found { contents, is_intact: false, .. } = &mut loaded
+        && reach_watermark(disk, contents).get() > Some(contents.reach())
+    {
+        (contents.is_rolled_back, contents.was_put_back) = (true, true);
     }
     if !matches!(loaded, Loaded::Found { is_intact: true, .. }) {
         watermark.clear();

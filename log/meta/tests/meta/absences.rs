@@ -562,3 +562,55 @@ fn an_emptied_member_counts_as_lost_while_it_has_only_the_start_of_the_log() {
     });
     assert!(refusals.get() > 0);
 }
+
+#[test]
+fn a_partial_copy_among_old_disks_is_no_sign_that_all_were_put_back() {
+    for_seeds(0..60, 5, async |cluster| {
+        cluster.found(5).await;
+        let leader = cluster.leader(1);
+        let [emptied, b, c, d] = cluster.others(&[leader]);
+        let old = [leader, b, c, d].map(|node| (node, cluster.machine(node).copy_disk()));
+        for _ in 0..50 {
+            cluster.put(leader, "k", "acknowledged").await.unwrap();
+        }
+        let enlisted = cluster.sim.marked("meta.learners_added");
+        cluster.machine(emptied).wipe();
+        cluster.boot(emptied).await;
+        while cluster.sim.marked("meta.learners_added") == enlisted {
+            assert!(cluster.sim.elapsed() < millis(100_000), "it is not enlisted");
+            cluster.sim.sleep(millis(1)).await;
+        }
+        cluster.sim.sleep(millis(cluster.sim.seed()) / 4).await;
+        old.iter().for_each(|(node, copy)| cluster.machine(*node).restore_disk(copy));
+        for (node, _) in old {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(10_000)).await;
+        assert!(cluster.put(b, "j", "v").await.is_err(), "it went on unasked");
+    });
+}
+
+/// Nothing that runs knows of the rebuilding: see `journal/searches/losses-past-the-covered-faults.md`.
+#[test]
+#[should_panic = "the old core goes on"] // known issue
+fn a_core_that_an_operator_went_on_without_is_not_resumed_after_an_unseen_rollback() {
+    for_seeds(0..1, 5, async |cluster| {
+        cluster.found(5).await;
+        let [kept, b, c, d, e] = cluster.others(&[]);
+        serve_without(&cluster, &[d, e], kept).await;
+        let old = cluster.machine(kept).copy_disk();
+        [kept, b, c].iter().for_each(|&node| cluster.machine(node).lose_power());
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        cluster.boot(kept).await;
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.rebuild(d).await.unwrap();
+        check_that_it_serves(&cluster, &[kept, d, e]).await;
+        [kept, d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(kept).restore_disk(&old);
+        for node in [kept, b, c] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        assert!(cluster.resume(b, &[d, e]).await.is_err(), "the old core goes on");
+    });
+}

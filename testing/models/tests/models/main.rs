@@ -38,4 +38,5 @@ mod histories;
 mod lease;
 mod lives;
 mod log;
+mod losses;
 mod shrinking;

@@ -181,10 +181,7 @@ impl Loglet for Local {
     }
 
     fn trim(&self, before: Offset) {
-        // The copy would take that for its tail, and so hide from a seal that the disk went back.
-        if !matches!(self.access, Access::Unproven) || before <= self.copy.committed() {
-            self.copy.trim(before);
-        }
+        self.copy.trim(before);
     }
 
     async fn check_sealable(&self, _: Option<&BTreeSet<NodeId>>) -> Result<(), Unavailable> {

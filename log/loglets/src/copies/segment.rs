@@ -238,8 +238,10 @@ impl SegmentCopy {
         self.raise_committed(&mut self.received.lock(), committed);
     }
 
+    /// It never raises the tail, which would hide from a seal that the disks went back.
     pub fn trim(&self, before: Offset) {
         let mut received = self.received.lock();
+        let before = before.min(*received);
         self.raise_committed(&mut received, before);
         let durable = self.storage.summary(self.id);
         if durable.trimmed < before.min(durable.tail) {

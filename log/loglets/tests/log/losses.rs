@@ -126,3 +126,26 @@ fn a_strangers_records_and_commit_point_have_no_say_in_a_segments_end() {
         assert_eq!(sealer.seal(None).await, Ok(Offset(3)));
     });
 }
+
+#[test]
+fn servers_that_all_go_back_past_the_trim_point_wait_and_say_why() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 3).await;
+        cluster.sim.sleep(ms(100)).await;
+        let old = FIVE.map(|node| cluster.machine(node).copy_disk());
+        cluster.append(1, 5).await;
+        cluster.log(1).trim(Position(6)).await.unwrap();
+        let is_unnoticed = cluster.sim.chance(0.5);
+        for (node, disk) in FIVE.into_iter().zip(&old) {
+            if is_unnoticed {
+                cluster.machine(node).lose_power();
+            }
+            cluster.machine(node).restore_disk(disk);
+        }
+        cluster.start(&FIVE).await;
+        cluster.sim.sleep(ms(10_000)).await;
+        let why = cluster.log(2).barrier().await.unwrap_err();
+        assert!(why.0.contains("have gone back to position 3"), "{why}");
+    });
+}

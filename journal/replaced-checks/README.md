@@ -37,3 +37,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A check required a second odd `:authority` to stay](every-odd-authority.md)
 - [Checks that changed with time by a majority's poll](time-by-polls.md)
 - [Two checks that demanded a bug](cut-links-and-create2.md)
+- [`NoNeedlessLoss` owed a write that was never committed](a-write-inside-the-gap.md)

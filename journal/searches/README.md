@@ -26,3 +26,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [Bugs that were found after a3b352b3](open-bugs-after-a3b352b3.md)
 - [The drafts of the fixes of format 4](unfinished-fixes.md)
 - [What testers found in and around the fixes of format 4](tries-at-the-fixes-of-format-4.md)
+- [Losses and waits that take more than the covered faults, and stay](losses-past-the-covered-faults.md)

@@ -29,3 +29,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [In a graceful stop, writes took effect and got no answer](graceful-stop-dropped-answers.md)
 - [A relay that woke from a pause threw clients off their new connections](woken-relay-took-sessions.md)
 - [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)
+- [A move that was taken back left its order valid](order-outlived-its-move.md)
+- [`shard replicas` waited for ever on a confined shard](replicas-of-a-confined-shard.md)

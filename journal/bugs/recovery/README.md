@@ -53,3 +53,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`recover` switched the backup off](recover-forgot-the-backup.md)
 - [`recover` named no hole in a bare log whose etcd was emptied](recover-missed-a-hole-on-etcd.md)
 - [`recover` gave up trimmed entries that lay on another disk than the store](trimmed-entries-on-another-disk.md)
+- [A disk that was short of room dropped the last copies of trimmed entries](full-disk-dropped-the-last-entries.md)
+- [A fork replaced a child's last store, because that would not open](fork-replaced-an-unopened-store.md)

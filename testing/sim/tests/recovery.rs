@@ -143,8 +143,11 @@ stories!(
     recover_plays_what_a_server_kept_of_a_log_that_was_trimmed_without_it,
     recover_plays_what_a_former_replica_kept_of_a_trimmed_log,
     recover_plays_what_a_running_server_kept_of_a_trimmed_log,
+    recover_plays_what_a_full_disk_kept_of_a_trimmed_log,
+    recover_ends_though_only_one_disk_of_seven_is_left,
     recover_plays_trimmed_entries_from_another_nodes_disk,
     recover_keeps_a_parents_old_store_until_the_childs_is_copied,
+    recover_forks_over_no_store_that_will_not_open,
     recover_keeps_trimmed_entries_until_the_chosen_store_is_copied,
     recover_plays_trimmed_entries_that_a_replica_had_given_up_on,
     an_unfinished_recovery_is_named_by_status_and_by_resume,
@@ -193,5 +196,29 @@ fn recover_passes_over_a_store_that_the_others_outvote() {
 fn recover_keeps_the_writes_that_were_acknowledged_as_a_split_was_cut_off() {
     use stratum_sim::stack::recovery::recover_keeps_the_writes_that_were_acknowledged_as_a_split_was_cut_off as story;
     let report = runner::run(story, 0..20, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+#[test]
+#[should_panic = "failed: of p"] // known issue
+fn recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store() {
+    use stratum_sim::stack::recovery::recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store as story;
+    let report = runner::run(story, 0..1, 1, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+#[test]
+#[should_panic = "a token has fallen"] // known issue
+fn tokens_rise_after_a_recovery_that_missed_two_recent_ones() {
+    use stratum_sim::stack::recovery::tokens_rise_after_a_recovery_that_missed_two_recent_ones as story;
+    let report = runner::run(story, 0..1, 1, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
+#[test]
+#[should_panic = "no member could reach a leader"] // known issue
+fn recover_ends_though_no_members_disk_is_left() {
+    use stratum_sim::stack::recovery::recover_ends_though_no_members_disk_is_left as story;
+    let report = runner::run(story, 0..1, 1, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

@@ -20,6 +20,8 @@ stories!(
     recover_revives_an_idle_shard_that_lost_its_majority,
     a_shard_whose_stores_are_all_behind_the_trim_point_never_serves,
     a_replica_that_answers_and_does_not_play_is_a_problem,
+    a_confined_shard_refuses_more_replicas,
+    a_move_that_is_taken_back_leaves_no_valid_order,
     asking_for_more_replicas_fails_if_it_is_overtaken,
     verify_tells_a_move_from_a_loss_and_from_divergence,
     backup_status_has_every_shard_of_the_saved_map,

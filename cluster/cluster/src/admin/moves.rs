@@ -10,6 +10,7 @@ use stratum_types::{LogId, NodeId};
 
 use super::orders::{Order, Task};
 use super::{AdminError, unavailable};
+use crate::controller::is_confined;
 use crate::map::{Key, Map, Reason, ShardRecord};
 use crate::placement::{COPIES, Placement, majority, union, without};
 use crate::{Node, Purpose};
@@ -56,20 +57,25 @@ impl Node {
     pub async fn set_replicas(&self, shard: LogId, count: Option<usize>) -> Result<(), AdminError> {
         let rooms = self.survey_rooms().await;
         self.amend_shard(shard, |map, record| {
+            let record = ShardRecord { replicas_wanted: count, ..record };
             count.map_or(Ok(()), |count| check_replicas(map, shard, &record, count))?;
+            check_not_confined(map, shard, &record)?;
             let more = count.unwrap_or(0).saturating_sub(record.replicas.len());
             rooms.check_copies(shard, map.nodes_free_for(&record), more)?;
-            Ok(ShardRecord { replicas_wanted: count, ..record })
+            Ok(record)
         })
         .await?;
         self.until_map(|map| {
             let Some(record) = map.shards.get(&shard) else { return true };
             let wanted = map.replicas_wanted(record).unwrap_or(record.placement().servers.len());
             record.replicas_wanted != count
-                || (record.moving.is_none() && record.replicas.len() == wanted)
+                || (record.moving.is_none()
+                    && (record.replicas.len() == wanted || is_confined(map, record)))
         })
         .await;
-        if self.known_record(shard)?.replicas_wanted == count {
+        let record = self.known_record(shard)?;
+        check_not_confined(&self.map(), shard, &record)?;
+        if record.replicas_wanted == count {
             return Ok(());
         }
         Err(unavailable(format!("another number of replicas was asked for {shard} meanwhile")))
@@ -179,6 +185,15 @@ fn check_move(
         return Ok(layout.with_replicas(servers, &now, wanted, &|node| map.roll.is_leaving(node)));
     };
     Err(AdminError::Invalid(why))
+}
+
+fn check_not_confined(map: &Map, shard: LogId, record: &ShardRecord) -> Result<(), AdminError> {
+    if is_confined(map, record) && map.replicas_wanted(record) > Some(1) {
+        return Err(AdminError::Invalid(format!(
+            "{shard} is confined to one node; run `stratum log switch {shard} native` first"
+        )));
+    }
+    Ok(())
 }
 
 fn check_replicas(

@@ -84,6 +84,7 @@ struct Controller {
     /// How many nodes were staying, and since when.
     calm: (usize, Instant),
     movers: BTreeMap<LogId, Mover>,
+    has_followed_moves: bool,
     /// Nodes that answer and yet could not take a shard, and when that was found.
     shunned: BTreeMap<NodeId, Instant>,
     /// When each node last had a store that was to be replaced.
@@ -137,6 +138,7 @@ impl Controller {
             absences,
             calm,
             movers,
+            has_followed_moves: false,
             shunned,
             distrusted,
             regrouping,
@@ -191,12 +193,20 @@ impl Controller {
     fn follow_moves(&mut self, now: Instant) {
         let map = self.node.map();
         let moving = |shard: &LogId| map.shards.get(shard)?.moving.as_ref();
+        let were_moving = BTreeSet::from_iter(self.movers.keys().copied());
+        let is_first_round = !std::mem::replace(&mut self.has_followed_moves, true);
         self.movers.retain(|shard, mover| moving(shard).is_some_and(|it| it.id == mover.move_id));
         self.shunned.retain(|_, since| now - *since < MOVE_TIME_MAX);
         for (&shard, moving) in map.shards.keys().filter_map(|id| Some((id, moving(id)?))) {
             let mover = self.movers.entry(shard).or_insert_with(|| {
                 let progress = Progress::new(now);
-                let work = self.node.clone().finish_move(shard, moving.clone(), progress.unready());
+                let must_seal = is_first_round || were_moving.contains(&shard);
+                let work = self.node.clone().finish_move(
+                    shard,
+                    moving.clone(),
+                    must_seal,
+                    progress.unready(),
+                );
                 Mover { move_id: moving.id, progress, _task: self.node.host().spawn(work) }
             });
             let failed = mover.progress.overdue(now, self.tally.down_shards.contains(&shard));
@@ -303,7 +313,7 @@ impl Controller {
 }
 
 /// An operator has pinned it on one node, so it gets no more copies unless that node is to go.
-fn is_confined(map: &Map, record: &ShardRecord) -> bool {
+pub(crate) fn is_confined(map: &Map, record: &ShardRecord) -> bool {
     record.is_pinned
         && matches!(record.placement().nodes()[..], [only] if !map.roll.is_leaving(only))
 }

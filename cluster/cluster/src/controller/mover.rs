@@ -59,8 +59,16 @@ impl Progress {
 
 impl Node {
     /// Tries until the move is over. If it cannot be, the planner puts another in its place.
-    pub(super) async fn finish_move(self, shard: LogId, moving: Move, unready: Arc<Unready>) {
-        while let Err(why) = self.try_moving(shard, &moving, &unready).await {
+    ///
+    /// A mover that follows another `must_seal` the log even where it is, which voids that one's orders.
+    pub(super) async fn finish_move(
+        self,
+        shard: LogId,
+        moving: Move,
+        must_seal: bool,
+        unready: Arc<Unready>,
+    ) {
+        while let Err(why) = self.try_moving(shard, &moving, must_seal, &unready).await {
             tracing::warn!("cannot move {shard} yet: {why}");
             self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
         }
@@ -70,6 +78,7 @@ impl Node {
         &self,
         shard: LogId,
         moving: &Move,
+        must_seal: bool,
         unready: &Unready,
     ) -> Result<(), AdminError> {
         let Move { to, reason, .. } = moving;
@@ -86,7 +95,7 @@ impl Node {
         if !self.read_shard(shard).await.map_err(unavailable)?.is_some_and(|it| is_current(&it)) {
             return Ok(());
         }
-        if let Some(change) = self.log_change(&chain, moving) {
+        if let Some(change) = self.log_change(&chain, moving, must_seal) {
             self.replace_segment(shard, chain.live().number, change).await?;
             self.host().mark("move.log_moved");
             chain = self.read_chain(shard).await?;
@@ -113,7 +122,7 @@ impl Node {
         Chain::decode(&register.value).map_err(unavailable)
     }
 
-    fn log_change(&self, chain: &Chain, moving: &Move) -> Option<Change> {
+    fn log_change(&self, chain: &Chain, moving: &Move, must_seal: bool) -> Option<Change> {
         let (Move { to, reason, .. }, live) = (moving, &chain.live().config);
         // Clients and the lease follow the sequencer, so it had better have a replica.
         let is_fit = |node: &NodeId| {
@@ -127,7 +136,8 @@ impl Node {
         let is_met =
             has_servers(chain, moving) && (sequencer.is_none() || sequencer == live.sequencer);
         let change = Change::because(format!("the shard was moved ({reason})"));
-        (!is_met).then(|| Change { servers: Some(to.servers.clone()), sequencer, ..change })
+        let is_due = !is_met || (must_seal && !live.servers.is_empty());
+        is_due.then(|| Change { servers: Some(to.servers.clone()), sequencer, ..change })
     }
 
     /// Waits until those of `nodes` that are new to the shard, and a majority of its log servers

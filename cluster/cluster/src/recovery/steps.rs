@@ -43,7 +43,7 @@ impl Node {
         match step {
             RecoveryStep::PlayOut => {
                 log.barrier().await.map_err(unavailable)?;
-                if self.play_across_forks(&replica).await.is_ok()
+                if self.play_across_forks(&replica).await?
                     && let Ok(view) = replica.stored_view().await
                 {
                     // A store that has met damage gives a view only while it awaits an audit.
@@ -72,31 +72,41 @@ impl Node {
     }
 
     /// Plays out, and makes every fork on the way. It stops early at a fork whose child is not on the
-    /// map, which the next survey then finds in the store.
-    async fn play_across_forks(&self, replica: &Replica) -> Result<Position, Fault> {
-        let Some(split) = replica.layer::<Split>() else { return replica.play_out().await };
+    /// map, which the next survey then finds in the store. Returns whether the replica could play.
+    async fn play_across_forks(&self, replica: &Replica) -> Result<bool, AdminError> {
+        let Some(split) = replica.layer::<Split>() else {
+            return Ok(replica.play_out().await.is_ok());
+        };
         let playing = async {
-            loop {
-                let position = replica.play_out().await?;
+            while replica.play_out().await.is_ok() {
                 if split.child_due().is_none() || replica.status().borrow().view().is_err() {
-                    return Ok(position);
+                    return true;
                 }
                 self.host().sleep(FORK_CHECK).await;
             }
+            false
         };
-        let until_child_is_unknown = async {
+        let until_fork_must_wait = async {
             loop {
-                let (fork, position) = split.until_forking().await;
-                if !self.map().shards.contains_key(&fork.child) {
-                    return position;
+                let child = split.until_forking().await.0.child;
+                if !self.map().shards.contains_key(&child) {
+                    return Ok(true);
+                }
+                if self.must_keep_unusable_store(child).await {
+                    return Err(unavailable(format!(
+                        "{} cannot use its store of {child}, which may be the last copy. Mend what \
+                         its log names, or give up that store: stop the node, move stores/{child} \
+                         away and start it. Then give this command again",
+                        self.id()
+                    )));
                 }
                 self.host().sleep(FORK_CHECK).await;
             }
         };
         tokio::select! {
             biased;
-            position = playing => position,
-            position = until_child_is_unknown => Ok(position),
+            has_played = playing => Ok(has_played),
+            outcome = until_fork_must_wait => outcome,
         }
     }
 

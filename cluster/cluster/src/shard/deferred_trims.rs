@@ -7,16 +7,18 @@
 use std::time::Duration;
 
 use stratum_log::Chain;
-use stratum_loglets::TrimDeferral;
+use stratum_loglets::{TrimDeferral, native};
 use stratum_services::trim::Trim;
 use stratum_stack::{Priority, ReplicaState};
 use stratum_types::{LogId, Position};
 
 use super::log::is_before_gap;
 use crate::Node;
+use crate::placement::majority;
 
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
 const RECHECK_PAUSE: Duration = Duration::from_millis(500);
+const SURVEY_WAIT: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 
 impl Node {
@@ -58,16 +60,31 @@ impl Node {
             .then_some((shard, chain))
     }
 
-    /// A disk that is short of room keeps nothing, since the log may be down for want of that room.
     async fn until_records_may_go(&self, shard: LogId) {
         let mut trimmed = None;
-        while self.disk_budget().last_headroom().fits(0, Priority::Data)
-            && (self.is_listed_as_replica(shard) || self.may_have_store(shard).await)
+        while (self.is_listed_as_replica(shard) || self.may_have_store(shard).await)
+            && !self.needs_the_room(shard).await
             && !self.is_trim_backed(shard, &mut trimmed).await
         {
             self.host().mark("cluster.trim_deferred");
             self.host().sleep(RECHECK_PAUSE).await;
         }
+    }
+
+    /// A disk that is short of room keeps nothing, since the log may be down for want of that room. But
+    /// no room brings back a log whose servers are mostly gone.
+    async fn needs_the_room(&self, shard: LogId) -> bool {
+        if self.disk_budget().last_headroom().fits(0, Priority::Data) {
+            return false;
+        }
+        let Some(chain) = self.log(shard).map(|log| log.chain()) else { return true };
+        let (live, peers) = (&chain.live().config, self.peers());
+        let is_down = |node| peers.health(node).is_down();
+        let loglets = vec![(shard, live.clone())];
+        let mut waits = native::waits(peers, loglets, |it| !is_down(it), SURVEY_WAIT).await;
+        let lost = waits.remove(&shard).unwrap_or_default().lost;
+        let gone = live.servers.iter().filter(|&it| is_down(*it) || lost.contains(it)).count();
+        gone < majority(live.servers.len()) && !self.is_recovering(shard, &chain)
     }
 
     fn is_listed_as_replica(&self, shard: LogId) -> bool {

@@ -158,7 +158,7 @@ impl ShardLog {
 
 impl Node {
     /// The map may lag behind `chain`, or be ahead of it.
-    pub(super) fn is_recovering(&self, shard: LogId, chain: &Chain) -> bool {
+    pub(crate) fn is_recovering(&self, shard: LogId, chain: &Chain) -> bool {
         chain.is_doubted() || chain.has_gap() || self.map().is_recovering(shard)
     }
 

@@ -60,7 +60,16 @@ impl Node {
         {
             return has_its_own_stores(&self.map(), fork.child);
         }
-        replica.fork(position, &child, fork.starting_mark()).await
+        !self.must_keep_unusable_store(fork.child).await
+            && replica.fork(position, &child, fork.starting_mark()).await
+    }
+
+    /// Whether this node cannot use its store of a shard that is down. It may be the last with the
+    /// writes since the split, so no fork replaces it.
+    pub(crate) async fn must_keep_unusable_store(&self, shard: LogId) -> bool {
+        let Some((replica, log)) = self.replica(shard).zip(self.log(shard)) else { return false };
+        replica.stored_state().await.is_err()
+            && (log.barrier().await.is_err() || self.is_recovering(shard, &log.chain()))
     }
 }
 

@@ -158,6 +158,48 @@ pub fn a_replica_that_answers_and_does_not_play_is_a_problem(sim: &Sim) -> Resul
     })
 }
 
+pub fn a_confined_shard_refuses_more_replicas(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        let node = scene.node(scene.servers[0]);
+        node.switch_log(SHARD, "local".into(), Some(node.id())).await.expect("all is well");
+        let asking = sim.host().timeout(TROUBLE_TIME, node.set_replicas(SHARD, Some(3))).await;
+        let why = asking.expect("it ends").expect_err("it stays on one node").to_string();
+        assert!(why.contains("`stratum log switch s1 native`"), "{why}");
+    })
+}
+
+/// The first node that is told to move the log is paused, and finds that order when it wakes.
+pub fn a_move_that_is_taken_back_leaves_no_valid_order(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 2 * GROUP, async |scene| {
+        scene.kill(NodeId(1));
+        sim.sleep(ms(5000)).await;
+        scene.cluster.release_all();
+        sim.sleep(ms(5000)).await;
+        let node = scene.node(NodeId(1));
+        let home = Vec::from_iter((6..=10).map(NodeId));
+        node.move_shard(SHARD, home.clone()).await.expect("all is well");
+        // A log server would be sealed out, which voids its orders too.
+        node.set_replicas(SHARD, Some(GROUP + 1)).await.expect("all is well");
+        let extra = node.overview().await.shards.remove(0).replicas[0].node;
+        assert_ne!(node.meta().status().leader, Some(extra), "the controller would be paused");
+        let (node, sleeper) = (scene.node(home[0]), scene.cluster.machine(extra));
+        let moving = node.move_shard(SHARD, [&home[1..], &[extra]].concat());
+        let (_, taken_back) = futures::join!(moving, async {
+            sim.next_mark("move.replicas_ready").await;
+            sleeper.pause();
+            sim.sleep(ms(40)).await;
+            node.move_shard(SHARD, home.clone()).await
+        });
+        taken_back.expect("four of them run");
+        sleeper.resume();
+        for _ in 0..1000 {
+            let chain = scene.node(home[1]).log(SHARD).expect("it is open").chain();
+            assert_eq!(chain.live().config.servers, home, "the log has left");
+            sim.sleep(ms(5)).await;
+        }
+    })
+}
+
 pub fn asking_for_more_replicas_fails_if_it_is_overtaken(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, GROUP + 1, async |scene| {
         let spare = scene.system.site.nodes.iter().find(|node| !scene.servers.contains(node));

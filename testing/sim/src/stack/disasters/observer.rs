@@ -1,6 +1,6 @@
 //! A layer that notes where each write took effect, and which segment held each position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -17,6 +17,8 @@ use crate::stack::workload::Workload;
 #[derive(Default)]
 pub struct Observations {
     pub writes: BTreeMap<CallId, (LogId, Position)>,
+    /// The writes that were first applied at a position which their shard had left behind.
+    pub belated: BTreeSet<CallId>,
     /// The segment of each apply batch, by the position after it.
     batches: BTreeMap<(LogId, Position), SegmentId>,
     /// For each child, its parent and the position just after the fork.
@@ -69,7 +71,14 @@ impl Layer for Observer {
         let before = txn.mark();
         let outcome = rest.apply(txn)?;
         for id in txn.writes_since(before).filter_map(|(key, _)| table::receipt_in(key)) {
-            self.seen.lock().writes.insert(id, (self.shard, txn.position()));
+            let (mut seen, at) = (self.seen.lock(), txn.position());
+            let is_first = seen.writes.insert(id, (self.shard, at)).is_none();
+            if seen.segment_of(self.shard, at).is_none() {
+                seen.belated.remove(&id);
+            } else if is_first {
+                tracing::info!("write {id} is applied at {at}, which {} has passed", self.shard);
+                seen.belated.insert(id);
+            }
         }
         Ok(outcome)
     }

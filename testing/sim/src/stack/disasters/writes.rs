@@ -65,6 +65,10 @@ impl Writes {
     /// Disks are being lost. Returns the writes that were safe until now.
     pub fn begin_loss(&mut self, seen: &Observations) -> BTreeSet<CallId> {
         let applied = seen.writes.range(self.last_loss..).map(|(&id, _)| id);
+        // A node that a recovery passed over may play its own uncommitted records, inside the gap.
+        let applied = applied.filter(|id| {
+            !seen.belated.contains(id) || self.calls[*id].acknowledged_after.is_some()
+        });
         self.last_loss = self.calls.len();
         std::mem::take(&mut self.safe).into_iter().chain(applied).collect()
     }

@@ -9,6 +9,7 @@ use crate::cluster::RECOVERY_TIME_MAX;
 use crate::ms;
 use crate::stack::inspector::Inspector;
 use crate::stack::status::{SHARD, Scene};
+use crate::stack::stores::file_of;
 
 const SURVIVOR: NodeId = SECOND_FIVE[4];
 
@@ -41,21 +42,44 @@ pub fn recover_plays_what_a_running_server_kept_of_a_trimmed_log(sim: &Sim) -> R
     })
 }
 
+/// The parent still serves, and the survivor has its store from before the split.
+pub fn recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let child = scene.split_without_the_survivor().await;
+        let moved = scene.node(MEMBERS[0]).move_shard(child, THIRD_FIVE.into()).await;
+        moved.expect("a majority runs");
+        // Until its former replicas have deleted their stores.
+        sim.sleep(ms(15_000)).await;
+        THIRD_FIVE.iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.cluster.release_all();
+        scene.recover().await;
+        scene.assert_rows().await;
+    })
+}
+
 /// The chain has forgotten the survivor's segment. So its replica asks for a snapshot when it starts,
 /// and can read those entries only once the recovery has begun.
 pub fn recover_plays_trimmed_entries_that_a_replica_had_given_up_on(
     sim: &Sim,
 ) -> Result<(), String> {
     after_unflushed_writes(sim, async |scene, _| {
-        scene.kill(SURVIVOR);
-        for _ in 0..40 {
-            scene.write_ballast("later".into()).await;
-            let change = Change::because("a test says so");
-            scene.node(MEMBERS[0]).reconfigure(SHARD, change).await.expect("a majority runs");
-        }
-        scene.flush_and_trim_all().await;
-        SECOND_FIVE[..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.leave_the_survivor_far_behind().await;
         scene.cluster.release_all();
+    })
+}
+
+/// The same, but its disk is short of room until just before the recovery.
+pub fn recover_plays_what_a_full_disk_kept_of_a_trimmed_log(sim: &Sim) -> Result<(), String> {
+    after_unflushed_writes(sim, async |scene, _| {
+        scene.leave_the_survivor_far_behind().await;
+        let machine = scene.cluster.machine(SURVIVOR);
+        let used: u64 = machine.files().into_iter().map(|(_, bytes)| bytes).sum();
+        machine.set_disk_size(used + used / 16);
+        scene.cluster.release_all();
+        sim.sleep(ms(10_000)).await;
+        machine.set_disk_size(1 << 40);
     })
 }
 
@@ -100,14 +124,52 @@ pub fn recover_keeps_a_parents_old_store_until_the_childs_is_copied(
     sim: &Sim,
 ) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
-        scene.write_rows_on_the_second_five().await;
-        scene.replica(SURVIVOR).catch_up().await.expect("all is well");
-        scene.replica(SURVIVOR).flush().await.expect("its disk is sound");
-        scene.kill(SURVIVOR);
-        let child = scene.node(MEMBERS[0]).split_shard(SHARD).await.expect("a majority runs");
-        scene.flush_and_trim_all().await;
+        let child = scene.split_without_the_survivor().await;
         scene.lose_the_chosen_store_of(child, 2).await;
         scene.recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// The survivor's store of the parent has yet to play the fork, and its store of the child will not open.
+pub fn recover_forks_over_no_store_that_will_not_open(sim: &Sim) -> Result<(), String> {
+    let story = async |scene: Scene| {
+        scene.write_rows_on_the_second_five().await;
+        let survivor = scene.cluster.machine(SURVIVOR);
+        let before = survivor.copy_disk();
+        let child = scene.node(MEMBERS[0]).split_shard(SHARD).await.expect("all is well");
+        let name = scene.write_to(child, SURVIVOR, "later", 1).await;
+        let flushed = scene.node(SURVIVOR).replica(child).expect("it has one").flush().await;
+        flushed.expect("its disk is sound");
+        SECOND_FIVE[..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.replace_file(SURVIVOR, &file_of(SHARD), &before);
+        survivor.flip_bit(file_of(child), 0);
+        scene.assert_refused("n10 cannot use its store").await;
+        survivor.kill();
+        survivor.flip_bit(file_of(child), 0);
+        scene.recover().await;
+        scene.assert_rows_of(partitions().chain([name]).collect()).await;
+    };
+    Scene::play_with(sim, 10, |it| it.trim.flush_every = ms(3_600_000), story)
+}
+
+pub fn recover_ends_though_only_one_disk_of_seven_is_left(sim: &Sim) -> Result<(), String> {
+    keep_one_disk_of_seven(sim, NodeId(5))
+}
+
+pub fn recover_ends_though_no_members_disk_is_left(sim: &Sim) -> Result<(), String> {
+    keep_one_disk_of_seven(sim, NodeId(7))
+}
+
+fn keep_one_disk_of_seven(sim: &Sim, kept: NodeId) -> Result<(), String> {
+    Scene::play(sim, 7, async |scene| {
+        scene.fill_shards_on(super::five_from(3)).await;
+        sim.sleep(ms(5000)).await;
+        let lost = scene.cluster.nodes.iter().filter(|&&it| it != kept);
+        lost.for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        scene.node(kept).recover().await.expect("every node runs");
+        scene.cluster.expect_health("after the recovery").await;
         scene.assert_rows().await;
     })
 }
@@ -145,6 +207,29 @@ impl Scene {
         for name in partitions() {
             self.write_ballast(name).await;
         }
+    }
+
+    /// The chain forgets the survivor's segment while it is down, and the other four disks are lost.
+    async fn leave_the_survivor_far_behind(&self) {
+        self.kill(SURVIVOR);
+        for _ in 0..40 {
+            self.write_ballast("later".into()).await;
+            let change = Change::because("a test says so");
+            self.node(MEMBERS[0]).reconfigure(SHARD, change).await.expect("a majority runs");
+        }
+        self.flush_and_trim_all().await;
+        SECOND_FIVE[..4].iter().for_each(|&it| self.cluster.machine(it).wipe());
+    }
+
+    /// Returns the child.
+    async fn split_without_the_survivor(&self) -> LogId {
+        self.write_rows_on_the_second_five().await;
+        self.replica(SURVIVOR).catch_up().await.expect("all is well");
+        self.replica(SURVIVOR).flush().await.expect("its disk is sound");
+        self.kill(SURVIVOR);
+        let child = self.node(MEMBERS[0]).split_shard(SHARD).await.expect("a majority runs");
+        self.flush_and_trim_all().await;
+        child
     }
 
     /// Three disks are lost, and `down` shards with them. The store of `shard` on the fourth is chosen,

@@ -108,3 +108,16 @@ impl Scene {
         machine.restore_disk(&machine.copy_disk().with_files_of(source, is_replaced));
     }
 }
+
+pub fn tokens_rise_after_a_recovery_that_missed_two_recent_ones(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 5, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let mut floors = Vec::new();
+        for (through, absent) in [(0, 3..5), (0, 3..5), (3, 0..2)] {
+            scene.go_on_without(MEMBERS[through], &MEMBERS[absent]).await;
+            let stored = scene.replica(MEMBERS[through]).stored_state().await;
+            floors.push(stored.expect("it is sound").token_floor.value);
+        }
+        assert!(floors.is_sorted(), "a token has fallen: {floors:?}");
+    })
+}

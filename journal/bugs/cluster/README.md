@@ -22,6 +22,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A command hung on a paused node](command-hung-on-a-paused-node.md)
 - [A store was left behind after a move](store-left-after-a-late-move.md), open
 - [An unfinished instance hung a drain](unfinished-instance-hangs-drain.md)
+- [An unfinished instance made `stratum layer` fail](unfinished-instance-failed-layer-switch.md)
 - [A node that woke obeyed an old order](late-orders.md)
 - [`/healthz` passed before a disk had what others counted on](healthy-before-durable.md)
 - [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)
@@ -31,3 +32,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)
 - [A move that was taken back left its order valid](order-outlived-its-move.md)
 - [`shard replicas` waited for ever on a confined shard](replicas-of-a-confined-shard.md)
+- [Status warned for ever of a bare log on one node](local-bare-log-warned-for-ever.md)
+- [Status called a far shard down](status-called-a-far-shard-down.md)

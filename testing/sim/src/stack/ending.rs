@@ -35,7 +35,7 @@ impl StackSystem {
             };
             cluster.expect_success("what is left can be read", finish).await;
         }
-        self.check_no_false_alarm();
+        self.check_no_false_alarm(cluster);
     }
 
     /// This shows what a database keeps outside its store. The faults may not have: a replica that
@@ -60,32 +60,7 @@ impl StackSystem {
                 }
                 workload.check_every_part(nodes).await
             };
-            let serve_or_correct = async || {
-                serve().await.inspect_err(|why| {
-                    if workload.starts_lifetimes()
-                        && why.contains("wall clocks disagree")
-                        && nodes.len() < cluster.nodes.len()
-                    {
-                        self.align_wall_clocks(cluster);
-                    }
-                })
-            };
-            cluster.expect_success("every replica serves", serve_or_correct).await;
-        }
-    }
-
-    /// As the runbook says, once lifetimes are refused.
-    fn align_wall_clocks(&self, cluster: &Cluster) {
-        let times = self
-            .stage
-            .nodes
-            .all()
-            .into_iter()
-            .map(|it| (it.node.host().wall_time().0, it.node.id()));
-        let times = Vec::from_iter(times);
-        let latest = times.iter().map(|it| it.0).max().unwrap_or_default();
-        for (time, node) in times {
-            cluster.machine(node).step_wall_clock((latest - time) as i64);
+            cluster.expect_success("every replica serves", serve).await;
         }
     }
 
@@ -128,16 +103,19 @@ impl StackSystem {
         is_tie
     }
 
-    fn check_no_false_alarm(&self) {
-        // A store whose file has a flipped bit rightly raises one alarm each time it is opened.
-        let rotten = self.site.sim.marked("fault.rotten_store_opened");
-        for (alarm, true_ones) in [("checksum.diverged", 0), ("stack.damaged", rotten)] {
-            let is_due = self.hazard == Hazard::Divergence
-                || (self.hazard, alarm) == (Hazard::Misread, "stack.damaged");
-            assert!(
-                is_due || self.site.sim.marked(alarm) <= true_ones,
-                "NoFalseAlarm: {alarm} was marked, but no replica was tampered with"
-            );
+    fn check_no_false_alarm(&self, cluster: &Cluster) {
+        for &node in &self.site.nodes {
+            let machine = cluster.machine(node);
+            // A store whose file has a flipped bit rightly raises one alarm each time it is opened.
+            let rotten = machine.marked("fault.rotten_store_opened");
+            for (alarm, true_ones) in [("checksum.diverged", 0), ("stack.damaged", rotten)] {
+                let is_due = self.hazard == Hazard::Divergence
+                    || (self.hazard, alarm) == (Hazard::Misread, "stack.damaged");
+                assert!(
+                    is_due || machine.marked(alarm) <= true_ones,
+                    "NoFalseAlarm: {node} marked {alarm}, but was not tampered with"
+                );
+            }
         }
     }
 }

@@ -48,11 +48,11 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.own_map()?.datasets.get(D::NAME)?.get(name).cloned()
+        self.whole_map()?.datasets.get(D::NAME)?.get(name).cloned()
     }
 
     fn list(&self) -> Vec<(String, Arc<Dataset>)> {
-        let datasets = self.own_map().and_then(|map| map.datasets.get(D::NAME).cloned());
+        let datasets = self.whole_map().and_then(|map| map.datasets.get(D::NAME).cloned());
         datasets.into_iter().flatten().collect()
     }
 
@@ -93,7 +93,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn hosts(&self, shard: LogId) -> Hosts {
-        let map = self.map();
+        let map = self.map_for_relays();
         let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
         let is_down = |node: NodeId| self.peers().health_if_watched(node).is_down();
         let leads = |node: NodeId| Some(node) == map.sequencer(shard);

@@ -27,3 +27,4 @@ Reviews, audits and hunts for bugs: what each tried, and what it found.
 - [The drafts of the fixes of format 4](unfinished-fixes.md)
 - [What testers found in and around the fixes of format 4](tries-at-the-fixes-of-format-4.md)
 - [Losses and waits that take more than the covered faults, and stay](losses-past-the-covered-faults.md)
+- [What is left open of time and backups](time-and-backups-left-open.md)

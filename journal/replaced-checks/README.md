@@ -38,5 +38,6 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed with time by a majority's poll](time-by-polls.md)
 - [Checks that changed with time between two bounds](time-between-two-bounds.md)
 - [Two checks that demanded a bug](cut-links-and-create2.md)
+- [`NoNeedlessLoss` owed a write that was never committed](a-write-inside-the-gap.md)
 - [Checks that changed when large clusters kept both defaults on one shard](defaults-on-one-shard.md)
 - [Checks that were made as strict as they had been](made-as-strict-as-before.md)

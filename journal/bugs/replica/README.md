@@ -44,6 +44,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A row that was written through a node just after its freeze expired at once](frozen-node-expired-rows.md)
 - [A node that had been frozen backdated its next writes](frozen-node-backdated-writes.md)
 - [Clocks in doubt were guessed at, or had writes refused](clocks-in-doubt-guessed-or-refused.md)
+- [Counted times vouched for wrong clocks](counted-times-vouched-for-wrong-clocks.md)
 - [The last of three replicas took no write after a restart](last-replica-could-not-learn-the-time.md)
 - [One steady clock's leap deleted every row with a time to live](steady-clock-leapt.md)
 - [Two fast wall clocks and two pauses deleted every row with a time to live](two-fast-clocks-expired-all.md)

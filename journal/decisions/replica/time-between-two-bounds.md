@@ -7,7 +7,8 @@
 A command bears the bounds that a majority's clocks gave after it was made. Lives begin at the latest, and end by the earliest. The idea is that of Spanner's TrueTime.
 
 - The log's time is the earliest, as before. From format 5 an entry also has the latest, if that is over 5 ms later.
-- In doubt, each replica also vouches for the log's time, counted on a sixteenth slow. So one slow wall clock does not stop expiry.
+- Only wall clocks vote. In doubt a replica polls eight times a second, and counts on from poll to poll, a sixteenth slow. So one slow clock does not stop expiry.
+- While a backup runs, every replica polls once a round, and in doubt puts its count in the log. The doubt counts as the backup's delay.
 - The shard lists the spells in which the bounds were over a second apart. The backup notes them, and `--at` refuses their moments.
 - Once a majority has answered, a poll waits for the others no longer than the majority's clocks are apart. It was 200 ms, which each write would now pay.
 
@@ -21,6 +22,8 @@ A command bears the bounds that a majority's clocks gave after it was made. Live
 | catch up gradually after a spell of doubt | The shard would be behind for many times the error. |
 
 ## Wrong guesses
+Replicas at first also vouched for times that they had counted on by their steady clocks. That [lost data in two ways](../../bugs/replica/counted-times-vouched-for-wrong-clocks.md), and is deleted.
+
 The first version stored the latest time plus the time to live, and no more. Seeds 2 and 25 of `tables` failed: a clock that was hours ahead made rows of seconds last for hours.
 So a life that began in doubt is now looked at again. As soon as a poll is sure again, an entry says so, and the life counts from there if that is sooner.
 To count from the tick that looked at it doubled the life, and failed seed 4 of `rows_last_their_true_time_whatever_a_minority_of_clocks_does`.
@@ -38,8 +41,8 @@ A round trip before each batch of writes. Five nodes and the load shared four bu
 | 20,000 operations, 89% of them reads | 4.0 and 4.4 ms | 0.80 and 0.86 |
 | 20,000 writes | 5.1 and 7.2 ms | 0.78 and 1.00 |
 
-While some servers are silent, one that starts with its clock ahead lengthens each new life by its error. Once the others return, such a life counts from then. A database of your own must cut its deadlines back itself. One with no replica and a slow clock holds expiry up until another returns.
-Before format 5, commands that start a life are refused in doubt.
+While some servers are silent, one whose clock is ahead lengthens each new life by its error. Once the others return, such a life counts from then. A database of your own must cut its deadlines back itself. A slow clock delays expiry by as long as the shard had been quiet.
+Before format 5, commands that start a life, and all changes of a node's data, are refused in doubt.
 
 ## What is left
 Ticks and layers' own entries still use a poll for half a second. So a leap of both of a node's clocks by less than that, or by a second during a poll, goes unseen.

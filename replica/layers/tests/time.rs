@@ -250,12 +250,12 @@ fn the_time_runs_on_beside_a_replica_that_starts_with_a_wrong_wall_clock() {
         send(&shard, 1, Cancel(0)).await;
         shard.machine(3).kill();
         sim.sleep(SECOND * 40).await;
-        let began = send(&shard, 1, Cancel(0)).await;
         let step = *sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]);
         shard.machine(2).step_wall_clock(step);
         shard.restart(2).await;
-        for node in [2, 1, 1, 2] {
-            let lag = if step < 0 { (sim.host().wall_time() - began) / 16 } else { Duration::ZERO };
+        // A slow clock leaves the quiet 40 s in doubt, and a sixteenth of the time after them.
+        for (node, lag) in [(2, 40), (1, 47), (1, 53), (2, 59)] {
+            let lag = if step < 0 { SECOND * lag } else { Duration::ZERO };
             assert!(error(sim, &shard, node).await < SECOND / 10 + lag);
             sim.sleep(SECOND * 100).await;
         }

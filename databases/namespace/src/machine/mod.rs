@@ -44,7 +44,7 @@ impl Database for Namespace {
     type Event = Event;
 
     fn starts_lifetime(command: &Command) -> bool {
-        matches!(command, Command::Write { steps, .. } if steps.iter().any(Step::has_ttl))
+        matches!(command, Command::Write { steps, .. } if steps.iter().any(Step::may_start_ttl))
     }
 
     fn look_ahead(mut command: Upcoming<Self>) {

@@ -216,6 +216,11 @@ impl Step {
     pub(crate) fn has_ttl(&self) -> bool {
         matches!(self, Self::Create(create) if create.ttl >= 0)
     }
+
+    /// To set a node's data renews any TTL that it has.
+    pub(crate) fn may_start_ttl(&self) -> bool {
+        self.has_ttl() || matches!(self, Self::SetData { .. })
+    }
 }
 
 impl Create {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stratum_host::{Host, Instant, WallTime};
 
-use super::vote::{Counts, Polled};
+use super::vote::Polled;
 
 /// How long a poll serves. One that is in use is repeated after half of that.
 pub(super) const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -62,8 +62,6 @@ pub(super) struct Clock {
     last_sure: Option<(Duration, Instant)>,
     /// The most that the time could be when the last poll began that told it.
     latest: WallTime,
-    /// The log's time, less the slowed steady clock. It is the most that this has been.
-    log_base: Duration,
 }
 
 impl Clock {
@@ -75,13 +73,6 @@ impl Clock {
     /// By the steady clock alone. It says when to poll, and is never stamped.
     pub fn estimate(&self, now: Instant) -> Option<WallTime> {
         self.last.map(|last| last.after(now - last.ended.steady))
-    }
-
-    pub fn counts(&self, now: Instant) -> Counts {
-        Counts {
-            running: self.last_sure.map(|(time, then)| WallTime(0) + (time + (now - then))),
-            passed: WallTime(0) + (self.log_base + slowed(now.since_boot())),
-        }
     }
 
     pub fn lead(&self) -> Option<Duration> {
@@ -98,6 +89,10 @@ impl Clock {
 
     pub fn is_known(&self) -> bool {
         self.last.is_some_and(|last| last.is_known)
+    }
+
+    pub fn is_disputed(&self) -> bool {
+        self.is_known() && !self.is_sure()
     }
 
     pub fn is_sure(&self) -> bool {
@@ -119,15 +114,9 @@ impl Clock {
         self.last.is_none_or(|last| last.age(now).is_none() || !is_young(last))
     }
 
-    pub fn note_passed(&mut self, time: WallTime, now: Instant) {
-        let base = since_1970(time).saturating_sub(slowed(now.since_boot()));
-        self.log_base = self.log_base.max(base);
-    }
-
     /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would
     /// fire another's timers early. Says whether the count must begin anew, with a poll.
     pub fn follow_stamp(&mut self, stamp: WallTime, now: Instant) -> bool {
-        self.note_passed(stamp, now);
         let Some(last) = &mut self.last else { return false };
         let (stamp, age) = (since_1970(stamp), now - last.ended.steady);
         let counted = last.by_log + slowed(age);

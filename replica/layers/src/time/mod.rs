@@ -22,7 +22,7 @@ use stratum_types::wire;
 use tokio::sync::{Notify, watch};
 
 use self::clock::{Clock, FRESH_FOR, Local};
-use self::poll::{ReadCounts, ReadWallClock, SPREAD_NEGLIGIBLE};
+use self::poll::{ReadWallClock, SPREAD_NEGLIGIBLE};
 use self::queue::Queue;
 use self::vote::Polled;
 
@@ -125,8 +125,9 @@ impl Time {
     pub async fn stamp(self: Arc<Self>) -> Option<WallTime> {
         self.refresh(TimeNeed::default()).await.ok()?;
         let time = self.best_known();
-        // Ahead of the wall clocks each node has its own count. None may stamp an earlier time hereafter.
-        if self.lead().is_some_and(|lead| lead > FRESH_FOR) {
+        // Ahead of the wall clocks, or in doubt, each node has its own count. None may stamp an earlier time hereafter.
+        let is_disputed = self.state.lock().clock.is_disputed();
+        if is_disputed || self.lead().is_some_and(|lead| lead > FRESH_FOR) {
             self.context.propose(&Header::Tick(time)).await.ok()?;
         }
         Some(time)
@@ -315,15 +316,19 @@ impl Time {
                 state.now
             };
             let polled = poll::poll(self.context.peers(), &members).await;
-            let (number, is_set) = {
+            let (number, is_set, is_disputed) = {
                 let state = &mut *self.state.lock();
                 let is_alone = members.replicas.len().max(members.servers.len()) == 1;
                 state.clock.follow_poll(polled, (began, Local::read(host)), log_time, is_alone);
-                (state.polls_begun, state.clock.is_set())
+                let clock = &state.clock;
+                (state.polls_begun, clock.is_set(), clock.is_disputed())
             };
             self.polled.send_replace((number, matches!(polled, Polled::CutOff)));
             self.rescheduled.notify_one();
-            if is_set {
+            if is_disputed {
+                // Beside a slow clock, the time runs on only from one poll that still serves to the next.
+                let _ = host.timeout(FRESH_FOR / 4, self.poll_wanted.notified()).await;
+            } else if is_set {
                 self.poll_wanted.notified().await;
             } else {
                 // Commands that wait for it cut the pause short.
@@ -399,7 +404,6 @@ impl Layer for Time {
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
         state.loaded = (view.position(), now);
-        state.clock.note_passed(now, self.context.host().now());
         self.context.host().advance_logical_time(now);
         self.rescheduled.notify_one();
         Ok(())
@@ -456,11 +460,6 @@ impl Time {
         let host = self.context.host().clone();
         let _serving = self.context.peers().serve(move |_, ReadWallClock, responder| {
             responder.reply(&host.wall_time());
-        });
-        let time = self.clone();
-        let _deciding = self.context.peers().serve(move |_, ReadCounts, responder| {
-            let counts = time.state.lock().clock.counts(time.context.host().now());
-            responder.reply(&counts);
         });
         futures::join!(self.keep_ticking(), self.keep_settling(), self.keep_reading_wall_clocks());
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Instant, WallTime};
@@ -11,7 +10,7 @@ use stratum_net::{Message, Peers, ReadNodeClock, Request};
 use stratum_stack::Members;
 use stratum_types::NodeId;
 
-use super::vote::{self, Ballot, Counts, Polled, VOTERS_MIN};
+use super::vote::{self, Polled, VOTERS_MIN};
 
 /// Writes wait for a majority's answers, so those have to be in time on a busy machine too.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
@@ -33,17 +32,6 @@ impl Request for ReadWallClock {
     type Reply = WallTime;
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct ReadCounts;
-
-impl Message for ReadCounts {
-    const NAME: &'static str = "time.read_counts";
-}
-
-impl Request for ReadCounts {
-    type Reply = Counts;
-}
-
 /// What a node's clock said, and when that was heard. It has moved on by up to the round trip.
 type Reading = (NodeId, WallTime, Instant);
 
@@ -60,28 +48,15 @@ pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
     if readings.len() < majority {
         return if asks_servers { Polled::CutOff } else { Polled::Unknown };
     }
-    let count = |counts: &[(NodeId, Counts, Instant)]| {
-        let now = host.now();
-        let ballot = |&(node, time, heard): &Reading| {
-            let counts = counts.iter().find(|it| it.0 == node).map(|&(_, counts, heard)| Counts {
-                running: counts.running.map(|it| it + (now - heard)),
-                ..counts
-            });
-            Ballot { wall: time + (now - heard), counts: counts.unwrap_or_default() }
-        };
-        let ballots = Vec::from_iter(readings.iter().map(ballot));
-        (now - began <= POLL_TIME_MAX).then(|| vote::count(&ballots, voters.len()))
-    };
-    let mut bounds = count(&[]);
-    if bounds.is_some_and(|it| !it.is_sure()) {
-        host.mark("time.clocks_disagree");
-        let read = |node| async move {
-            Some((node, peers.call(node, &ReadCounts, OTHERS_WAIT).await.ok()?, host.now()))
-        };
-        let counts = join_all(Vec::from_iter(readings.iter().map(|it| read(it.0)))).await;
-        bounds = count(&Vec::from_iter(counts.into_iter().flatten()));
+    let now = host.now();
+    if now - began > POLL_TIME_MAX {
+        return Polled::CutOff;
     }
-    bounds.map_or(Polled::CutOff, Polled::Known)
+    let bounds = vote::count(&sorted(&readings, now), voters.len());
+    if !bounds.is_sure() {
+        host.mark("time.clocks_disagree");
+    }
+    Polled::Known(bounds)
 }
 
 async fn read_wall_clocks(

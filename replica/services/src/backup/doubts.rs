@@ -7,7 +7,7 @@ use stratum_types::LogId;
 use super::{BackupError, Job, Vault};
 
 /// Entries up to `position` bear times `from` then on, and may be from as late as `until`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Doubt {
     from: WallTime,
     until: WallTime,
@@ -15,6 +15,11 @@ struct Doubt {
 }
 
 impl Doubt {
+    /// Whether it tells of more of the same spell, or of as much and no less narrowly.
+    fn outdates(self, other: Self) -> bool {
+        self.from == other.from && (self.position, other.until) >= (other.position, self.until)
+    }
+
     fn name(self, shard: LogId) -> String {
         Vault::name(&format!("{shard}/doubts"), &[self.from.0, self.until.0, self.position.0])
     }
@@ -34,21 +39,22 @@ impl NotedDoubts {
     }
 
     pub fn cover(&self, moment: WallTime) -> bool {
-        self.0.iter().any(|it| (it.from..it.until).contains(&moment))
+        let counts = |own: Doubt| self.0.iter().all(|&it| it == own || !it.outdates(own));
+        self.0.iter().any(|&it| (it.from..it.until).contains(&moment) && counts(it))
     }
 
     /// Comes after this replica has applied the entries that are to be shipped, and before they are.
     pub async fn note(&mut self, job: &Job) -> Result<(), BackupError> {
         for (spell, position) in (job.doubts)().await? {
             let new = Doubt { from: spell.start, until: spell.end, position };
-            let old = self.0.iter().rfind(|it| it.from == new.from).copied();
-            if old.is_some_and(|old| old.position == new.position) {
+            if self.0.iter().any(|old| old.outdates(new)) {
                 continue;
             }
             job.vault.put(&new.name(job.shard), &()).await?;
+            let outdated = Vec::from_iter(self.0.extract_if(.., |old| new.outdates(*old)));
             self.0.push(new);
-            if let Some(old) = old.filter(|old| old.until <= new.until) {
-                let _it_is_still_true = job.vault.delete(&old.name(job.shard)).await;
+            for old in outdated {
+                let _it_no_longer_counts = job.vault.delete(&old.name(job.shard)).await;
             }
         }
         Ok(())

@@ -177,7 +177,11 @@ impl Backup {
         loop {
             if self.context.log().members().leader != self.context.me() {
                 self.stand_down();
-                self.until_leading(true).await;
+                // Should the clocks come to disagree, the next leader counts on from a recent time.
+                while host.timeout(job.schedule.ship_every, self.until_leading(true)).await.is_err()
+                {
+                    (job.clock)().await;
+                }
             }
             self.due.lock().get_or_insert(host.now() + job.schedule.ship_every);
             let Err(why) = tokio::select! {

@@ -83,6 +83,8 @@ impl Backup {
         self.tell_replicas(shipped);
         loop {
             let (began, time) = (host.now(), self.now(job).await);
+            // While the clocks disagree, that may be far behind.
+            self.set_held_up("time", (job.lead)().is_none());
             let tail = log.barrier().await?;
             let mark = log.mark_at(tail).ok_or_else(parted)?;
             let goal = Reach::new(Point { mark, ..from }, time);

@@ -1,10 +1,11 @@
 #!/usr/bin/env -S python3 -B
-"""A cluster of the last release, which OLD_STRATUM names, has a node with 30 s to live. Two of five servers die. The other three are upgraded,
+"""A cluster of the last release, which OLD names, has a node with 30 s to live. Two of five servers die. The other three are upgraded,
 and one comes back with its wall clock an hour behind. The node's data is then set, which renews it, and the clock is corrected.
 
 Until the upgrade has ended there is no latest bound, and the command does not say that its node has a TTL. So it is neither refused nor
 counted from the latest. It must be refused, or last 30 s. With CONTROL=1 the clock is right.
 """
+import contextlib
 import os
 import time
 
@@ -12,7 +13,9 @@ import lib.cluster
 from lib import STRATUM, need, succeed, verdict, wait_for, wire
 from lib.false_clocks import ClockedCluster, Mortals
 
-lib.cluster.STRATUM = need(os.environ.get("OLD_STRATUM"), "OLD_STRATUM must name the last release's program")
+GET_DATA = 4
+
+lib.cluster.STRATUM = need(os.environ.get("OLD"), "OLD must name the last release's program")
 cluster = ClockedCluster(shards=1)
 right, _, (wrong, *dead) = cluster.roles()
 living = [node for node in cluster.nodes if node not in dead[:2]]
@@ -31,7 +34,11 @@ cluster.start(wrong)
 need(wait_for(lambda: not cluster.unhealthy(*living), 30), f"{wrong} is not healthy")
 session = cluster.zookeeper(right, timeout=20)
 mortals.sent["TTL node"] = time.monotonic()
-if session.call(wire.SET_DATA, wire.set_data("/p", "new"))[0] != 0:
+with contextlib.suppress(ConnectionError):  # A ZooKeeper server refuses by hanging up.
+    session.call(wire.SET_DATA, wire.set_data("/p", "new"))
+code, data = cluster.zookeeper(right, timeout=20).call(GET_DATA, wire.string("/p") + b"\0")
+need(code == 0, "the node has gone already")
+if b"new" not in data:
     succeed("the renewal was refused")
 cluster.set_wall_clock(wrong, 0)
 verdict(mortals.early_ends(right, slack=0.5), "the node lasted")

@@ -103,7 +103,7 @@ impl Node {
         Ok(Vec::from_iter(answers.into_iter().flatten()).join(", "))
     }
 
-    /// The gate is filled only once it is needed: by a client with a certificate, etcd's port or a peer.
+    /// The gate is filled only once it is needed: by a client with a certificate, a peer, or a program that serves ports.
     pub(crate) async fn follow_grants(&self) {
         let versions = watch::Sender::new(Versions::new());
         let _serving = self.serve_confirmations(versions.subscribe());

@@ -55,6 +55,17 @@ On 32 cores of their own, with two million rows of 600 B, and 250,000 writes a s
 
 In two of those a round waited about 3 s for the arriving store's first compaction. It now waits only at 48 unmerged files, and not at 24. That is in 9601ac44, and its own gain was not measured.
 
+## At a smaller scale
+`catch_up_at_saturation` was run on four busy cores, with data in 9 GB of memory, soon after e48733ea. The replica always caught up, so nothing was changed.
+
+| nodes | rows | offered, a second | taken | healthy after |
+| --- | --- | --- | --- | --- |
+| five, sharing the cores | 300,000 of 600 B | 80,000 | about 38,000 | 11 s |
+| three, on a core each | two million of 100 B | 250,000 | 30,000 to 120,000 | 23 and 18 s |
+| the same | a million of 100 B | 250,000 | 30,000 to 140,000 | 19 s |
+
+Three more runs with larger stores filled the 9 GB, and show nothing. None of this comes near 150 MB/s, so the script stays open until it is run at its full size.
+
 ## Wrong guesses
 - Rounds first went on by time alone. Donors with slow disks then gave 62 transfers for 19 idle replicas. Now none begins with under 100 entries left.
 - To overlap the rounds' work seemed needless. A checkpoint of 3.7 GB for 1.3 GB of rows takes 12 s to fetch and read through, and each later round is a share of that.

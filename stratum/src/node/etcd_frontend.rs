@@ -71,7 +71,6 @@ impl EtcdFrontend {
 
     fn auth(&self, instance: &Instance) -> Auth {
         let (gate, node) = (self.0.gate().clone(), self.0.clone());
-        gate.mark_needed();
         let token_key = TokenKey::new(self.1.secret.0.as_bytes());
         let mut auth = Auth { gate, token_key, change_users: None };
         if instance.is_default() {

@@ -28,7 +28,6 @@ const DENIED: &str = "after `etcdctl auth enable` this takes an administrator's 
 
 /// Closes the paths that are for administrators.
 pub(super) fn guard(paths: Router, node: Node, secret: Secret) -> Router {
-    node.gate().mark_needed();
     paths.route_layer(from_fn_with_state((node, secret), check))
 }
 

@@ -199,6 +199,8 @@ async fn serve_operators(
     config: Config,
     tables_as_json: axum::Router,
 ) -> anyhow::Result<()> {
+    // By the time that the first client comes, the MetaStore may be down.
+    node.gate().mark_needed();
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
     tracing::info!("{} has started; its console is at {http}/", config.node);

@@ -139,6 +139,9 @@ impl Listener for Port {
             self.accepted += 1;
             self.files_open = stream.as_raw_fd() as u64;
             if self.files_open < self.spare.taken_from(self.files) {
+                // Tokio takes an accepted socket for readable without asking the kernel, and so a short
+                // read would hide a close that has arrived too.
+                let stream = tokio::net::TcpStream::from_std(stream.into_std()?)?;
                 return Ok((without_handshake(Box::new(stream)), from.to_string()));
             }
         }

@@ -141,7 +141,7 @@ impl Listener for Port {
             if self.files_open < self.spare.taken_from(self.files) {
                 // Tokio takes an accepted socket for readable without asking the kernel, and so a short
                 // read would hide a close that has arrived too.
-                let stream = tokio::net::TcpStream::from_std(stream.into_std()?)?;
+                let stream = TcpStream::from_std(stream.into_std()?)?;
                 return Ok((without_handshake(Box::new(stream)), from.to_string()));
             }
         }

@@ -29,3 +29,6 @@ which had little to do, counted silence at full speed. Now each hello that goes 
 The two were not measured apart. `zk_abandoned_hello_renews_nothing` shows the first without a storm.
 
 The cost is that timeouts run slowly while more than eight clients keep trying a full port with live sessions. A message from the relay that it is behind was not needed.
+
+With that, no session expired in ten runs on four busy cores. Without it some did in two runs of nine, so the script alone is weak evidence. The storm lasts as long as before:
+15 to 55 s on those cores, of the 60 s that the script allows. So it runs alone, on a large machine.

@@ -13,3 +13,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The promises at 6c36c60d and 91d6ee70](promises-at-91d6ee70.md)
 - [What the fixes of format 4 cost](cost-of-the-fixes-of-format-4.md)
 - [The promises at e48733ea](promises-at-e48733ea.md)
+- [2,000 disasters at e739189d](disasters-at-e739189d.md)

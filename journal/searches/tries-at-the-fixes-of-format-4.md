@@ -12,7 +12,7 @@ These are open. Each has a script in `testing/defects`, and its cause comes from
 
 ## Leads, with no script
 - A move that is taken back seals nothing, so its late order stays valid. Eight runs did not show it. A sender that is paused between its own retries could also undo a later switch.
-- `recover` takes a store that will not open for none, so a split child's last copy may be deleted.
+- `recover` takes a store that will not open for none, so a split child's last copy may be deleted. [Since mended](../bugs/recovery/fork-replaced-an-unopened-store.md).
 - Until format 4 begins, lasting watches have their old bugs. A checker also flagged three deletions there that nobody examined.
 - The ring of deletions can add 64 MB on full disks, and many changes of ACLs push deletions out of it.
 - Forwarded renewals are credited to the forwarder, so a cut and then a crash may lose pings.

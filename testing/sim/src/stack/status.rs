@@ -181,9 +181,11 @@ pub fn a_move_that_is_taken_back_leaves_no_valid_order(sim: &Sim) -> Result<(), 
         // A log server would be sealed out, which voids its orders too.
         node.set_replicas(SHARD, Some(GROUP + 1)).await.expect("all is well");
         let extra = node.overview().await.shards.remove(0).replicas[0].node;
-        assert_ne!(node.meta().status().leader, Some(extra), "the controller would be paused");
+        let controller = node.meta().status().leader.expect("all is well");
+        assert_ne!(controller, extra, "the controller would be paused");
+        let newcomer = (1..=5).map(NodeId).find(|it| ![controller, extra].contains(it));
         let (node, sleeper) = (scene.node(home[0]), scene.cluster.machine(extra));
-        let moving = node.move_shard(SHARD, [&home[1..], &[extra]].concat());
+        let moving = node.move_shard(SHARD, [&home[1..], newcomer.as_slice()].concat());
         let (_, taken_back) = futures::join!(moving, async {
             sim.next_mark("move.replicas_ready").await;
             sleeper.pause();

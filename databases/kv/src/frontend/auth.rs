@@ -68,6 +68,7 @@ impl Frontend {
         let Some(token) = token else {
             return check_tokenless(path).map(|()| None);
         };
+        self.refresh_token_time().await;
         Ok(Some(Box::new(self.log_in_by(connection, &token).ok_or_else(invalid_token)?)))
     }
 
@@ -81,7 +82,7 @@ impl Frontend {
     fn log_in_by(&self, connection: &Permit, token: &HeaderValue) -> Option<Login> {
         let Auth { gate, token_key, .. } = self.settings.auth.as_ref()?;
         let token = token.to_str().ok()?.trim_start_matches("Bearer ");
-        let login = gate.log_in_by_token(token_key, self.host.wall_time(), connection, token)?;
+        let login = gate.log_in_by_token(token_key, self.token_time(), connection, token)?;
         gate.are_users_enabled()?.then_some(login)
     }
 
@@ -126,7 +127,8 @@ impl Frontend {
         let wrong = "etcdserver: authentication failed, invalid user ID or password";
         let login = gate.log_in(&self.host, caller, &name, Proof::Password(password)).await;
         let login = login.ok_or_else(|| Status::invalid_argument(wrong))?;
-        let token = login.token(token_key, self.host.wall_time());
+        self.refresh_token_time().await;
+        let token = login.token(token_key, self.token_time());
         Ok(pb::TokenResponse { header: self.stale_header().await?, token })
     }
 

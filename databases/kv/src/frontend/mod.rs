@@ -26,6 +26,7 @@ mod queries;
 mod repair;
 mod rights;
 mod source;
+mod token_clock;
 mod users;
 mod watch;
 
@@ -96,6 +97,7 @@ pub struct Shared {
     hub: Hub,
     key_orders: watch::KeyOrders,
     listings: Listings,
+    token_clock: token_clock::TokenClock,
     is_long_cut_off: AtomicBool,
     calls: Counter,
 }
@@ -113,6 +115,7 @@ impl Frontend {
             hub: watch::Rules::start_hub(&handle),
             key_orders: Default::default(),
             listings: Listings::default(),
+            token_clock: Default::default(),
             is_long_cut_off: AtomicBool::default(),
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,

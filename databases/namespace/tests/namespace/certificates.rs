@@ -37,6 +37,10 @@ impl Listener for Certifying {
 
 #[test]
 fn a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it() {
+    [Format::Third, Format::NEWEST].into_iter().for_each(check_subject_counts_from);
+}
+
+fn check_subject_counts_from(raised_to: Format) {
     let sim = Sim::new(0);
     sim.run(async {
         let newest_format = Arc::new(Mutex::new(Format::Second));
@@ -64,8 +68,9 @@ fn a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it()
             shard.restart(node).await;
             sim.sleep(Duration::from_secs(5)).await;
             client.ok(exists("/")).await;
+            assert_eq!(client.ask(create_own()).await, refused(Code::InvalidAcl));
         }
-        shard.log.set_cluster_format(Format::NEWEST);
+        shard.log.set_cluster_format(raised_to);
         client.ok(create_own()).await;
     });
 }

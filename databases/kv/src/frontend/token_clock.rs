@@ -1,0 +1,55 @@
+//! A token passes from node to node, so its age goes by the time on which the shard's wall clocks
+//! agree, and not by this node's.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::{Instant, WallTime};
+use stratum_layers::time::Time;
+
+use super::Frontend;
+
+const READING_KEPT: Duration = Duration::from_secs(10);
+/// A node that is cut off still answers serializable reads.
+const READING_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct TokenClock(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    last_reading: Option<(Instant, WallTime)>,
+    next_reading: Instant,
+}
+
+impl Frontend {
+    /// Counted on from the last reading. Only a node that never had one goes by its own wall clock.
+    pub(super) fn token_time(&self) -> WallTime {
+        match self.token_clock.0.lock().last_reading {
+            Some((then, time)) => time + (self.host.now() - then),
+            None => self.host.wall_time(),
+        }
+    }
+
+    /// Does nothing unless it is due. Once there is a reading, only one call waits for the next.
+    pub(super) async fn refresh_token_time(&self) {
+        let (state, now) = (&self.token_clock.0, self.host.now());
+        match &mut *state.lock() {
+            state if now < state.next_reading => return,
+            state if state.last_reading.is_some() => state.next_reading = now + READING_KEPT,
+            _ => {}
+        }
+        let reading = async {
+            let time = self.handle.layer::<Time>()?;
+            let stamp = time.clone().stamp().await?;
+            Some((
+                self.host.now(),
+                WallTime(0) + (stamp - WallTime(0)).saturating_sub(time.lead()?),
+            ))
+        };
+        let reading = Box::pin(self.host.timeout(READING_WAIT, reading)).await.ok().flatten();
+        let state = &mut *state.lock();
+        state.last_reading = reading.or(state.last_reading);
+        state.next_reading = now + READING_KEPT;
+    }
+}

@@ -20,7 +20,6 @@ const PARTITIONS: u32 = 8;
 fn check_is_read(state: &str) {
     for archive in archives(&format!("five-{state}-")) {
         let mut cluster = unpack_for(5, &archive);
-        cluster.ids().into_iter().for_each(|it| std::fs::write(cluster.log_path(it), "").unwrap());
         cluster.ids().into_iter().for_each(|node| cluster.restart(node).unwrap());
         cluster.await_healthy().unwrap();
         assert!(comes_true(|| has_raised_its_format(&cluster)), "the format did not rise unasked");
@@ -37,9 +36,8 @@ fn check_is_read(state: &str) {
 }
 
 fn has_raised_its_format(cluster: &ScratchCluster) -> bool {
-    let words = format!("the cluster is now in {}", Format::NEWEST.name());
-    let log = |node| std::fs::read_to_string(cluster.log_path(node)).unwrap();
-    cluster.ids().into_iter().any(|node| log(node).contains(&words))
+    let status = cluster.admin().get::<serde_json::Value>("/v1/status");
+    status.is_ok_and(|it| it["format"] == Format::NEWEST.number())
 }
 
 #[test]

@@ -41,3 +41,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [`NoNeedlessLoss` owed a write that was never committed](a-write-inside-the-gap.md)
 - [Checks that changed when large clusters kept both defaults on one shard](defaults-on-one-shard.md)
 - [Checks that were made as strict as they had been](made-as-strict-as-before.md)
+- [`stopping_relay_swallows_requests` measured time](stopping-relay.md)

@@ -34,3 +34,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`shard replicas` waited for ever on a confined shard](replicas-of-a-confined-shard.md)
 - [Status warned for ever of a bare log on one node](local-bare-log-warned-for-ever.md)
 - [Status called a far shard down](status-called-a-far-shard-down.md)
+- [A node's first client needed the MetaStore](first-client-needed-the-meta-store.md)
+- [A relay that restarted while the MetaStore was down kept its ports shut](restarted-relay-needed-the-meta-store.md)
+- [A stopping relay swallowed requests](stopping-relay-swallowed-requests.md)
+- [A replica that woke from a pause threw clients off their new connections](woken-replica-took-sessions.md)

@@ -31,3 +31,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A server that was short of files or memory let sessions expire](full-server-did-not-hear-hellos.md)
 - [A storm of reconnects through relays never ended](relayed-storm-never-ended.md)
 - [One client shut all others out of the nodes that relay](tunnels-had-no-ration.md)
+- [Lists through etcd's JSON gateway outgrew a client's budget](json-lists-outgrew-the-budget.md)
+- [A flood of large rows outlasts its cause](large-rows-outlast-their-flood.md)
+- [One client delayed all expiry](one-client-delayed-all-expiry.md)

@@ -50,3 +50,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Two fast wall clocks and two pauses deleted every row with a time to live](two-fast-clocks-expired-all.md)
 - [A paused trimmer relied on stores that had been replaced since](paused-trimmer.md)
 - [A node that started with a slow wall clock backdated its writes](slow-clock-backdated-writes.md)
+- [Forwarded renewals were credited to the forwarder](forwarded-renewals-had-the-wrong-reporter.md)

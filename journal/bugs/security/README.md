@@ -27,3 +27,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A writer of one prefix kept another's lease alive, pinned it or revoked it](lease-of-another-prefix.md)
 - [Callers with no credential had a real client evicted](strangers-evicted-clients.md)
 - [A lease with no owner was denied to its holder](ownerless-lease-denied-to-its-holder.md)
+- [`instance drop` succeeded while a node could still serve the instance](drop-succeeded-beside-a-node-that-served.md)
+- [The Python client trusted a revoked node](python-trusted-a-revoked-node.md)
+- [A token's age went by one node's wall clock](tokens-by-one-wall-clock.md)
+- [A client's certificate of version 1 was refused](version-1-client-refused.md)

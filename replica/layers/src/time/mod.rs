@@ -140,7 +140,8 @@ impl Time {
 
     /// The last few spells in which applied entries had no sure time, and the last entry of each.
     pub async fn doubts(self: Arc<Self>) -> Result<Vec<(Range<WallTime>, Position)>, Failure> {
-        let spells = doubts::read(&self.context.view()?)?;
+        let view = self.context.view()?;
+        let spells = self.context.host().unblock(move || doubts::read(&view)).await?;
         // A clock that was far ahead leaves no doubt about what came after those entries.
         let need = TimeNeed { since: Some(self.context.host().now()), starts_lifetime: true };
         let is_bounded = !spells.is_empty() && self.refresh(need).await.is_ok();

@@ -42,3 +42,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed when large clusters kept both defaults on one shard](defaults-on-one-shard.md)
 - [Checks that were made as strict as they had been](made-as-strict-as-before.md)
 - [`stopping_relay_swallows_requests` measured time](stopping-relay.md)
+- [A test took rights away during a restore](rights-during-a-restore.md)

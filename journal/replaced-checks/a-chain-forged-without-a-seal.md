@@ -13,5 +13,5 @@ The disk of that scene, and of its twin, is now smaller by half a store.
 An independent tester (a model) read both. The first scene is as strict. The certificates' test is weaker, since it no longer shows *when* the format rises; the map's tests show that.
 Nobody else has read the change of the disk's size.
 
-The old test showed two things, and each has a check again. The certificates' test demands a refusal after each restart, and success with the first command after the format has risen to 3 or beyond.
-The tests of `golden_clusters.rs` demand that five real nodes with folders of an earlier format raise it unasked, before any client calls. They allow that more time than the old test's five simulated seconds.
+The old test showed two things, and one has a check again. The certificates' test demands a refusal after each restart, and success with the first command after the format has risen to 3 or beyond.
+That the format rises unasked is not checked there. A try in `golden_clusters.rs` was dropped: status does not show the format, and its line in the log can be missing.

@@ -42,7 +42,7 @@ impl Request for AwaitGrants {
 impl Node {
     /// Every client that has grants.
     pub async fn grants(&self) -> Result<BTreeMap<String, Vec<Grant>>, AdminError> {
-        self.refresh_whole_map().await?;
+        self.refresh_own_map().await?;
         let registers = self.meta().list(GRANTS).await.map_err(unavailable)?;
         let clients = registers.iter().map(|(key, it)| (key[GRANTS.len()..].into(), decode(it)));
         Ok(clients.filter(|(_, grants)| !grants.is_empty()).collect())

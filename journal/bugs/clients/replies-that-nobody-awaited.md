@@ -52,11 +52,11 @@ To keep the old stream for them, beside a new one, would spend the starved clien
 Another reviewer attacked this with 400 patient adds with IDs in a surge. 58 were answered, and 342 were lost with the stream, all as in doubt. Each was sent again, and had then been applied once.
 None of the 342 had taken effect before, and none was said not to have arrived. So those two cases were only read: the stream ends as any broken one does, and a write in doubt is never called refused.
 
-## Many patient calls
-If over a ninth of a surge's bytes were awaited, the stream was kept, and new calls timed out for over a minute. Now awaited replies make up for nothing once a call has timed out that was made after the count began.
-`many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` was expected to fail, and now passes unchanged.
-The patient calls are sent again, and writes among them are in doubt until then. So the client is spared the replies that nobody awaits, and not those that it still asks for.
-
 ## What is left
 Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
-New calls still wait behind replies that are all awaited, as behind any burst. The Go client has only the first rule: any awaited reply keeps its stream.
+If over a ninth of a surge's bytes are still awaited, the stream is kept, and new calls wait as they do behind any burst.
+`many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` is expected to fail. To end that stream too would put in doubt the many writes that it is serving, so it was not tried.
+
+## A fix that was taken back
+dba22d1d ended a stream once a new call had timed out behind it, however many replies were awaited. The expected failure then passed.
+But `a_few_awaited_replies_do_not_keep_a_stream_that_serves_no_new_call` demands that such a stream is kept, and nobody had weighed the two.

@@ -22,7 +22,6 @@ fn check_is_read(state: &str) {
         let mut cluster = unpack_for(5, &archive);
         cluster.ids().into_iter().for_each(|node| cluster.restart(node).unwrap());
         cluster.await_healthy().unwrap();
-        assert!(comes_true(|| has_raised_its_format(&cluster)), "the format did not rise unasked");
         for n in 0..PARTITIONS {
             let row = run(&cluster, &format!("table --timeout 120 get hosts p{n} s"));
             assert!(row.contains(&format!("value-{n}")), "{row}");
@@ -33,11 +32,6 @@ fn check_is_read(state: &str) {
         }
         check_holds(&cluster, &ROUNDS);
     }
-}
-
-fn has_raised_its_format(cluster: &ScratchCluster) -> bool {
-    let status = cluster.admin().get::<serde_json::Value>("/v1/status");
-    status.is_ok_and(|it| it["format"] == Format::NEWEST.number())
 }
 
 #[test]

@@ -124,11 +124,15 @@ fn a_restore_that_was_cut_short_after_its_grants_revives_no_right() {
     let mut first = stratum(&new, &words(&restoring(2))).stdout(Stdio::null()).spawn().unwrap();
     eventually(|| new.admin().get::<serde_json::Value>("/v1/access")).unwrap();
     first.kill().and_then(|()| first.wait()).unwrap();
-    // No kill can be aimed between two writes, so this stands in for the attempt's first grant.
-    grant(&new, "mallory");
+    for change in ["access grant mallory admin cluster", "access remove mallory"] {
+        let refusal = stratum(&new, &words(change)).output().unwrap();
+        let why = String::from_utf8_lossy(&refusal.stderr);
+        assert!(!refusal.status.success() && why.contains("restore has not ended"), "{why}");
+    }
 
-    printed(&new, &words("access remove mallory"));
     printed(&new, &words(&restoring(1)));
+    printed(&new, &words("access remove mallory"));
+    assert!(!stratum(&new, &words(&restoring(1))).output().unwrap().status.success());
     let granted = printed(&new, &words("access list"));
     assert!(granted.contains("alice") && !granted.contains("mallory"), "{granted}");
 }

@@ -180,13 +180,14 @@ impl Backup {
         let (vault, now) = (&job.vault, self.context.host().now());
         let mut parts = Base::list_parts(vault, job.shard).await?;
         let whole = Base::list(vault, job.shard).await?;
-        let interrupted = self.upload.lock().as_ref().map(|it| it.base);
-        parts.retain(|&(base, _)| !whole.contains(&base) && Some(base) != interrupted);
+        parts.retain(|(base, _)| !whole.contains(base));
         {
             let mut unfinished = self.unfinished.lock();
             unfinished.retain(|base, _| parts.iter().any(|it| it.0 == *base));
             parts.retain(|it| *unfinished.entry(it.0).or_insert(now + ABANDONED_AFTER) <= now);
         }
+        let interrupted = self.upload.lock().as_ref().map(|it| it.base);
+        parts.retain(|&(base, _)| Some(base) != interrupted);
         for (base, part) in parts {
             vault.delete(&base.part_name(job.shard, part)).await?;
         }

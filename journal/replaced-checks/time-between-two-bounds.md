@@ -1,5 +1,7 @@
 # Checks that changed with time between two bounds
 
+A second reader (a model) judged two of these weaker: `the_time_runs_on_…` allows 40 s of lag, so it cannot catch a replica that follows a clock 30 s slow, and `nodes_that_knew_…` went with the vouching that it tested.
+
 See [the decision](../decisions/replica/time-between-two-bounds.md).
 
 | check | change | why |

@@ -8,4 +8,4 @@ Status gave each node 150 ms, wherever it was.
 Each now also gets its recent round trip, up to 250 ms. A longer fixed wait would have made status late whenever a node had just been paused.
 Beyond 400 ms a node still counts as silent, as it does for all purposes from half a second.
 
-The test is `status_calls_far_shard_down`.
+That is not enough. `status_calls_far_shard_down` passed three times, and then failed beside other tests, with "n6 does not answer". We have not traced that; the measured round trip fades, which may be why. It stays open.

@@ -13,7 +13,7 @@ from lib import need, say, verdict
 from lib.false_clocks import ClockedCluster, Mortals
 from lib.script import in_background
 
-GAIN, TTL = float(os.environ.get("RATE", 1.5)) - 1, int(os.environ.get("TTL", 30))
+GAIN, TTL = float(os.environ.get("RATE", "1.5")) - 1, int(os.environ.get("TTL", "30"))
 
 cluster = ClockedCluster(shards=1)
 cluster.ok("PUT", "/v1/tables/t")
@@ -38,6 +38,6 @@ mortals = Mortals(cluster, right, "p", TTL)
 need(len(mortals.sent) == 2, "a write was refused")
 in_background(run_fast)
 in_background(keep_writing)
-problems = mortals.early_ends(right, slack=float(os.environ.get("SLACK", 1.5)))
+problems = mortals.early_ends(right, slack=float(os.environ.get("SLACK", "1.5")))
 say(cluster.findings())
 verdict(problems, "they lasted")

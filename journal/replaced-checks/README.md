@@ -38,3 +38,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed with time by a majority's poll](time-by-polls.md)
 - [Two checks that demanded a bug](cut-links-and-create2.md)
 - [Checks that were made as strict as they had been](made-as-strict-as-before.md)
+- [Checks of missed events, and of `exists`](missed-events-and-exists.md)

@@ -18,6 +18,7 @@ their watchers and the sweep. Later steps record them under the first one's revi
 
 ## What is left
 A ZooKeeper session still ends in steps. Hiding its nodes is not enough, since each parent's count of children, `cversion` and `pzxid` must change at the same moment.
+See [half-ended-session.md](half-ended-session.md).
 
 ## Cost
 A read or write of a leased key reads one more row, and a range with such a key makes one more seek. A watcher of over 64 MiB of one lease's events is now cancelled as compacted.

@@ -29,10 +29,12 @@ impl Status {
 }
 
 impl Frontend {
-    /// What to say to a connection that begins with `word`, if it is one.
-    pub(super) fn answer_word(&self, word: &[u8; 4]) -> Option<String> {
+    /// What to say to a connection that begins with `word`, if it is one. Who is connected, and
+    /// from where, is shown only to an administrator.
+    pub(super) fn answer_word(&self, word: &[u8; 4], is_admin: bool) -> Option<String> {
         let if_serving = |say: &dyn Fn(Status) -> String| {
-            self.status(matches!(word, b"stat" | b"cons")).map_or_else(|| NOT_SERVING.into(), say)
+            self.status(is_admin && matches!(word, b"stat" | b"cons"))
+                .map_or_else(|| NOT_SERVING.into(), say)
         };
         let title = format!("Zookeeper version: {VERSION}\n");
         Some(match word {

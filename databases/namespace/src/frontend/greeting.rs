@@ -70,7 +70,7 @@ impl Protocol for Frontend {
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
         let Err(why) = async {
             may_say_hello(permit).then_some(()).ok_or(Hangup::Denied)?;
-            let hello = self.hear_hello(&mut socket, is_stranger).await?;
+            let hello = self.hear_hello(&mut socket, Some(permit).filter(|_| !is_stranger)).await?;
             if !is_stranger {
                 greeted();
             }
@@ -99,10 +99,14 @@ impl Protocol for Frontend {
     }
 
     async fn hear_surplus(&self, Caller { mut socket, permit, .. }: Caller<'_>) {
-        if permit.allows(Right::Read, WHOLE)
-            && let Ok(hello) = self.hear_hello(&mut socket, true).await
+        if may_say_hello(permit)
+            && let Ok(hello) = self.hear_hello(&mut socket, None).await
         {
-            let _ = self.renew_at_once(&hello);
+            if *permit.principal() != Principal::Unauthenticated {
+                let _ = self.renew_at_once(&hello);
+            } else if let Ok(Some(_)) = self.log_in_to_resume(&mut socket, hello, permit).await {
+                hello.resume.inspect(|&session| self.keep_alive(session));
+            }
         }
         self.note_hangup(Hangup::Full);
     }
@@ -123,17 +127,20 @@ impl Frontend {
         if self.is_open() { Ok(()) } else { socket.linger().await }
     }
 
-    /// A four-letter word is answered here, and goes no further.
+    /// A four-letter word from a `known` caller is answered here, and goes no further.
     async fn hear_hello(
         &self,
         socket: &mut FramedSocket,
-        is_stranger: bool,
+        known: Option<&Permit>,
     ) -> Result<Hello, Hangup> {
         let hearing = async {
             loop {
                 socket.receive().await?;
-                let word = socket.received().first_chunk().copied().filter(|_| !is_stranger);
-                if let Some(text) = word.and_then(|word| self.answer_word(&word)) {
+                let word = socket.received().first_chunk().copied();
+                let answer = |(word, permit): (_, &Permit)| {
+                    self.answer_word(&word, permit.allows(Right::Admin, WHOLE))
+                };
+                if let Some(text) = word.zip(known).and_then(answer) {
                     socket.account().check_room_for(text.len())?;
                     socket.output().extend_from_slice(text.as_bytes());
                     socket.charge(0);
@@ -157,24 +164,11 @@ impl Frontend {
         address: String,
         stranger: Option<&Permit>,
     ) -> Result<(Connection<'a>, Option<Box<Login>>), Hangup> {
-        let (shortest, longest) =
-            (self.settings.session_timeout_min, self.settings.session_timeout_max);
-        let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
+        let (timeout, renewed) = (self.timeout_for(&hello), self.host().now());
         let pinned = self.pinned.by(socket.account());
         let mut login = None;
-        if let (Some(stranger), Some(session), Some(password)) =
-            (stranger, hello.resume, hello.password)
-        {
-            let reading = async { self.standing(&pinned, self.handle.read().await?, hello).await };
-            let standing = self.host().timeout(patience(timeout), reading).await;
-            let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
-            has_passed.then_some(()).ok_or(Hangup::Foreign)?;
-            if held_since.is_none() {
-                Welcome::EXPIRED.answer(&hello, socket.output());
-                return Err(Hangup::Finished);
-            }
-            Welcome { session, password, timeout }.answer(&hello, socket.output());
-            login = Some(self.log_in_first(socket, stranger).await?);
+        if let Some(stranger) = stranger {
+            login = self.log_in_to_resume(socket, hello, stranger).await?;
         }
         let joining = self.host().timeout(patience(timeout), self.join(&pinned, &hello, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
@@ -205,6 +199,31 @@ impl Frontend {
         let connection =
             Connection::new(self, pinned, socket, attached, epoch, timeout, credentials);
         Ok((connection, login.map(Box::new)))
+    }
+
+    fn timeout_for(&self, hello: &Hello) -> Duration {
+        hello.timeout.max(self.settings.session_timeout_min).min(self.settings.session_timeout_max)
+    }
+
+    /// Welcomes a stranger back, and has it log in. It does nothing if the hello claims no session.
+    async fn log_in_to_resume(
+        &self,
+        socket: &mut FramedSocket,
+        hello: Hello,
+        stranger: &Permit,
+    ) -> Result<Option<Login>, Hangup> {
+        let Some((session, password)) = hello.resume.zip(hello.password) else { return Ok(None) };
+        let (pinned, timeout) = (self.pinned.by(socket.account()), self.timeout_for(&hello));
+        let reading = async { self.standing(&pinned, self.handle.read().await?, hello).await };
+        let standing = self.host().timeout(patience(timeout), reading).await;
+        let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
+        has_passed.then_some(()).ok_or(Hangup::Foreign)?;
+        if held_since.is_none() {
+            Welcome::EXPIRED.answer(&hello, socket.output());
+            return Err(Hangup::Finished);
+        }
+        Welcome { session, password, timeout }.answer(&hello, socket.output());
+        self.log_in_first(socket, stranger).await.map(Some)
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.

@@ -34,26 +34,29 @@ pub(super) struct Absence {
 
 impl Absence {
     /// In the order of the changes, so a parent is made before its child, and deleted after it.
-    pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
+    pub fn missed(&self, view: &View, now: Zxid) -> Result<Vec<Missed>, Fault> {
         let mut missed = self.deleted(view)?;
         match Node::load(view, &self.path)?.filter(|node| !self.is_new_and_hidden(node)) {
             Some(node) => {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
                 if self.is_recursive() && self.may_read(&node) {
-                    self.compare_below(view, &node, &mut missed)?;
+                    self.compare_below(view, now, &node, &mut missed)?;
                 }
             }
             None if self.deletions.iter().any(|it| it.path == self.path) => {}
-            None => missed.extend(self.perhaps_deleted(view)?),
+            None if self.is_recursive() => missed.extend(self.perhaps_deleted(view)?),
+            // Every event that a persistent watch can be sent would assert a change.
+            None => {}
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
-        Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
+        Ok(missed)
     }
 
     fn compare_below(
         &self,
         view: &View,
+        now: Zxid,
         top: &Node,
         missed: &mut Vec<Missed>,
     ) -> Result<(), Fault> {
@@ -77,7 +80,7 @@ impl Absence {
             }
         };
         if self.outlines.visit_changed(view, &self.path, self.since, compare)? == Walk::Cut {
-            missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
+            missed.push((now, Change::Children, self.path.clone()));
         }
         Ok(())
     }
@@ -141,13 +144,13 @@ impl Absence {
             .then(|| (node.children_changed, Change::Children, self.path.clone()))
     }
 
-    /// The watched node is not there, and its deletion may have been forgotten. It is told of
+    /// The watched node is not there, and its deletion may have been forgotten. It is in doubt
     /// unless the nearest node above shows that nothing has come or gone.
     fn perhaps_deleted(&self, view: &View) -> Result<Option<Missed>, Fault> {
         let mut above = path::lineage(&self.path).take_while(|_| !self.has_all_deletions);
         let nearest = above.find_map(|path| Node::load(view, path).transpose()).transpose()?;
         let changed = nearest.map(|node| node.children_changed).filter(|&zxid| zxid > self.since);
-        Ok(changed.map(|zxid| (zxid, Change::Deleted, self.path.clone())))
+        Ok(changed.map(|zxid| (zxid, Change::Children, self.path.clone())))
     }
 
     /// The client is not told that such a node was made, so it must hear if another went before it.
@@ -164,4 +167,4 @@ impl Absence {
     }
 }
 
-type Missed = (Zxid, Change, String);
+pub(super) type Missed = (Zxid, Change, String);

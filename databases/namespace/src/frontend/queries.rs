@@ -25,14 +25,10 @@ impl Reader<'_> {
     pub fn answer(&self, query: &Query) -> Checked<Found> {
         let view = self.view;
         Ok(match query {
-            Query::Exists { path, .. } if path.contains('\0') => {
+            Query::Exists(path) if path.contains('\0') => {
                 return Err(Code::BadArguments.into());
             }
-            // Only those who may read a node hear of it, so anyone else would wait for ever.
-            Query::Exists { path, is_watched: true } => Found::Stat(self.open(path)?.stat()),
-            Query::Exists { path, .. } => {
-                Found::Stat(Node::load(view, path)?.ok_or(Code::NoNode)?.stat())
-            }
+            Query::Exists(path) => Found::Stat(self.open(path)?.stat()),
             Query::Data(path) => {
                 let node = self.open(path)?;
                 Found::Data(node.data(view, path)?, node.stat())

@@ -106,6 +106,12 @@ pub enum Event {
     /// Any earlier connection of the session is void.
     Connected(ConnectionEpoch),
     Ended(SessionId, Zxid),
+    /// One of several steps that delete the nodes of a session that has ended.
+    Cleared {
+        zxid: Zxid,
+        session: SessionId,
+        has_more: bool,
+    },
     /// No watch fires for it, but it decides who hears of changes below the node.
     AclReplaced {
         zxid: Zxid,
@@ -141,7 +147,10 @@ impl Event {
         match self {
             Self::Node(notice, _) => notice.zxid,
             Self::Connected(epoch) => epoch.since,
-            Self::Ended(_, zxid) | Self::AclReplaced { zxid, .. } | Self::Quiet(zxid) => *zxid,
+            Self::Ended(_, zxid)
+            | Self::Cleared { zxid, .. }
+            | Self::AclReplaced { zxid, .. }
+            | Self::Quiet(zxid) => *zxid,
         }
     }
 }

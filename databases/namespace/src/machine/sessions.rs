@@ -74,6 +74,7 @@ impl Edit<'_> {
         }
         if rest.is_some() || !from.is_empty() {
             Session::set_ending(self.txn, session, rest.is_some());
+            self.events.push(Event::Cleared { zxid: self.zxid, session, has_more: rest.is_some() });
         }
         if let Some(from) = rest {
             // It was once the key of a timer, beside paths, which never begin with a zero.

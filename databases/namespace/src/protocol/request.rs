@@ -47,10 +47,7 @@ pub enum Shape {
 /// The usual ones borrow their paths from the frame.
 #[derive(Debug, Clone)]
 pub enum Query<'a> {
-    Exists {
-        path: Cow<'a, str>,
-        is_watched: bool,
-    },
+    Exists(Cow<'a, str>),
     Data(Cow<'a, str>),
     Acl(String),
     Children {
@@ -111,10 +108,20 @@ impl WatchRequest {
 }
 
 impl Query<'_> {
+    /// Of the nodes that it reads.
+    pub fn paths(&self) -> Vec<&str> {
+        match self {
+            Self::Exists(path) | Self::Data(path) | Self::Children { path, .. } => vec![path],
+            Self::Acl(path) | Self::Descendants(path) => vec![path],
+            Self::Multi(parts) => parts.iter().flat_map(Query::paths).collect(),
+            Self::Ephemerals { .. } | Self::Sync(_) | Self::WhoAmI => Vec::new(),
+        }
+    }
+
     pub fn into_owned(self) -> Query<'static> {
         let own = |path: Cow<str>| Cow::Owned(path.into_owned());
         match self {
-            Self::Exists { path, is_watched } => Query::Exists { path: own(path), is_watched },
+            Self::Exists(path) => Query::Exists(own(path)),
             Self::Data(path) => Query::Data(own(path)),
             Self::Acl(path) => Query::Acl(path),
             Self::Children { path, with_stat } => Query::Children { path: own(path), with_stat },
@@ -283,7 +290,7 @@ fn step(opcode: i32, input: &mut Input) -> Result<Step, Garbled> {
 fn watchable<'a>(opcode: i32, input: &mut Input<'a>) -> Result<(Query<'a>, bool), Garbled> {
     let (path, watch) = (input.text()?, input.read()?);
     let query = match opcode {
-        EXISTS => Query::Exists { path, is_watched: watch },
+        EXISTS => Query::Exists(path),
         GET_DATA => Query::Data(path),
         _ => Query::Children { path, with_stat: opcode == GET_CHILDREN2 },
     };

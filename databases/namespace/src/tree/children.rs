@@ -14,6 +14,8 @@ use crate::model::path;
 
 /// Single rows come from the cache, and a range must open every file.
 const LOOKED_UP_MAX: u32 = 64;
+/// The memory of a listing is metered in lots of this size.
+const COUNTED_BYTES: usize = 16 << 10;
 /// Nothing meters the keys that are prefetched, and each has its parent's path.
 const PREFETCHED_BYTES_MAX: usize = 1024;
 /// Reading ahead copies each name several times, and nothing meters that.
@@ -80,8 +82,17 @@ pub fn visit_names(
 ) -> Result<(), Fault> {
     let first = slot_key(path, 0);
     if node.children > LOOKED_UP_MAX {
-        let mut rows = view.range(&first, Some(&slot_key(path, node.children)), Direction::Forward);
-        return rows.try_for_each(|row| row.map(|(_, name)| visit(&name)));
+        // Only the names are kept, end to end, and not their rows.
+        let mut uncounted = 0;
+        for row in view.skim(&first, Some(&slot_key(path, node.children))) {
+            let (_, name) = row?;
+            visit(&name);
+            uncounted += size_of::<u32>() + name.len();
+            if uncounted >= COUNTED_BYTES {
+                view.keep(std::mem::take(&mut uncounted))?;
+            }
+        }
+        return view.keep(uncounted);
     }
     let key_of = |slot: u32| {
         let mut key = Key::from_slice(&first);

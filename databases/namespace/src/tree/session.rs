@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
 
-use super::{Key, key};
+use super::{Key, damaged, key};
 use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,12 @@ impl Session {
     /// Whether the session has ended, and some of its ephemeral nodes have yet to be deleted.
     pub fn is_ending(store: &impl Read, id: SessionId) -> Result<bool, Fault> {
         Ok(store.get(&ending_key(id))?.is_some())
+    }
+
+    pub fn all_ending(store: &impl Read) -> Result<Vec<SessionId>, Fault> {
+        let id_in = |key: &[u8]| key.last_chunk().map(|id| SessionId(i64::from_be_bytes(*id)));
+        let rows = store.with_prefix(b"x");
+        rows.map(|row| id_in(&row?.0).ok_or_else(|| damaged("a session has no ID"))).collect()
     }
 
     pub fn set_ending(txn: &mut Txn, id: SessionId, is_ending: bool) {
@@ -69,7 +75,7 @@ fn ending_key(id: SessionId) -> Key {
 pub mod ephemerals {
     use stratum_stack::{Fault, Read, Txn};
 
-    use crate::model::SessionId;
+    use crate::model::{SessionId, path};
     use crate::tree::{Key, key, text};
 
     pub fn add(txn: &mut Txn, owner: SessionId, path: &str) {
@@ -84,6 +90,11 @@ pub mod ephemerals {
         let path_start = ephemeral_key(owner, "").len();
         let rows = store.with_prefix(&ephemeral_key(owner, prefix));
         rows.map(|row| text(row?.0.slice(path_start..))).collect()
+    }
+
+    pub fn any_at_or_below(store: &impl Read, owner: SessionId, top: &str) -> Result<bool, Fault> {
+        let below = store.with_prefix(&ephemeral_key(owner, &path::join(top, ""))).next();
+        Ok(below.transpose()?.is_some() || store.get(&ephemeral_key(owner, top))?.is_some())
     }
 
     /// In order, from the path `first` on.

@@ -273,7 +273,7 @@ fn a_watch_that_could_never_fire_is_refused() {
         client.ok(call(CREATE, ("/shut", "", unreadable, PERSISTENT))).await;
         assert_eq!(client.ask(call(EXISTS, ("/shut", true))).await, refused(Code::NoAuth));
         assert_eq!(client.ask(call(CHECK_WATCHES, ("/shut", 3))).await, refused(Code::NoWatcher));
-        client.ok(exists("/shut")).await;
+        assert_eq!(client.ask(exists("/shut")).await, refused(Code::NoAuth));
     });
 }
 

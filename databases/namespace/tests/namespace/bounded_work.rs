@@ -167,12 +167,34 @@ fn an_expiry_deletes_very_many_nodes_in_steps() {
         let session = Session::new(Duration::from_secs(4));
         let mut owner = cluster.connect(2, &session).await.unwrap();
         create_ephemerals(&mut owner).await;
+        let mut watcher = cluster.client(1).await;
+        watcher.ok(call(ADD_WATCH, ("/e", 1))).await;
         let (mut onlooker, mut seen) = (cluster.client(3).await, vec![EPHEMERALS]);
         while seen.last() != Some(&0) {
             seen.push(children(&mut onlooker).await);
             cluster.sim.sleep(Duration::from_millis(5)).await;
         }
-        assert!(seen.windows(2).all(|pair| pair[0] - pair[1] < 2000));
+        seen.dedup();
+        assert_eq!(seen, [EPHEMERALS, 0]);
+        let mut zxids = Vec::new();
+        for _ in 0..EPHEMERALS {
+            watcher.next().await.unwrap();
+            zxids.push(watcher.last_event_zxid);
+        }
+        assert!(zxids.chunk_by(PartialEq::eq).all(|step| step.len() < 2000));
+    });
+}
+
+#[test]
+#[should_panic = "its session has ended"] // known issue
+fn a_write_meets_no_node_of_a_session_that_has_ended() {
+    simulate(async |cluster| {
+        let (mut owner, mut heir) = (cluster.client(2).await, cluster.client(1).await);
+        create_ephemerals(&mut owner).await;
+        heir.ok(get_and_watch("/e/0")).await;
+        owner.send([call(CLOSE_SESSION, ())]).await;
+        heir.next().await.unwrap();
+        assert!(heir.ask(create("/e/999", EPHEMERAL)).await.is_ok(), "its session has ended");
     });
 }
 

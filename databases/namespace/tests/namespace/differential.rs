@@ -66,18 +66,18 @@ impl Twins {
         checked
     }
 
-    /// Debian's ZooKeeper accepts a watch on a node that its client may not read, and never tells of
-    /// it. We must refuse it, as Apache's 3.8.4 does, just when ZooKeeper refuses to read the node.
-    async fn watch_existence(&mut self, client: usize, watch: Call) -> Answer {
+    /// Debian's ZooKeeper answers `exists` of a node that its client may not read. We must refuse it,
+    /// as Apache's 3.8.4 does, just when ZooKeeper refuses to read the node.
+    async fn ask_existence(&mut self, client: usize, exists: Call) -> Answer {
         let [ours, theirs] = &mut self.sides;
-        let mut read = Call { opcode: GET_DATA, ..watch.clone() };
+        let mut read = Call { opcode: GET_DATA, ..exists.clone() };
         read.body.pop();
         read.body.push(0);
         let refusal = refused(Code::NoAuth);
         if theirs.clients[client].ask(read).await != refusal {
-            return self.ask(client, watch).await;
+            return self.ask(client, exists).await;
         }
-        assert_eq!(ours.ask(client, &watch).await, refusal, "on {watch:?}");
+        assert_eq!(ours.ask(client, &exists).await, refusal, "on {exists:?}");
         refusal
     }
 
@@ -188,9 +188,7 @@ async fn random_requests_get_zookeepers_answers_and_events() {
             }
             let answer = match call.opcode {
                 REMOVE_WATCHES => twins.check_then_remove(client, call.clone()).await,
-                EXISTS if call.body.ends_with(&[1]) => {
-                    twins.watch_existence(client, call.clone()).await
-                }
+                EXISTS => twins.ask_existence(client, call.clone()).await,
                 _ => twins.ask(client, call.clone()).await,
             };
             codes.extend(answer.err());

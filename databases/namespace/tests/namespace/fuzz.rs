@@ -1,13 +1,14 @@
 //! Seeded fuzzing: of the decoder alone, and of everything behind it.
 
 use rand::Rng;
+use stratum_namespace::model::Code;
 use stratum_namespace::protocol::Tagged;
 use stratum_namespace::protocol::handshake::Hello;
 use stratum_namespace::protocol::jute::{Encode, Input};
 use stratum_namespace::protocol::opcode::*;
 
 use crate::support::calls::*;
-use crate::support::client::{Client, say};
+use crate::support::client::{Client, refused, say};
 use crate::support::cluster::{Cluster, NODES, address, simulate};
 use crate::support::workload::{Watching, Workload};
 
@@ -99,16 +100,17 @@ async fn check_subtree(client: &mut Client, path: &str) -> i32 {
     let (mut below, mut is_exact) = (0, true);
     for name in listing.names {
         let child = format!("{}/{name}", path.trim_end_matches('/'));
-        let stat = client.ok(exists(&child)).await.stat.unwrap();
-        assert_eq!(stat.ephemeral_owner, 0, "{child} outlived its session");
         below += 1;
-        match client.ask(get(&child)).await {
-            Ok(node) => {
-                assert_eq!(node.data.unwrap_or_default().len() as i32, stat.data_length);
-                below += Box::pin(check_subtree(client, &child)).await;
-            }
-            Err(_) => is_exact &= stat.num_children == 0,
+        let found = client.ask(exists(&child)).await;
+        if found == refused(Code::NoAuth) {
+            is_exact = false;
+            continue;
         }
+        let stat = found.unwrap().stat.unwrap();
+        assert_eq!(stat.ephemeral_owner, 0, "{child} outlived its session");
+        let node = client.ok(get(&child)).await;
+        assert_eq!(node.data.unwrap_or_default().len() as i32, stat.data_length);
+        below += Box::pin(check_subtree(client, &child)).await;
     }
     let count = client.ok(call(GET_ALL_CHILDREN_NUMBER, path)).await.number;
     assert!(count == below || (count > below && !is_exact), "{path}: {count}, but found {below}");

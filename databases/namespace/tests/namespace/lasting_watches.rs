@@ -78,7 +78,7 @@ fn a_persistent_watch_hears_of_its_node_and_that_its_children_changed() {
 
         let watched = ["/set", "/parent", "/deleted", "/created", "/quiet", "/never"];
         let missed =
-            [(Data, "/set"), (Children, "/parent"), (Deleted, "/deleted"), (Created, "/created")];
+            [(Data, "/set"), (Deleted, "/deleted"), (Children, "/parent"), (Created, "/created")];
         assert_told(&mut resume(cluster, 2, &old, [&watched, &[]]).await, &missed).await;
     });
 }
@@ -96,7 +96,7 @@ fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deleti
         cluster.assert_ran("snapshot.installed");
 
         let mut client = resume(cluster, 3, &old, [&["/deleted", "/quiet/never"], &["/a"]]).await;
-        assert_told(&mut client, &[(Deleted, "/deleted"), (Data, "/a/set")]).await;
+        assert_told(&mut client, &[(Data, "/a/set"), (Deleted, "/deleted")]).await;
     });
 }
 
@@ -110,8 +110,9 @@ fn a_frontend_remembers_only_so_many_deletions() {
 
         let mut client = resume(cluster, 2, &old, [&[], &["/a"]]).await;
         assert_told(&mut client, &[(Deleted, "/a/last"), (Children, "/a")]).await;
-        let mut client = resume(cluster, 2, &old, [&["/a/first"], &[]]).await;
-        assert_told(&mut client, &[(Deleted, "/a/first")]).await;
+        let mut client = resume(cluster, 2, &old, [&[], &["/a/first"]]).await;
+        assert_told(&mut client, &[(Children, "/a/first")]).await;
+        assert_told(&mut resume(cluster, 2, &old, [&["/a/first"], &[]]).await, &[]).await;
     });
 }
 
@@ -143,11 +144,13 @@ fn a_deletion_is_told_of_though_a_node_that_the_client_may_not_read_has_taken_it
         change(cluster, [delete("/a/x"), call(CREATE, ("/a/x", "", unreadable, PERSISTENT))]).await;
         assert_told(&mut resume(cluster, 2, &old, [&[], &["/a"]]).await, &[(Deleted, "/a/x")])
             .await;
+        assert_told(&mut resume(cluster, 2, &old, [&["/a/x"], &[]]).await, &[(Deleted, "/a/x")])
+            .await;
 
         let long = format!("/churn/{}", "x".repeat(32_000));
         change(cluster, vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320]).await;
-        let mut client = resume(cluster, 2, &old, [&["/a/x"], &[]]).await;
-        assert_told(&mut client, &[(Deleted, "/a/x")]).await;
+        let mut client = resume(cluster, 2, &old, [&[], &["/a/x"]]).await;
+        assert_told(&mut client, &[(Children, "/a/x")]).await;
     });
 }
 
@@ -372,13 +375,12 @@ fn the_store_keeps_the_latest_deletions_in_order_and_knows_how_far_they_reach() 
 }
 
 #[test]
-#[should_panic = "it never existed"] // known issue
 fn a_watch_past_the_horizon_hears_of_no_deletion_that_never_was() {
     simulate(async |cluster| {
         let old = having_made(cluster, &["/a"]).await;
         let long = format!("/a/{}", "x".repeat(32_000));
         change(cluster, vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320]).await;
         let told = resume(cluster, 2, &old, [&["/a/never"], &[]]).await.take_events().await;
-        assert!(!told.contains(&event(Deleted, "/a/never")), "it never existed");
+        assert_eq!(told, [], "it never existed");
     });
 }

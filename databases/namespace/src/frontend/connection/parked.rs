@@ -71,7 +71,9 @@ impl ParkedRead {
             Difference::Unchanged => return Ok(()),
             Difference::Deleted => Err(Code::NoNode),
             Difference::Became(image) if self.wants_data => self.data_of(image)?,
-            Difference::Became(image) => Ok(Found::Stat(image.stat)),
+            Difference::Became(image) => {
+                image.acl.check(&self.credentials, READ).map(|()| Found::Stat(image.stat))
+            }
         };
         Ok(())
     }
@@ -92,14 +94,15 @@ impl Connection<'_> {
     /// Parks a read that is fresh and sets no watch. It declines unless that is of one node, which
     /// is in memory, and there is room.
     pub(super) fn try_park(&mut self, xid: i32, query: &Query) -> Result<bool, Hangup> {
-        let (Query::Data(path) | Query::Exists { path, .. }) = query else { return Ok(false) };
+        let (Query::Data(path) | Query::Exists(path)) = query else { return Ok(false) };
         if self.writes.are_large() || !self.socket.has_room() {
             return Ok(false);
         }
         let hub = &self.frontend.hub;
-        let (Moment { view, zxid }, claim) = hub.claim(path)?;
+        let (Moment { view, zxid, ending }, claim) = hub.claim(path)?;
         let credentials = self.credentials.clone();
         let answer = match Disk::Avoided.read(&view, |it| self.answer(it, query)) {
+            _ if !ending.is_empty() => None,
             Ok(Ok(found)) => Some(Ok(found)),
             Ok(Err(Abort::Rejected(Code::NoNode))) => Some(Err(Code::NoNode)),
             _ => None,

@@ -15,7 +15,7 @@ use crate::model::acl::{Credentials, permission::READ};
 use crate::model::{Checked, Code, SessionId, Zxid};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{Query, Request, looked_up};
-use crate::tree::Node;
+use crate::tree::{Node, ephemerals};
 
 /// What a read that is not brief is taken to answer, until that is known.
 const LONG_READ_BYTES: usize = 512 << 10;
@@ -113,14 +113,17 @@ impl Connection<'_> {
         watch: bool,
     ) -> Result<(), Hangup> {
         self.until(|this| this.is_fresh() && this.is_settled()).await?;
-        let (moment, looked) = self.look(&query, watch, Disk::Avoided)?;
+        let (moment, looked) = self.look(&query, watch, Disk::Avoided, &[])?;
         self.finish_read(SlowRead { xid, query, watch, moment, looked }).await
     }
 
     /// Answers the commonest read straight from its row, if that is in memory, has the node's data,
     /// and is open to all.
     fn try_copy(&mut self, xid: i32, path: &str) -> Result<bool, Hangup> {
-        let Moment { view, zxid } = self.frontend.hub.moment()?;
+        let Moment { view, zxid, ending } = self.frontend.hub.moment()?;
+        if !ending.is_empty() {
+            return Ok(false);
+        }
         self.notify_up_to(zxid)?;
         let output = self.socket.output();
         let is_copied = Node::lend_if_plain(&view, path, |data, stat| {
@@ -138,7 +141,7 @@ impl Connection<'_> {
         query: Query,
         watch: bool,
     ) -> Result<Option<Box<Deferred>>, Hangup> {
-        match self.look(&query, watch, Disk::Avoided)? {
+        match self.look(&query, watch, Disk::Avoided, &[])? {
             (moment, Ok(answer)) if bytes_of(&answer) <= SMALL_BYTES_MAX => {
                 self.reply_to_read(xid, moment.zxid, answer).map(|()| None)
             }
@@ -151,7 +154,7 @@ impl Connection<'_> {
 
     pub(super) async fn finish_read(&mut self, read: SlowRead) -> Result<(), Hangup> {
         let SlowRead { xid, query, watch, moment, looked } = read;
-        let (Moment { view, zxid }, answer) = match looked {
+        let (Moment { view, zxid, .. }, answer) = match looked {
             Err(Slow::Cold) => self.warm_and_look(moment, &query, watch).await?,
             looked => (moment, looked.ok()),
         };
@@ -182,15 +185,26 @@ impl Connection<'_> {
     }
 
     /// Answers from the newest moment, if that is quick. A watch is set unless the read is cold.
-    fn look(&self, query: &Query, watch: bool, disk: Disk) -> Result<(Moment, Looked), Hangup> {
-        let read = |view: &View| self.answer(view, query);
+    ///
+    /// It counts as cold while a session is ending, unless that is known to have `cleared` the paths.
+    fn look(
+        &self,
+        query: &Query,
+        watch: bool,
+        disk: Disk,
+        cleared: &[SessionId],
+    ) -> Result<(Moment, Looked), Hangup> {
+        let read = |view: &View, ending: &[SessionId]| {
+            ending.iter().all(|it| cleared.contains(it)).then_some(()).ok_or(Slow::Cold)?;
+            disk.read(view, |view| self.answer(view, query))
+        };
         if !watch {
             let moment = self.frontend.hub.moment()?;
-            let answer = disk.read(&moment.view, read);
+            let answer = read(&moment.view, &moment.ending);
             return Ok((moment, answer));
         }
         self.frontend.hub.at_moment(|view, clients| {
-            let answer = disk.read(view, read);
+            let answer = read(view, clients.ending);
             // The watch must be set at this moment, also if the answer is found later.
             let ends_with = |path, is_wanted: fn(Option<&Abort<Code>>) -> bool| match &answer {
                 Ok(answer) => is_wanted(answer.as_ref().err()),
@@ -202,7 +216,7 @@ impl Connection<'_> {
             };
             match (query, &answer) {
                 (_, Err(Slow::Cold)) => {}
-                (Query::Exists { path, .. }, _) if may_hear_of(path) => {
+                (Query::Exists(path), _) if may_hear_of(path) => {
                     clients.watch(&self.mailbox, Mode::Data, path)?;
                 }
                 (Query::Data(path), _) if succeeds(path) => {
@@ -233,7 +247,35 @@ impl Connection<'_> {
             next.iter().for_each(|path| drop(Node::load(view, path)));
         };
         self.warm(cold.view, warm).await?;
-        self.look(query, watch, Disk::Warmed).map(|(moment, answer)| (moment, answer.ok()))
+        let mut ending = cold.ending;
+        loop {
+            self.until_paths_are_cleared(query, &ending).await?;
+            match self.look(query, watch, Disk::Warmed, &ending)? {
+                (moment, Err(Slow::Cold)) => ending = moment.ending,
+                (moment, answer) => return Ok((moment, answer.ok())),
+            }
+        }
+    }
+
+    /// Waits until these sessions, which have ended, own nothing that `query` could show.
+    async fn until_paths_are_cleared(
+        &mut self,
+        query: &Query<'static>,
+        ending: &[SessionId],
+    ) -> Result<(), Hangup> {
+        let pinned = self.pinned.clone();
+        let clearing = async {
+            for &session in ending {
+                for path in query.paths().into_iter().map(Arc::<str>::from) {
+                    let is_clear = move |view: &View| {
+                        Ok((!ephemerals::any_at_or_below(view, session, &path)?).then_some(()))
+                    };
+                    pinned.read_until(is_clear).await?;
+                }
+            }
+            Ok(())
+        };
+        self.await_read(clearing).await?
     }
 
     fn question(&self, query: Query<'static>) -> Question {

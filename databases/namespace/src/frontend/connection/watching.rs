@@ -1,11 +1,13 @@
 //! The requests that are only about watches.
 
+use foldhash::HashSet;
+
 use super::Connection;
 use super::reads::Disk;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Clients, Mode, Moment};
 use crate::frontend::mailbox::Mailbox;
-use crate::frontend::missed::Absence;
+use crate::frontend::missed::{Absence, Missed};
 use crate::model::{Change, Code, Zxid, path};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
@@ -49,27 +51,45 @@ impl Connection<'_> {
     }
 
     async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
-        let SetWatches { last_seen, data, absent, children, persistent, recursive } = watches;
+        let SetWatches { last_seen, data, absent, children, persistent, mut recursive } = watches;
+        let has_lasting = !(persistent.is_empty() && recursive.is_empty());
+        let mut fired = Vec::new();
         for (watched, paths) in
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
         {
             for path in paths {
                 self.yield_if_turn_is_over().await?;
                 self.warm_node(&path).await?;
-                self.restore_one(watched, &path, last_seen)?;
+                fired.extend(self.restore_one(watched, path, last_seen)?);
             }
         }
-        for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
+        // Within one multi, the order is that of the widest watch.
+        recursive.sort_unstable();
+        let (mut missed, mut seen) = (Vec::new(), HashSet::default());
+        for (mode, paths) in [(AddMode::Recursive, recursive), (AddMode::Persistent, persistent)] {
             for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
                 self.yield_if_turn_is_over().await?;
                 if path::validate(&path).is_ok() {
-                    self.restore_lasting(path, mode, last_seen).await?;
+                    let mut more = self.restore_lasting(path, mode, last_seen).await?;
+                    more.retain(|it| seen.insert(it.clone()));
+                    self.serving_bytes += 2 * bytes_of(&more);
+                    self.charge();
+                    missed.append(&mut more);
                 } else {
                     // No node has such a path, so nothing was missed. ZooKeeper keeps the watch.
                     let (hub, mailbox) = (&self.frontend.hub, &self.mailbox);
                     hub.at_moment(|_, clients| add_lasting(clients, mailbox, &path, mode))?;
                 }
             }
+        }
+        missed.append(&mut fired);
+        // A client's library hands each event to every lasting watcher that covers its node.
+        if has_lasting {
+            missed.sort_by_key(|(zxid, ..)| *zxid);
+        }
+        for (zxid, change, path) in missed {
+            self.notify_up_to(zxid)?;
+            reply::notification(self.socket.output(), change, &path);
         }
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
         self.acknowledge(xid, Ok(())).await
@@ -86,37 +106,40 @@ impl Connection<'_> {
     }
 
     /// Fires a one-time watch if its change came while the client was away, or else sets it again.
-    fn restore_one(&mut self, watched: Watched, path: &str, last_seen: Zxid) -> Result<(), Hangup> {
+    fn restore_one(
+        &mut self,
+        watched: Watched,
+        path: String,
+        last_seen: Zxid,
+    ) -> Result<Option<Missed>, Hangup> {
         let (moment, missed) = self.frontend.hub.at_moment(|view, clients| {
             let node =
-                Node::load(view, path).map_err(|fault| self.frontend.handle.report(fault))?;
+                Node::load(view, &path).map_err(|fault| self.frontend.handle.report(fault))?;
             let missed = missed(watched, node.as_ref(), last_seen);
             if missed.is_none() {
                 let is_of_children = matches!(watched, Watched::Children);
                 let mode = if is_of_children { Mode::Children } else { Mode::Data };
-                clients.watch(&self.mailbox, mode, path)?;
+                clients.watch(&self.mailbox, mode, &path)?;
             }
             Ok(missed)
         })?;
-        if let Some(change) = missed {
+        Ok(missed.map(|(zxid, change)| {
             self.frontend.host().mark("namespace.missed_change");
-            self.notify_up_to(moment.zxid)?;
-            reply::notification(self.socket.output(), change, path);
-        }
-        Ok(())
+            (zxid.unwrap_or(moment.zxid), change, path)
+        }))
     }
 
-    /// Sets a persistent or recursive watch again, and tells it what it has missed.
+    /// Sets a persistent or recursive watch again, and says what it has missed.
     async fn restore_lasting(
         &mut self,
         path: String,
         mode: AddMode,
         since: Zxid,
-    ) -> Result<(), Hangup> {
+    ) -> Result<Vec<Missed>, Hangup> {
         let (frontend, who) = (self.frontend, self.credentials.clone());
         self.meanwhile(frontend.hub.recall_deletions(frontend.host(), since)).await??;
         let (is_recursive, mut turn) = (matches!(mode, AddMode::Recursive), None);
-        let (Moment { view, zxid }, deletions, has_all_deletions) = loop {
+        let (Moment { view, zxid, .. }, deletions, has_all_deletions) = loop {
             let (moment, found) = frontend.hub.at_moment(|_, clients| {
                 let all = clients.deletions;
                 if turn.is_none() && all.are_many(since, &path, is_recursive) {
@@ -135,22 +158,18 @@ impl Connection<'_> {
         let outlines = frontend.outlines.join(&frontend.handle);
         let absence = Absence { path, mode, since, who, deletions, has_all_deletions, outlines };
         // If there is too much to compare, it is told no more than that something has changed.
-        let in_short = vec![(Change::Children, absence.path.clone())];
-        let bytes_of = |missed: &Result<Vec<(Change, String)>, _>| {
-            missed.iter().flatten().map(|(_, path)| path.len() + size_of_val(path)).sum()
-        };
+        let in_short = vec![(zxid, Change::Children, absence.path.clone())];
         let view = frontend.handle.hold(view);
-        let comparing = self.query(view, move |view| absence.missed(view), bytes_of);
-        let missed = comparing.await?.unwrap_or(Ok(in_short));
-        self.notify_up_to(zxid)?;
-        for (change, path) in missed.map_err(|fault| frontend.handle.report(fault))? {
-            frontend.host().mark("namespace.missed_by_lasting_watch");
-            reply::notification(self.socket.output(), change, &path);
-        }
-        // One request may name the same large subtree again and again.
-        self.charge();
-        Ok(())
+        let compare = move |view: &_| absence.missed(view, zxid);
+        let missed = self.query(view, compare, |it| it.as_deref().map_or(0, bytes_of)).await?;
+        let missed = missed.unwrap_or(Ok(in_short)).map_err(|it| frontend.handle.report(it))?;
+        missed.iter().for_each(|_| frontend.host().mark("namespace.missed_by_lasting_watch"));
+        Ok(missed)
     }
+}
+
+fn bytes_of(missed: &[Missed]) -> usize {
+    size_of_val(missed) + missed.iter().map(|(.., path)| path.len()).sum::<usize>()
 }
 
 fn add_lasting(
@@ -162,14 +181,18 @@ fn add_lasting(
     modes(WatchKind::Lasting(mode)).iter().try_for_each(|&mode| clients.watch(mailbox, mode, path))
 }
 
-fn missed(watched: Watched, node: Option<&Node>, last_seen: Zxid) -> Option<Change> {
+/// The tree does not say when a node was deleted.
+fn missed(
+    watched: Watched,
+    node: Option<&Node>,
+    last_seen: Zxid,
+) -> Option<(Option<Zxid>, Change)> {
+    let if_new = |zxid, change| (zxid > last_seen).then_some((Some(zxid), change));
     match (watched, node) {
-        (Watched::Absence, node) => node.map(|_| Change::Created),
-        (_, None) => Some(Change::Deleted),
-        (Watched::Data, Some(node)) => (node.modified.0 > last_seen).then_some(Change::Data),
-        (Watched::Children, Some(node)) => {
-            (node.children_changed > last_seen).then_some(Change::Children)
-        }
+        (Watched::Absence, node) => node.map(|node| (Some(node.created.0), Change::Created)),
+        (_, None) => Some((None, Change::Deleted)),
+        (Watched::Data, Some(node)) => if_new(node.modified.0, Change::Data),
+        (Watched::Children, Some(node)) => if_new(node.children_changed, Change::Children),
     }
 }
 

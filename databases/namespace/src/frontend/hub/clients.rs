@@ -51,6 +51,8 @@ pub(in crate::frontend) struct Rules {
     pub(super) listings: Arc<Listings>,
     pub(super) deletions: Deletions,
     pub(super) versions: Versions,
+    /// The sessions that have ended, and still own nodes.
+    pub(super) ending: Vec<SessionId>,
     /// Of the last event.
     pub(super) zxid: Zxid,
 }
@@ -76,6 +78,10 @@ impl Protocol for Rules {
                 }
                 Event::Connected(it) => self.dismiss(it.session, Hangup::SessionMoved, fan_out),
                 Event::Ended(session, _) => self.dismiss(*session, Hangup::SessionEnded, fan_out),
+                Event::Cleared { session, has_more, .. } => {
+                    self.ending.retain(|it| it != session);
+                    self.ending.extend(has_more.then_some(session));
+                }
                 Event::AclReplaced { zxid, path, old, image } => {
                     let (change, acl) = (Change::Data, old.clone());
                     self.deletions.add(&Arc::new(Notice {
@@ -120,7 +126,12 @@ pub(super) fn acl_bytes(acl: &Acl) -> usize {
 
 impl Rules {
     pub(super) fn clients<'a>(&'a self, subscriptions: &'a mut Subscriptions<Self>) -> Clients<'a> {
-        Clients { by_session: &self.by_session, deletions: &self.deletions, subscriptions }
+        Clients {
+            by_session: &self.by_session,
+            deletions: &self.deletions,
+            ending: &self.ending,
+            subscriptions,
+        }
     }
 
     fn publish<'a>(
@@ -154,6 +165,7 @@ impl Rules {
 pub(in crate::frontend) struct Clients<'a> {
     by_session: &'a BySession,
     pub deletions: &'a Deletions,
+    pub ending: &'a [SessionId],
     subscriptions: &'a mut Subscriptions<Rules>,
 }
 

@@ -27,7 +27,7 @@ use super::hangup::Hangup;
 use super::listings::Listings;
 use super::mailbox::Mailbox;
 use crate::Namespace;
-use crate::model::{ConnectionEpoch, Zxid};
+use crate::model::{ConnectionEpoch, SessionId, Zxid};
 use crate::tree::{Endings, Session, Totals};
 
 pub(super) struct Hub {
@@ -41,6 +41,8 @@ pub(super) struct Moment {
     pub view: View,
     /// The last command in the view.
     pub zxid: Zxid,
+    /// The sessions that have ended, and whose nodes in the view must not be shown.
+    pub ending: Vec<SessionId>,
 }
 
 /// What a connection gets from the hub.
@@ -71,7 +73,7 @@ impl Hub {
     ) -> Result<(Moment, T), Hangup> {
         self.hub.at_view(|view, rules, subscriptions| {
             let result = work(&view, &mut rules.clients(subscriptions))?;
-            Ok((Moment { view, zxid: rules.zxid }, result))
+            Ok((Moment { view, zxid: rules.zxid, ending: rules.ending.clone() }, result))
         })?
     }
 
@@ -102,7 +104,10 @@ impl Hub {
     /// Like `moment`, and the node's later versions are recorded until the claim is released.
     pub fn claim(&self, path: &str) -> Result<(Moment, Claim), Hangup> {
         Ok(self.hub.at_view(|view, rules, _| {
-            (Moment { view, zxid: rules.zxid }, rules.versions.claim(path, rules.zxid))
+            (
+                Moment { view, zxid: rules.zxid, ending: rules.ending.clone() },
+                rules.versions.claim(path, rules.zxid),
+            )
         })?)
     }
 
@@ -133,6 +138,8 @@ impl Hub {
             // No connection outlasts an import or a gap, and so no listing does.
             if rules.by_session.is_empty() {
                 rules.listings = Arc::default();
+                rules.ending =
+                    Session::all_ending(&view).map_err(|fault| self.hub.handle().report(fault))?;
             }
             // Any earlier connection of the session went when this one's event was heard.
             rules.by_session.insert(client.epoch.session, (client, notices.clone()));

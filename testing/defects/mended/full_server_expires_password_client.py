@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """A client that logs in by password holds a lock. Its node is killed, and it keeps trying a server that is full.
 
-docs/namespace.md: "A server that is full renews the session of each client that it turns away." But it no longer hears the hello of a
-caller without a certificate, and offers it no login, so the session expires. With CONTROL=1 the client has a certificate.
+docs/namespace.md: "A server that is full renews the session of each client that it turns away." The lock must stay.
+With CONTROL=1 the client has a certificate.
 """
 import time
 

@@ -43,3 +43,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that were made as strict as they had been](made-as-strict-as-before.md)
 - [`stopping_relay_swallows_requests` measured time](stopping-relay.md)
 - [A test took rights away during a restore](rights-during-a-restore.md)
+- [Checks of missed events, and of `exists`](missed-events-and-exists.md)

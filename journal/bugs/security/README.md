@@ -31,3 +31,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The Python client trusted a revoked node](python-trusted-a-revoked-node.md)
 - [A token's age went by one node's wall clock](tokens-by-one-wall-clock.md)
 - [A client's certificate of version 1 was refused](version-1-client-refused.md)
+- [A full server let a live client's session expire](full-server-expired-a-password-client.md)
+- [A reader learnt who holds a hidden node, and from where](reader-saw-past-acls.md)

@@ -21,14 +21,16 @@ pub enum Format {
     Third,
     Fourth,
     Fifth,
+    Sixth,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::Fifth;
+    pub const NEWEST: Self = Self::Sixth;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
     pub const PREVIOUS: Self = Self::Second;
-    pub const ALL: [Self; 5] = [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth];
+    pub const ALL: [Self; 6] =
+        [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth];
 
     /// The format with this number, or the newest that this build has below it.
     pub fn at_most(number: u32) -> Self {

@@ -33,7 +33,8 @@ pub trait Protocol: Send + Sync + 'static {
     /// rights, and yield every millisecond or so.
     fn converse(&self, caller: Caller<'_>) -> impl Future<Output = ()> + Send;
 
-    /// Hears who a caller is for whom there is no room. The connection is then closed.
+    /// Hears who a caller is for whom there is no room. The connection is then closed. Once it is
+    /// `greeted`, it no longer gives way to newer ones.
     fn hear_surplus(&self, _: Caller<'_>) -> impl Future<Output = ()> + Send {
         async {}
     }
@@ -93,6 +94,7 @@ struct Connections {
     known: BTreeMap<u64, Task>,
     /// Each with its client, if that is known.
     surplus: BTreeMap<u64, (Task, Option<String>)>,
+    greeted_surplus: BTreeMap<u64, (Task, Option<String>)>,
 }
 
 impl Connections {
@@ -102,7 +104,10 @@ impl Connections {
 
     fn note(&mut self, progress: Progress) {
         match progress {
-            Progress::Greeted(number) => self.known.extend(self.strangers.remove_entry(&number)),
+            Progress::Greeted(number) => {
+                self.known.extend(self.strangers.remove_entry(&number));
+                self.greeted_surplus.extend(self.surplus.remove_entry(&number));
+            }
             Progress::Surplus(number, client) => {
                 let task = self.strangers.remove(&number);
                 self.surplus.extend(task.map(|task| (number, (task, Some(client)))));
@@ -111,6 +116,7 @@ impl Connections {
                 self.strangers.remove(&number);
                 self.known.remove(&number);
                 self.surplus.remove(&number);
+                self.greeted_surplus.remove(&number);
             }
         }
     }
@@ -134,7 +140,7 @@ pub async fn serve_tcp(
     let (mut connections, mut number) = (Connections::default(), 0);
     let (mut waiting_since, mut was_idle) = (host.now(), true);
     loop {
-        if connections.surplus.len() > entrance.surplus_max {
+        if connections.surplus.len() + connections.greeted_surplus.len() > entrance.surplus_max {
             match connections.surplus.pop_first() {
                 Some((_, (_, Some(client)))) => protocol.note_backlog_of(&client),
                 _ => protocol.note_backlog(),

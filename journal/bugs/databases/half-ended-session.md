@@ -18,8 +18,8 @@ It needs no format, since nothing stored changes.
 - *Every read waits.* One client could then stall all others.
 
 ## What is left
-Writes are decided in the log, and still meet the nodes that are left: to create one fails with `NodeExists`. So does a pipelined read that was parked behind a write
-before the first step, and the status page's browser. To refuse such a write would let later writes of its session pass it.
+Writes are decided in the log, and still meet the nodes that are left: to create one fails with `NodeExists`. The status page's browser shows them too.
+To refuse such a write would let later writes of its session pass it.
 
 ## Cost
 While a large session ends, other reads leave the quick path, and take one more seek for each such session.

@@ -73,6 +73,7 @@ impl Protocol for Frontend {
     async fn converse(&self, caller: Caller<'_>) {
         let Caller { mut socket, permit, address, greeted } = caller;
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
+        let mut is_served = false;
         let Err(why) = async {
             may_say_hello(permit).then_some(()).ok_or(Hangup::Denied)?;
             let hello = self.hear_hello(&mut socket, Some(permit).filter(|_| !is_stranger)).await?;
@@ -83,6 +84,7 @@ impl Protocol for Frontend {
             // Boxed, since every idle connection would otherwise keep room for it.
             let (mut connection, login) =
                 Box::pin(self.welcome(&mut socket, hello, address, stranger)).await?;
+            is_served = true;
             let mut of_user = None;
             if let Some(login) = login {
                 of_user = Some(login.permit.clone());
@@ -99,8 +101,9 @@ impl Protocol for Frontend {
         }
         .await;
         self.note_hangup(why);
-        if matches!(why, Hangup::Finished | Hangup::Unavailable) {
-            let _ = self.host().timeout(FAREWELL_WAIT, self.close(&mut socket, permit)).await;
+        let owes_greeting = !is_served && socket.unsent_bytes() > 0;
+        if owes_greeting || matches!(why, Hangup::Finished | Hangup::Unavailable) {
+            self.close(&mut socket, permit).await;
         }
         if is_stranger {
             drop(socket);
@@ -108,14 +111,19 @@ impl Protocol for Frontend {
         }
     }
 
-    async fn hear_surplus(&self, Caller { mut socket, permit, .. }: Caller<'_>) {
+    async fn hear_surplus(&self, Caller { mut socket, permit, greeted, .. }: Caller<'_>) {
         if may_say_hello(permit)
             && let Ok(hello) = self.hear_hello(&mut socket, None).await
         {
             if *permit.principal() != Principal::Unauthenticated {
                 self.hear_unanswered(&hello, socket.account());
-            } else if let Ok(Some(_)) = self.log_in_to_resume(&mut socket, hello, permit).await {
-                hello.resume.inspect(|&session| self.keep_alive(session, socket.account()));
+            } else if let Some(session) = hello.resume {
+                // Some clients take a hang-up during a login for a wrong password, and give up.
+                greeted();
+                if let Ok(Some(_)) = self.log_in_to_resume(&mut socket, hello, permit).await {
+                    self.keep_alive(session, socket.account());
+                }
+                self.close(&mut socket, permit).await;
             }
         }
         self.note_hangup(Hangup::Full);
@@ -132,9 +140,13 @@ impl Frontend {
         self.traffic.hung_up(why);
     }
 
-    async fn close(&self, socket: &mut FramedSocket, permit: &Permit) -> Result<(), Closed> {
-        socket.close().await?;
-        if self.is_open() && !permit.drain().is_asked() { Ok(()) } else { socket.linger().await }
+    async fn close(&self, socket: &mut FramedSocket, permit: &Permit) {
+        let closing = async {
+            socket.close().await?;
+            let is_staying = self.is_open() && !permit.drain().is_asked();
+            if is_staying { Ok(()) } else { socket.linger().await }
+        };
+        let _ = self.host().timeout(FAREWELL_WAIT, closing).await;
     }
 
     /// A four-letter word from a `known` caller is answered here, and goes no further.

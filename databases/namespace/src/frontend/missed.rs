@@ -45,9 +45,7 @@ impl Absence {
                 }
             }
             None if self.deletions.iter().any(|it| it.path == self.path) => {}
-            None if self.is_recursive() => missed.extend(self.perhaps_deleted(view)?),
-            // Every event that a persistent watch can be sent would assert a change.
-            None => {}
+            None => missed.extend(self.perhaps_deleted(view)?),
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
         Ok(missed)
@@ -145,12 +143,16 @@ impl Absence {
     }
 
     /// The watched node is not there, and its deletion may have been forgotten. It is in doubt
-    /// unless the nearest node above shows that nothing has come or gone.
+    /// unless the nearest node above shows that it has lost no child. A persistent watch has no event
+    /// for a doubt, so it is told "deleted": the node is absent, whether or not it ever existed.
     fn perhaps_deleted(&self, view: &View) -> Result<Option<Missed>, Fault> {
         let mut above = path::lineage(&self.path).take_while(|_| !self.has_all_deletions);
-        let nearest = above.find_map(|path| Node::load(view, path).transpose()).transpose()?;
-        let changed = nearest.map(|node| node.children_changed).filter(|&zxid| zxid > self.since);
-        Ok(changed.map(|zxid| (zxid, Change::Children, self.path.clone())))
+        let nearest = above.find_map(|path| Some((path, Node::load(view, path).transpose()?)));
+        let Some((path, node)) = nearest else { return Ok(None) };
+        let node = node?;
+        let change = if self.is_recursive() { Change::Children } else { Change::Deleted };
+        let is_in_doubt = self.may_have_lost_children(path, &node, true);
+        Ok(is_in_doubt.then(|| (node.children_changed, change, self.path.clone())))
     }
 
     /// The client is not told that such a node was made, so it must hear if another went before it.

@@ -3,4 +3,4 @@
 pub mod calls;
 pub mod client;
 
-pub use crate::tree::Endings;
+pub use crate::tree::{Endings, Node};

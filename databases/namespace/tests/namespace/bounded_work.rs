@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_namespace::model::Code;
 use stratum_namespace::model::acl::Grant;
 use stratum_namespace::protocol::opcode::*;
+use stratum_stack::FailureKind;
 use stratum_store::MemoryStore;
 
 use crate::support::calls::*;
@@ -182,6 +183,27 @@ fn an_expiry_deletes_very_many_nodes_in_steps() {
             zxids.push(watcher.last_event_zxid);
         }
         assert!(zxids.chunk_by(PartialEq::eq).all(|step| step.len() < 2000));
+    });
+}
+
+#[test]
+fn a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile() {
+    simulate(async |cluster| {
+        let (mut owner, mut reader) = (cluster.client(1).await, cluster.client(2).await);
+        let mut watcher = cluster.client(1).await;
+        cluster.saboteur(2).fail_every(1, FailureKind::Overloaded);
+        reader.ok(call(ADD_WATCH, ("/e/0", 0))).await;
+        reader.send([create("/own", PERSISTENT), exists("/e")]).await;
+        cluster.sim.sleep(Duration::from_millis(100)).await;
+        cluster.assert_ran("namespace.read_parked");
+        create_ephemerals(&mut owner).await;
+        owner.ok(call(CLOSE_SESSION, ())).await;
+        assert_eq!(children(&mut watcher).await, 0);
+        // The read then takes effect at the reader's last event, which is of the first step.
+        cluster.saboteur(2).fail_every(1, FailureKind::DiskFull);
+        reader.reply().await;
+        let seen = reader.reply().await.map(|it| it.unwrap().stat.unwrap().num_children);
+        assert!(matches!(seen, None | Some(0)), "it saw {seen:?}");
     });
 }
 

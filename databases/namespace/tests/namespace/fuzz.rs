@@ -1,14 +1,16 @@
 //! Seeded fuzzing: of the decoder alone, and of everything behind it.
 
 use rand::Rng;
-use stratum_namespace::model::Code;
+use stratum_namespace::Namespace;
 use stratum_namespace::protocol::Tagged;
 use stratum_namespace::protocol::handshake::Hello;
 use stratum_namespace::protocol::jute::{Encode, Input};
 use stratum_namespace::protocol::opcode::*;
+use stratum_namespace::testing::Node;
+use stratum_stack::View;
 
 use crate::support::calls::*;
-use crate::support::client::{Client, refused, say};
+use crate::support::client::{Client, say};
 use crate::support::cluster::{Cluster, NODES, address, simulate};
 use crate::support::workload::{Watching, Workload};
 
@@ -89,28 +91,37 @@ async fn check_tree(cluster: &Cluster) {
     );
     let mut client = cluster.client(1).await;
     client.ok(log_in("ada:secret")).await;
-    assert!(check_subtree(&mut client, "/").await > 20, "the workload built next to nothing");
+    let view = cluster.shard.database::<Namespace>(1).read().await.unwrap();
+    assert!(
+        check_subtree(&mut client, &view, "/").await > 20,
+        "the workload built next to nothing"
+    );
 }
 
 /// Checks that listings, `Stat`s and counts agree, as far as ACLs let it. Returns the count.
-async fn check_subtree(client: &mut Client, path: &str) -> i32 {
+/// Only `view` has the `Stat` of a node that the client may not read.
+async fn check_subtree(client: &mut Client, view: &View, path: &str) -> i32 {
     let listing = client.ok(call(GET_CHILDREN2, (path, false))).await;
     assert_eq!(listing.names.len() as i32, listing.stat.unwrap().num_children, "{path}");
     assert!(listing.names.is_sorted_by(|a, b| a < b), "{path} lists a child twice");
     let (mut below, mut is_exact) = (0, true);
     for name in listing.names {
         let child = format!("{}/{name}", path.trim_end_matches('/'));
-        below += 1;
-        let found = client.ask(exists(&child)).await;
-        if found == refused(Code::NoAuth) {
-            is_exact = false;
-            continue;
-        }
-        let stat = found.unwrap().stat.unwrap();
+        let stat = Node::load(view, &child).unwrap().unwrap().stat();
+        let found = client.ask(exists(&child)).await.map(|it| it.stat);
         assert_eq!(stat.ephemeral_owner, 0, "{child} outlived its session");
-        let node = client.ok(get(&child)).await;
-        assert_eq!(node.data.unwrap_or_default().len() as i32, stat.data_length);
-        below += Box::pin(check_subtree(client, &child)).await;
+        below += 1;
+        match client.ask(get(&child)).await {
+            Ok(node) => {
+                assert_eq!(found, Ok(Some(stat)));
+                assert_eq!(node.data.unwrap_or_default().len() as i32, stat.data_length);
+                below += Box::pin(check_subtree(client, view, &child)).await;
+            }
+            Err(code) => {
+                assert_eq!(found, Err(code));
+                is_exact &= stat.num_children == 0;
+            }
+        }
     }
     let count = client.ok(call(GET_ALL_CHILDREN_NUMBER, path)).await.number;
     assert!(count == below || (count > below && !is_exact), "{path}: {count}, but found {below}");

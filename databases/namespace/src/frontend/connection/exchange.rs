@@ -27,6 +27,10 @@ const TURN_TIME: Duration = Duration::from_micros(200);
 
 const LATEST: Zxid = Zxid(i64::MAX);
 
+pub(super) fn if_ready<T>(poll: Poll<T>) -> Option<T> {
+    if let Poll::Ready(result) = poll { Some(result) } else { None }
+}
+
 impl Connection<'_> {
     /// Takes `step` whenever anything has happened, until it gives a result.
     pub(super) fn exchange_until<T>(
@@ -62,11 +66,7 @@ impl Connection<'_> {
         work: impl Future<Output = T>,
     ) -> Result<T, Hangup> {
         let mut work = std::pin::pin!(work);
-        let step = |_: &mut Self, context: &mut Context| match work.as_mut().poll(context) {
-            Poll::Ready(result) => Ok(Some(result)),
-            Poll::Pending => Ok(None),
-        };
-        self.exchange_until(step).await
+        self.exchange_until(|_, context| Ok(if_ready(work.as_mut().poll(context)))).await
     }
 
     /// Once this is true, it stays so until the task has yielded.

@@ -3,6 +3,9 @@
 //! A read is parked once it has passed its barrier, with the answer that it has at that moment. It
 //! takes effect at that moment or just after the write before it, whichever is later. Every write
 //! after it is proposed after that moment and applied after that write, so the order sent holds.
+//!
+//! That may be between two steps of a session's end, and a parked read cannot wait for the last. So
+//! no read is parked of a node that such an end could change.
 
 use std::collections::VecDeque;
 
@@ -15,7 +18,7 @@ use crate::frontend::hub::{CLAIM_BYTES, Claim, Difference, Hub, Moment};
 use crate::frontend::queries::weight;
 use crate::machine::NodeImage;
 use crate::model::acl::{Credentials, permission::READ};
-use crate::model::{Code, Zxid};
+use crate::model::{Code, SessionId, Stat, Zxid};
 use crate::protocol::Query;
 use crate::protocol::reply::Found;
 
@@ -64,12 +67,19 @@ impl ParkedReads {
 
 impl ParkedRead {
     /// Moves the answer on to `zxid`, if that is later.
-    fn settle(&mut self, hub: &Hub, zxid: Zxid) -> Result<(), Hangup> {
+    fn settle(&mut self, hub: &Hub, reader: SessionId, zxid: Zxid) -> Result<(), Hangup> {
         let Some(claim) = self.claim.take() else { return Ok(()) };
+        let parked_at = self.zxid;
         self.zxid = self.zxid.max(zxid);
         self.answer = match hub.release(claim, self.zxid)? {
             Difference::Unchanged => return Ok(()),
             Difference::Deleted => Err(Code::NoNode),
+            Difference::Became(image)
+                if may_depend_on_others(&image.stat, reader)
+                    && hub.last_half_ended() > parked_at =>
+            {
+                return Err(Hangup::Unavailable);
+            }
             Difference::Became(image) if self.wants_data => self.data_of(image)?,
             Difference::Became(image) => {
                 image.acl.check(&self.credentials, READ).map(|()| Found::Stat(image.stat))
@@ -90,6 +100,11 @@ impl ParkedRead {
     }
 }
 
+/// Whether the end of another session could change the node.
+fn may_depend_on_others(stat: &Stat, reader: SessionId) -> bool {
+    stat.num_children > 0 || ![0, reader.0].contains(&stat.ephemeral_owner)
+}
+
 impl Connection<'_> {
     /// Parks a read that is fresh and sets no watch. It declines unless that is of one node, which
     /// is in memory, and there is room.
@@ -103,6 +118,11 @@ impl Connection<'_> {
         let credentials = self.credentials.clone();
         let answer = match Disk::Avoided.read(&view, |it| self.answer(it, query)) {
             _ if !ending.is_empty() => None,
+            Ok(Ok(Found::Stat(stat) | Found::Data(_, stat)))
+                if may_depend_on_others(&stat, self.epoch.session) =>
+            {
+                None
+            }
             Ok(Ok(found)) => Some(Ok(found)),
             Ok(Err(Abort::Rejected(Code::NoNode))) => Some(Err(Code::NoNode)),
             _ => None,
@@ -134,7 +154,8 @@ impl Connection<'_> {
         while self.parked.is_due(self.writes.answered())
             && let Some(mut read) = self.parked.reads.pop_front()
         {
-            read.settle(&self.frontend.hub, self.writes.last_zxid.max(self.last_notified))?;
+            let zxid = self.writes.last_zxid.max(self.last_notified);
+            read.settle(&self.frontend.hub, self.epoch.session, zxid)?;
             if read.answer.as_ref().map_or(0, weight) > read.bytes && self.socket.is_congested() {
                 self.parked.reads.push_front(read);
                 return Ok(false);

@@ -1,11 +1,13 @@
 //! Reads, and the watches that come with them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_access::SMALL_BYTES_MAX;
 use stratum_stack::{Abort, BriefReader, FailureKind, HeldView, Slow, View};
 
+use super::exchange::if_ready;
 use super::{Connection, Deferred};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Mode, Moment};
@@ -246,14 +248,19 @@ impl Connection<'_> {
             drop(question.answer(view));
             next.iter().for_each(|path| drop(Node::load(view, path)));
         };
-        self.warm(cold.view, warm).await?;
-        let mut ending = cold.ending;
-        loop {
+        let Moment { mut view, mut ending, .. } = cold;
+        if !ending.is_empty() {
+            drop(view);
             self.until_paths_are_cleared(query, &ending).await?;
+            view = self.frontend.handle.read_stale()?;
+        }
+        self.warm(view, warm).await?;
+        loop {
             match self.look(query, watch, Disk::Warmed, &ending)? {
                 (moment, Err(Slow::Cold)) => ending = moment.ending,
                 (moment, answer) => return Ok((moment, answer.ok())),
             }
+            self.until_paths_are_cleared(query, &ending).await?;
         }
     }
 
@@ -275,7 +282,13 @@ impl Connection<'_> {
             }
             Ok(())
         };
-        self.await_read(clearing).await?
+        // The read has neither its moment nor its watch yet, so events need not wait for it.
+        let mut clearing = pin!(self.frontend.host().timeout(READ_WAIT_MAX, clearing));
+        let waiting = self.exchange_until(|this, context| {
+            this.tell_news()?;
+            Ok(if_ready(clearing.as_mut().poll(context)))
+        });
+        waiting.await?.map_err(|_| Hangup::Unavailable)?
     }
 
     fn question(&self, query: Query<'static>) -> Question {

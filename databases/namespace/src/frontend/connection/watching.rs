@@ -1,6 +1,9 @@
 //! The requests that are only about watches.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
+use stratum_stack::HeldView;
 
 use super::Connection;
 use super::reads::Disk;
@@ -12,6 +15,18 @@ use crate::model::{Change, Code, Zxid, path};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
+
+/// How much of what its watches have missed a connection may keep without its client's turn.
+const OUT_OF_TURN_BYTES_MAX: usize = 16 << 10;
+
+type Turn = Box<dyn Send>;
+
+/// A lasting watch that has been set again at `zxid`.
+struct Restored {
+    absence: Arc<Absence>,
+    view: HeldView,
+    zxid: Zxid,
+}
 
 /// What a one-time watch was set on.
 #[derive(Clone, Copy)]
@@ -65,23 +80,11 @@ impl Connection<'_> {
         }
         // Within one multi, the order is that of the widest watch.
         recursive.sort_unstable();
-        let (mut missed, mut seen) = (Vec::new(), HashSet::default());
-        for (mode, paths) in [(AddMode::Recursive, recursive), (AddMode::Persistent, persistent)] {
-            for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
-                self.yield_if_turn_is_over().await?;
-                if path::validate(&path).is_ok() {
-                    let mut more = self.restore_lasting(path, mode, last_seen).await?;
-                    more.retain(|it| seen.insert(it.clone()));
-                    self.serving_bytes += 2 * bytes_of(&more);
-                    self.charge();
-                    missed.append(&mut more);
-                } else {
-                    // No node has such a path, so nothing was missed. ZooKeeper keeps the watch.
-                    let (hub, mailbox) = (&self.frontend.hub, &self.mailbox);
-                    hub.at_moment(|_, clients| add_lasting(clients, mailbox, &path, mode))?;
-                }
-            }
-        }
+        let recursive = recursive.into_iter().map(|path| (path, AddMode::Recursive));
+        let persistent = persistent.into_iter().map(|path| (path, AddMode::Persistent));
+        let mut lasting = Vec::from_iter(recursive.chain(persistent));
+        lasting.retain(|(path, _)| !path::is_too_deep(path));
+        let mut missed = self.restore_lasting(lasting, last_seen).await?;
         missed.append(&mut fired);
         // A client's library hands each event to every lasting watcher that covers its node.
         if has_lasting {
@@ -129,16 +132,62 @@ impl Connection<'_> {
         }))
     }
 
-    /// Sets a persistent or recursive watch again, and says what it has missed.
+    /// Sets persistent and recursive watches again, and says what they have missed.
+    ///
+    /// Only in its client's turn does a connection keep a long list while it waits to compare. Or else
+    /// the lists of a client's sessions would all grow together, and none could be sent.
     async fn restore_lasting(
+        &mut self,
+        watches: Vec<(String, AddMode)>,
+        since: Zxid,
+    ) -> Result<Vec<Missed>, Hangup> {
+        let (mut missed, mut seen) = (Vec::new(), HashSet::default());
+        let (count, mut bytes, mut turn) = (watches.len(), 0, None);
+        for (number, (path, mode)) in (1..).zip(watches) {
+            self.yield_if_turn_is_over().await?;
+            if path::validate(&path).is_err() {
+                // No node has such a path, so nothing was missed. ZooKeeper keeps the watch.
+                let (hub, mailbox) = (&self.frontend.hub, &self.mailbox);
+                hub.at_moment(|_, clients| add_lasting(clients, mailbox, &path, mode))?;
+                continue;
+            }
+            let restored = self.set_again(path, mode, since, &mut turn).await?;
+            let mut more = loop {
+                let is_free = turn.is_some() || number == count;
+                let room = if is_free { usize::MAX } else { OUT_OF_TURN_BYTES_MAX - bytes };
+                match self.compare(&restored, room).await? {
+                    Some(more) => break more,
+                    None => turn = Some(self.take_turn().await?),
+                }
+            };
+            more.iter()
+                .for_each(|_| self.frontend.host().mark("namespace.missed_by_lasting_watch"));
+            more.retain(|it| seen.insert(it.clone()));
+            bytes += bytes_of(&more);
+            turn.take_if(|_| bytes <= OUT_OF_TURN_BYTES_MAX);
+            self.serving_bytes += 2 * bytes_of(&more);
+            self.charge();
+            missed.append(&mut more);
+        }
+        self.serving_bytes -= 2 * bytes;
+        Ok(missed)
+    }
+
+    async fn take_turn(&mut self) -> Result<Turn, Hangup> {
+        let pinned = self.pinned.clone();
+        Ok(Box::new(self.meanwhile(pinned.take_turn()).await?))
+    }
+
+    async fn set_again(
         &mut self,
         path: String,
         mode: AddMode,
         since: Zxid,
-    ) -> Result<Vec<Missed>, Hangup> {
+        turn: &mut Option<Turn>,
+    ) -> Result<Restored, Hangup> {
         let (frontend, who) = (self.frontend, self.credentials.clone());
         self.meanwhile(frontend.hub.recall_deletions(frontend.host(), since)).await??;
-        let (is_recursive, mut turn) = (matches!(mode, AddMode::Recursive), None);
+        let is_recursive = matches!(mode, AddMode::Recursive);
         let (Moment { view, zxid, .. }, deletions, has_all_deletions) = loop {
             let (moment, found) = frontend.hub.at_moment(|_, clients| {
                 let all = clients.deletions;
@@ -151,20 +200,29 @@ impl Connection<'_> {
             if let Some((deletions, has_all)) = found {
                 break (moment, deletions, has_all);
             }
-            // Or else each of a client's sessions would hold a copy while it waits to compare.
-            let pinned = self.pinned.clone();
-            turn = Some(self.meanwhile(pinned.take_turn()).await?);
+            *turn = Some(self.take_turn().await?);
         };
         let outlines = frontend.outlines.join(&frontend.handle);
         let absence = Absence { path, mode, since, who, deletions, has_all_deletions, outlines };
+        Ok(Restored { absence: Arc::new(absence), view: frontend.handle.hold(view), zxid })
+    }
+
+    /// What the watch has missed, unless that takes more bytes than there is `room` for.
+    async fn compare(
+        &mut self,
+        restored: &Restored,
+        room: usize,
+    ) -> Result<Option<Vec<Missed>>, Hangup> {
+        let (absence, zxid) = (restored.absence.clone(), restored.zxid);
+        let if_it_fits = move |missed: Vec<Missed>| (bytes_of(&missed) <= room).then_some(missed);
         // If there is too much to compare, it is told no more than that something has changed.
-        let in_short = vec![(zxid, Change::Children, absence.path.clone())];
-        let view = frontend.handle.hold(view);
-        let compare = move |view: &_| absence.missed(view, zxid);
-        let missed = self.query(view, compare, |it| it.as_deref().map_or(0, bytes_of)).await?;
-        let missed = missed.unwrap_or(Ok(in_short)).map_err(|it| frontend.handle.report(it))?;
-        missed.iter().for_each(|_| frontend.host().mark("namespace.missed_by_lasting_watch"));
-        Ok(missed)
+        let in_short = if_it_fits(vec![(zxid, Change::Children, absence.path.clone())]);
+        let compare = move |view: &_| absence.missed(view, zxid).map(if_it_fits);
+        let comparing = self.query(restored.view.clone(), compare, |found| {
+            found.iter().flatten().map(|missed| bytes_of(missed)).sum()
+        });
+        let missed = comparing.await?.unwrap_or(Ok(in_short));
+        Ok(missed.map_err(|fault| self.frontend.handle.report(fault))?)
     }
 }
 

@@ -53,6 +53,7 @@ pub(in crate::frontend) struct Rules {
     pub(super) versions: Versions,
     /// The sessions that have ended, and still own nodes.
     pub(super) ending: Vec<SessionId>,
+    pub(super) last_half_ended: Zxid,
     /// Of the last event.
     pub(super) zxid: Zxid,
 }
@@ -78,9 +79,12 @@ impl Protocol for Rules {
                 }
                 Event::Connected(it) => self.dismiss(it.session, Hangup::SessionMoved, fan_out),
                 Event::Ended(session, _) => self.dismiss(*session, Hangup::SessionEnded, fan_out),
-                Event::Cleared { session, has_more, .. } => {
+                Event::Cleared { session, has_more, zxid } => {
                     self.ending.retain(|it| it != session);
-                    self.ending.extend(has_more.then_some(session));
+                    if *has_more {
+                        self.ending.push(*session);
+                        self.last_half_ended = *zxid;
+                    }
                 }
                 Event::AclReplaced { zxid, path, old, image } => {
                     let (change, acl) = (Change::Data, old.clone());

@@ -3,6 +3,7 @@
 At the first event it asks `exists` of the parent. There is no fault.
 
 It must keep its connection, and hear of every deletion. With CONTROL=1 it asks nothing.
+The events are more than a mailbox holds, but the socket has room for the rest, so this script's own speed does not matter.
 """
 import os
 import time
@@ -11,7 +12,7 @@ from lib import Cluster, need, say, verdict, wire
 from lib.compat_clients import Session
 from lib.wire import i32, string
 
-COUNT, NAME, DELETED = int(os.environ.get("COUNT", "150000")), int(os.environ.get("NAME", "100")), 2
+COUNT, NAME, DELETED = int(os.environ.get("COUNT", "40000")), int(os.environ.get("NAME", "100")), 2
 
 cluster = Cluster(nodes=3, shards=1)
 here, there = (cluster._address(node, "zookeeper") for node in cluster.nodes[:2])

@@ -1,7 +1,6 @@
 """ZooKeeper's files, a real ensemble that writes them, and whole trees as a client sees them."""
 import os
 import re
-import socket
 import struct
 import zlib
 from pathlib import Path
@@ -9,7 +8,7 @@ from pathlib import Path
 from . import wire
 from .cluster import BASE_PORT
 from .compat_clients import GET_DATA, Session
-from .import_sources import attempt
+from .import_sources import attempt, srvr
 from .script import need, wait_for
 from .wire import string
 
@@ -82,11 +81,7 @@ class Member:
         self.process.wait(30)
 
     def srvr(self):
-        def ask():
-            with socket.create_connection(self.address, 2) as connection:
-                connection.sendall(b"srvr")
-                return connection.makefile().read()
-        return attempt(ask) or ""
+        return srvr(self.address)
 
     def mode(self):
         said = self.srvr()

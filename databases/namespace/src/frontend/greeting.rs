@@ -8,9 +8,10 @@ use stratum_access::users::Login;
 use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
-use stratum_stack::{BriefReader, FailureKind, Fault, View};
+use stratum_stack::{BriefReader, FailureKind, Fault, Format, View};
 use stratum_types::Principal;
 
+use super::claimant::Claimant;
 use super::connection::Connection;
 use super::hangup::Hangup;
 use super::hub::Client;
@@ -22,7 +23,7 @@ use crate::model::acl::Credentials;
 use crate::model::{Code, ConnectionEpoch, Password, Zxid};
 use crate::protocol::handshake::{Hello, Welcome};
 use crate::protocol::jute::Input;
-use crate::tree::{Session, Totals};
+use crate::tree::Totals;
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
@@ -37,20 +38,15 @@ const STRANGER_PAUSE: Duration = Duration::from_secs(2);
 struct Standing {
     /// Whether the namespace has come as far as what the client has seen.
     has_passed: bool,
-    /// Of the session to resume, if that is open and the password is right.
+    /// Of the session to resume, if that is open and may be the caller's.
     held_since: Option<Zxid>,
 }
 
 impl Standing {
-    fn of(view: &View, hello: &Hello) -> Result<Self, Fault> {
-        let has_passed = Totals::has_passed(view, hello.last_seen)?;
-        Ok(Self { has_passed, held_since: session_of(view, hello)?.map(|it| it.held_since) })
+    fn of(view: &View, claimant: &Claimant) -> Result<Self, Fault> {
+        let has_passed = Totals::has_passed(view, claimant.hello.last_seen)?;
+        Ok(Self { has_passed, held_since: claimant.session(view)?.map(|it| it.held_since) })
     }
-}
-
-fn session_of(view: &View, hello: &Hello) -> Result<Option<Session>, Fault> {
-    let claim = hello.resume.zip(hello.password);
-    claim.map_or(Ok(None), |(session, password)| Session::unlock(view, session, &password))
 }
 
 impl Protocol for Frontend {
@@ -80,10 +76,9 @@ impl Protocol for Frontend {
             if !is_stranger {
                 greeted();
             }
-            let stranger = is_stranger.then_some(permit);
             // Boxed, since every idle connection would otherwise keep room for it.
             let (mut connection, login) =
-                Box::pin(self.welcome(&mut socket, hello, address, stranger)).await?;
+                Box::pin(self.welcome(&mut socket, hello, address, permit)).await?;
             is_served = true;
             let mut of_user = None;
             if let Some(login) = login {
@@ -116,7 +111,7 @@ impl Protocol for Frontend {
             && let Ok(hello) = self.hear_hello(&mut socket, None).await
         {
             if *permit.principal() != Principal::Unauthenticated {
-                self.hear_unanswered(&hello, socket.account());
+                self.hear_unanswered(&Claimant::new(hello, permit), socket.account());
             } else if let Some(session) = hello.resume {
                 // Some clients take a hang-up during a login for a wrong password, and give up.
                 greeted();
@@ -177,29 +172,35 @@ impl Frontend {
         self.host().timeout(HELLO_WAIT, hearing).await.unwrap_or(Err(Hangup::Silent))
     }
 
-    /// A `stranger` logs in here. The protocol welcomes it before that, but its session is neither
+    /// A stranger logs in here. The protocol welcomes it before that, but its session is neither
     /// moved nor renewed until it has.
     async fn welcome<'a>(
         &'a self,
         socket: &'a mut FramedSocket,
         hello: Hello,
         address: String,
-        stranger: Option<&Permit>,
+        permit: &Permit,
     ) -> Result<(Connection<'a>, Option<Box<Login>>), Hangup> {
         let (timeout, renewed) = (self.timeout_for(&hello), self.host().now());
         let pinned = self.pinned.by(socket.account());
+        let stranger = Some(permit).filter(|it| *it.principal() == Principal::Unauthenticated);
         let mut login = None;
         if let Some(stranger) = stranger {
             login = self.log_in_to_resume(socket, hello, stranger).await?;
         }
-        let joining = self.host().timeout(patience(timeout), self.join(&pinned, &hello, timeout));
+        let claimant = match &login {
+            Some(login) => Claimant::logged_in(hello, login),
+            None => Claimant::new(hello, permit),
+        };
+        let joining =
+            self.host().timeout(patience(timeout), self.join(&pinned, &claimant, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
             biased;
             why = until_gone(socket) => {
                 if stranger.is_none() || login.is_some() {
-                    self.hear_unanswered(&hello, socket.account());
+                    self.hear_unanswered(&claimant, socket.account());
                 }
                 return Err(why);
             }
@@ -241,32 +242,54 @@ impl Frontend {
     ) -> Result<Option<Login>, Hangup> {
         let Some((session, password)) = hello.resume.zip(hello.password) else { return Ok(None) };
         let (pinned, timeout) = (self.pinned.by(socket.account()), self.timeout_for(&hello));
-        let reading = async { self.standing(&pinned, self.handle.read().await?, hello).await };
-        let standing = self.host().timeout(patience(timeout), reading).await;
-        let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
-        has_passed.then_some(()).ok_or(Hangup::Foreign)?;
-        if held_since.is_none() {
+        if !self.may_resume(&pinned, &Claimant::new(hello, stranger)).await? {
             Welcome::EXPIRED.answer(&hello, socket.output());
             return Err(Hangup::Finished);
         }
         Welcome { session, password, timeout }.answer(&hello, socket.output());
-        self.log_in_first(socket, stranger).await.map(Some)
+        let login = self.log_in_first(socket, stranger).await?;
+        if self.is_impostor(&pinned, &Claimant::logged_in(hello, &login)).await? {
+            return Err(Hangup::Denied);
+        }
+        Ok(Some(login))
+    }
+
+    async fn may_resume(
+        &self,
+        pinned: &Pinned<Namespace>,
+        claimant: &Claimant,
+    ) -> Result<bool, Hangup> {
+        let reading = async { self.standing(pinned, self.handle.read().await?, claimant).await };
+        let standing =
+            self.host().timeout(patience(self.timeout_for(&claimant.hello)), reading).await;
+        let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
+        has_passed.then_some(held_since.is_some()).ok_or(Hangup::Foreign)
+    }
+
+    /// Whether it asks for an imported session that it may not have. The log checks only the password.
+    async fn is_impostor(
+        &self,
+        pinned: &Pinned<Namespace>,
+        claimant: &Claimant,
+    ) -> Result<bool, Hangup> {
+        Ok(claimant.as_adopter().is_some() && !self.may_resume(pinned, claimant).await?)
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
     async fn join(
         &self,
         pinned: &Pinned<Namespace>,
-        hello: &Hello,
+        claimant: &Claimant,
         timeout: Duration,
     ) -> Result<Option<(ConnectionEpoch, Password)>, Hangup> {
+        let hello = &claimant.hello;
         let password = match (hello.resume, hello.password) {
             (None, _) => self.draw_password(),
             (Some(_), None) => return Ok(None),
             (Some(_), Some(password)) => password,
         };
         let client = pinned.served().account();
-        let is_resume = self.renew_at_once(hello, client)?;
+        let is_resume = self.renew_at_once(claimant, client)?;
         let place = self.joining.enter(client.payer(), is_resume);
         if self.joining.has_backlog() {
             self.host().mark("namespace.hello_waited");
@@ -274,10 +297,19 @@ impl Frontend {
         }
         let (_turn, caller) = (place.until_called().await, stratum_stack::Caller::default());
         loop {
-            let held_since = self.held_since(pinned, hello).await?;
+            let held_since = self.held_since(pinned, claimant).await?;
+            if self.is_impostor(pinned, claimant).await? {
+                return Ok(None);
+            }
             let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
             let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
-            let proposing = pinned.propose(&Command::Connect(connect.clone())).waiting(&caller);
+            let command = match claimant.as_adopter() {
+                Some(name) if self.handle.replica().format() >= Format::Sixth => {
+                    Command::Adopt { connect: connect.clone(), client: name.into() }
+                }
+                _ => Command::Connect(connect.clone()),
+            };
+            let proposing = pinned.propose(&command).waiting(&caller);
             match if held_since.is_some() { proposing.first() } else { proposing }.await {
                 Err(failure) if failure.kind == FailureKind::Overloaded => {
                     pinned.until_disks_may_have_room().await
@@ -295,17 +327,17 @@ impl Frontend {
     }
 
     /// A client that tries in vain to resume its session is alive, and its next try may not even be heard.
-    fn hear_unanswered(&self, hello: &Hello, client: &Account) {
-        if self.renew_at_once(hello, client) == Ok(true) {
+    fn hear_unanswered(&self, claimant: &Claimant, client: &Account) {
+        if self.renew_at_once(claimant, client) == Ok(true) {
             self.note_backlog_of(client.client_name());
         }
     }
 
     /// So that the session does not expire while its hello waits. Says whether there may be one.
-    fn renew_at_once(&self, hello: &Hello, client: &Account) -> Result<bool, Hangup> {
+    fn renew_at_once(&self, claimant: &Claimant, client: &Account) -> Result<bool, Hangup> {
         let mut reader = BriefReader::new(self.handle.read_stale()?);
-        let found = reader.read_at_once(|view| session_of(view, hello));
-        if let (Ok(Ok(Some(_))), Some(session)) = (&found, hello.resume) {
+        let found = reader.read_at_once(|view| claimant.session(view));
+        if let (Ok(Ok(Some(_))), Some(session)) = (&found, claimant.hello.resume) {
             self.keep_alive(session, client);
         }
         Ok(!matches!(found, Ok(Ok(None))))
@@ -315,15 +347,16 @@ impl Frontend {
     async fn held_since(
         &self,
         pinned: &Pinned<Namespace>,
-        hello: &Hello,
+        claimant: &Claimant,
     ) -> Result<Option<Zxid>, Hangup> {
-        let mut standing = self.standing(pinned, self.handle.read_stale()?, *hello).await?;
-        hello
+        let mut standing = self.standing(pinned, self.handle.read_stale()?, claimant).await?;
+        claimant
+            .hello
             .resume
             .zip(standing.held_since)
             .inspect(|&(session, _)| self.keep_alive(session, pinned.served().account()));
         if !standing.has_passed {
-            standing = self.standing(pinned, self.handle.read().await?, *hello).await?;
+            standing = self.standing(pinned, self.handle.read().await?, claimant).await?;
         }
         standing.has_passed.then_some(standing.held_since).ok_or(Hangup::Foreign)
     }
@@ -333,9 +366,10 @@ impl Frontend {
         &self,
         pinned: &Pinned<Namespace>,
         view: View,
-        hello: Hello,
+        claimant: &Claimant,
     ) -> Result<Standing, Hangup> {
-        let read = move |view: &View| Standing::of(view, &hello);
+        let claimant = claimant.clone();
+        let read = move |view: &View| Standing::of(view, &claimant);
         let standing = pinned.read_large(self.handle.hold(view), read, |_| 0).await?;
         Ok(standing.map_err(|fault| self.handle.report(fault))?)
     }

@@ -7,6 +7,7 @@
 //! `journal/decisions/databases/ordering-and-watches-in-the-namespace.md` says why the ordering rules hold.
 
 mod browse;
+mod claimant;
 mod connection;
 mod four_letter;
 mod greeting;

@@ -38,6 +38,11 @@ pub enum Command {
         path: String,
         modified: Zxid,
     },
+    /// From format 6: resumes an imported session, which is this client's alone from then on.
+    Adopt {
+        connect: Connect,
+        client: String,
+    },
 }
 
 /// The limits are a node's settings, so they come with the command.

@@ -57,7 +57,9 @@ pub fn is_system_node(path: &str) -> bool {
 impl Totals {
     pub(super) fn check_takes(&self, command: &Command) -> Result<(), Code> {
         match command {
-            Command::Connect(_) if self.import.is_some() => Err(Code::ConnectionLoss),
+            Command::Connect(_) | Command::Adopt { .. } if self.import.is_some() => {
+                Err(Code::ConnectionLoss)
+            }
             _ => Ok(()),
         }
     }

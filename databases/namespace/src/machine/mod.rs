@@ -134,6 +134,10 @@ impl Edit<'_> {
         }
         match command {
             Command::Connect(connect) => self.connect(connect),
+            Command::Adopt { connect, client } => {
+                let session = connect.epoch(self.zxid).session;
+                self.connect(connect).map(|()| Session::set_adopter(self.txn, session, &client))
+            }
             Command::Write { epoch, credentials, steps, ttl_quota } => {
                 Session::check(self.txn, epoch)?;
                 self.read_ahead(&steps);

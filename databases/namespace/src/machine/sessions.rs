@@ -40,7 +40,10 @@ impl Edit<'_> {
     }
 
     pub(super) fn end_session(&mut self, id: SessionId) -> Checked {
-        Session::load(self.txn, id)?.ok_or(Code::SessionExpired)?;
+        let session = Session::load(self.txn, id)?.ok_or(Code::SessionExpired)?;
+        if self.txn.format() >= Format::Sixth && session.password == id.password_in_zookeeper() {
+            Session::erase_adopter(self.txn, id);
+        }
         self.clear(id, "")?;
         Session::erase(self.txn, id);
         self.totals.sessions -= 1;

@@ -150,6 +150,10 @@ impl Edit<'_> {
 
     fn save_parent(&mut self, path: &str, mut parent: Node) {
         parent.children_changed = self.zxid;
+        // Only a long multi gets so far.
+        if self.txn.format() >= Format::Sixth && self.txn.is_step_over() {
+            parent.set_data_apart(self.txn, path);
+        }
         parent.save(self.txn, path);
         self.announce(Change::Children, path, parent, None);
     }

@@ -26,6 +26,18 @@ impl SessionId {
     pub(crate) fn number(self) -> u64 {
         self.0.cast_unsigned()
     }
+
+    /// ZooKeeper stores no session's password. Each server draws it from `java.util.Random`, seeded
+    /// with the session's ID and a constant. So anyone can compute that of an imported session.
+    pub fn password_in_zookeeper(self) -> Password {
+        const MULTIPLIER: u64 = 0x5_deec_e66d;
+        let (mut state, mut password) = (self.number() ^ 0xb341_5c00 ^ MULTIPLIER, [0; _]);
+        for word in Password::as_mut_slice(&mut password).chunks_exact_mut(4) {
+            state = state.wrapping_mul(MULTIPLIER).wrapping_add(11);
+            word.copy_from_slice(&((state >> 16) as u32).to_le_bytes());
+        }
+        password
+    }
 }
 
 pub type Password = [u8; 16];

@@ -8,6 +8,7 @@
 //! | `s` session          | a [`Session`]                                     |
 //! | `e` session path     | nothing: the session owns that ephemeral node     |
 //! | `x` session          | nothing: it has ended, and still owns some nodes  |
+//! | `a` session          | the client that has adopted that imported session |
 //! | `o` path             | the client whose share that TTL node takes        |
 //! | `q` client           | how much of its share is taken                    |
 //! | `g` zxid             | the zxid from which a recovery leapt to this one  |

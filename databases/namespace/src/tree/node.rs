@@ -15,6 +15,8 @@ use crate::model::{Checked, Code, Data, SessionId, Stat, Zxid, path};
 /// Data up to this size shares the node's row, so that a get is one lookup. Larger data has a row
 /// of its own, so that a new child or ACL does not rewrite it.
 const INLINE_BYTES_MAX: usize = 2048;
+/// So much may be rewritten by each step of the longest multi.
+const REWRITTEN_BYTES_MAX: usize = 64;
 /// A longer row has a long ACL, which is costly to decode.
 const UNMETERED_BYTES_MAX: usize = INLINE_BYTES_MAX + 1024;
 
@@ -153,7 +155,7 @@ impl Node {
     }
 
     pub fn erase(&self, txn: &mut Txn, path: &str) {
-        if self.is_large() {
+        if self.has_data_apart() {
             txn.delete(&data_key(path));
         }
         txn.delete(&node_key(path));
@@ -161,7 +163,7 @@ impl Node {
 
     /// Its data, if that shares its row.
     pub fn data_if_small(&self) -> Option<Data> {
-        (!self.is_large()).then(|| self.data_length.map(|_| self.inline.clone()))
+        (!self.has_data_apart()).then(|| self.data_length.map(|_| self.inline.clone()))
     }
 
     pub fn data(&self, store: &impl Read, path: &str) -> Result<Data, Fault> {
@@ -173,13 +175,21 @@ impl Node {
 
     /// The node must be saved afterwards.
     pub fn set_data(&mut self, txn: &mut Txn, path: &str, data: Data) {
-        let was_large = self.is_large();
+        let was_apart = self.has_data_apart();
         self.data_length = data.as_ref().map(|data| data.len() as u32);
         self.inline = data.unwrap_or_default();
-        if self.is_large() {
+        if self.inline.len() > INLINE_BYTES_MAX {
             txn.put(&data_key(path), std::mem::take(&mut self.inline));
-        } else if was_large {
+        } else if was_apart {
             txn.delete(&data_key(path));
+        }
+    }
+
+    /// For a node that is saved again and again. Its data gets a row of its own, until it is next set.
+    /// The node must be saved afterwards.
+    pub fn set_data_apart(&mut self, txn: &mut Txn, path: &str) {
+        if self.inline.len() > REWRITTEN_BYTES_MAX {
+            txn.put(&data_key(path), std::mem::take(&mut self.inline));
         }
     }
 
@@ -208,8 +218,8 @@ impl Node {
         }
     }
 
-    fn is_large(&self) -> bool {
-        self.data_length.is_some_and(|length| length as usize > INLINE_BYTES_MAX)
+    fn has_data_apart(&self) -> bool {
+        self.data_length.is_some_and(|length| length as usize > self.inline.len())
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
 
-use super::{Key, damaged, key};
+use super::{Key, damaged, key, text};
 use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,19 @@ impl Session {
         Ok(Self::load(store, id)?.filter(matches))
     }
 
+    /// The client that first resumed this imported session.
+    pub fn adopter(store: &impl Read, id: SessionId) -> Result<Option<String>, Fault> {
+        store.get(&adopter_key(id))?.map(text).transpose()
+    }
+
+    pub fn set_adopter(txn: &mut Txn, id: SessionId, client: &str) {
+        txn.put(&adopter_key(id), client.to_owned());
+    }
+
+    pub fn erase_adopter(txn: &mut Txn, id: SessionId) {
+        txn.delete(&adopter_key(id));
+    }
+
     /// Passes if the connection still holds its session.
     pub fn check(store: &impl Read, epoch: ConnectionEpoch) -> Checked {
         let session = Self::load(store, epoch.session)?.ok_or(Code::SessionExpired)?;
@@ -65,6 +78,10 @@ impl Session {
 
 fn session_key(id: SessionId) -> Key {
     key(&[b"s", &id.0.to_be_bytes()])
+}
+
+fn adopter_key(id: SessionId) -> Key {
+    key(&[b"a", &id.0.to_be_bytes()])
 }
 
 fn ending_key(id: SessionId) -> Key {

@@ -187,6 +187,37 @@ fn an_expiry_deletes_very_many_nodes_in_steps() {
 }
 
 #[test]
+fn a_long_multi_keeps_the_data_of_the_parent() {
+    simulate(async |cluster| {
+        let (mut client, data) = (cluster.client(1).await, "x".repeat(2000));
+        client.ok(call(CREATE, ("/p", &data[..], open_acl(), PERSISTENT))).await;
+        client.ok(multi(MULTI, (0..18_000).map(|n| create(&format!("/p/{n}"), PERSISTENT)))).await;
+        let parent = client.ok(get("/p")).await;
+        assert_eq!(parent.stat.unwrap().num_children, 18_000);
+        assert_eq!(parent.data.unwrap(), data);
+        client.ok(set("/p", "new")).await;
+        assert_eq!(client.ok(get("/p")).await.data.unwrap(), "new");
+    });
+}
+
+#[test]
+#[should_panic = "it was refused"] // known issue
+fn the_longest_multi_may_delete_nodes_of_two_kilobytes() {
+    simulate(async |cluster| {
+        let (mut client, data) = (cluster.client(1).await, "x".repeat(2000));
+        let make = |n| call(CREATE, (format!("/{n}"), &data[..], open_acl(), PERSISTENT));
+        for first in (0..18_000).step_by(400) {
+            client.ok(multi(MULTI, (first..first + 400).map(make))).await;
+        }
+        client.ok(exists("/0")).await;
+        // Each of these is in the first slot when its turn comes.
+        let order = [0].into_iter().chain((1..18_000).rev());
+        client.ok(multi(MULTI, order.map(|n| delete(&format!("/{n}"))))).await;
+        assert_eq!(client.ask(exists("/0")).await, refused(Code::NoNode), "it was refused");
+    });
+}
+
+#[test]
 fn a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile() {
     simulate(async |cluster| {
         let (mut owner, mut reader) = (cluster.client(1).await, cluster.client(2).await);

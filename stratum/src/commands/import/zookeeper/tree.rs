@@ -1,7 +1,7 @@
 //! A ZooKeeper's nodes and sessions in the scratch store. A parent's key sorts before its children's.
 
 use stratum_namespace::machine::{Lifetime, NodeRecord, Record, is_system_node};
-use stratum_namespace::model::{Password, SessionId, Zxid};
+use stratum_namespace::model::{SessionId, Zxid};
 
 use crate::commands::import::scratch::{RECORDS, Scratch};
 use crate::commands::import::{Reading, counted};
@@ -94,17 +94,5 @@ fn session_key(id: SessionId) -> Vec<u8> {
 }
 
 pub fn session(id: SessionId) -> Record {
-    Record::Session { id, password: password_of(id) }
-}
-
-/// ZooKeeper stores no session's password. Each server draws it from `java.util.Random`, seeded with
-/// the session's ID and a constant.
-fn password_of(SessionId(id): SessionId) -> Password {
-    const MULTIPLIER: u64 = 0x5_deec_e66d;
-    let (mut state, mut password) = (id.cast_unsigned() ^ 0xb341_5c00 ^ MULTIPLIER, [0; _]);
-    for word in Password::as_mut_slice(&mut password).chunks_exact_mut(4) {
-        state = state.wrapping_mul(MULTIPLIER).wrapping_add(11);
-        word.copy_from_slice(&((state >> 16) as u32).to_le_bytes());
-    }
-    password
+    Record::Session { id, password: id.password_in_zookeeper() }
 }

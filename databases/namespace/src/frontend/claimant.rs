@@ -1,0 +1,59 @@
+//! Who may resume a session. Its password decides, unless it was imported: that password is no secret.
+
+use std::sync::Arc;
+
+use stratum_access::users::Login;
+use stratum_access::{Permit, Right};
+use stratum_stack::{Fault, View};
+use stratum_types::Principal;
+
+use super::WHOLE;
+use crate::model::path::ROOT;
+use crate::protocol::handshake::Hello;
+use crate::tree::{Session, ephemerals};
+
+/// A caller that has said hello.
+#[derive(Clone)]
+pub(super) struct Claimant {
+    pub hello: Hello,
+    /// There is none without TLS, or before a login.
+    name: Option<Arc<str>>,
+    may_write: bool,
+}
+
+impl Claimant {
+    pub fn new(hello: Hello, permit: &Permit) -> Self {
+        let name = match permit.principal() {
+            Principal::Client(name) => Some(name[..].into()),
+            _ => None,
+        };
+        Self { hello, name, may_write: permit.allows(Right::Write, WHOLE) }
+    }
+
+    pub fn logged_in(hello: Hello, login: &Login) -> Self {
+        Self { name: Some(login.user[..].into()), ..Self::new(hello, &login.permit) }
+    }
+
+    /// Its name, if it asks for an imported session.
+    pub fn as_adopter(&self) -> Option<&str> {
+        let is_imported = self.hello.password? == self.hello.resume?.password_in_zookeeper();
+        self.name.as_deref().filter(|_| is_imported)
+    }
+
+    /// The session that it asks for, if that is open and may be its own.
+    pub fn session(&self, view: &View) -> Result<Option<Session>, Fault> {
+        let Some((id, password)) = self.hello.resume.zip(self.hello.password) else {
+            return Ok(None);
+        };
+        if let Some(name) = self.as_adopter() {
+            let may_adopt = match Session::adopter(view, id)? {
+                Some(adopter) => adopter == name,
+                None => self.may_write || !ephemerals::any_at_or_below(view, id, ROOT)?,
+            };
+            if !may_adopt {
+                return Ok(None);
+            }
+        }
+        Session::unlock(view, id, &password)
+    }
+}

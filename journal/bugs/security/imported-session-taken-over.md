@@ -1,0 +1,27 @@
+# Any client could take over an imported session
+
+Found by the customer's list.
+
+## How it showed
+A client that may only read computed a session's password, resumed it, and closed it. That freed another's lock.
+
+## Cause
+ZooKeeper derives the password from the session's ID, which every `Stat` of its nodes shows. The password alone decided.
+
+## Fix
+With TLS, the first name that resumes an imported session adopts it, from format 6 on. To resume one that has nodes takes the right to write, in any format.
+Anyone else is treated as if the password were wrong, and renews nothing. The frontend checks that, and the command takes effect only if the session has not moved since.
+
+To hand the owner a new password in its welcome needs no name. But a welcome that is lost would then cost a live client its session.
+
+## What is left, and why
+A writer that comes before the owner gets the session. ZooKeeper's files hold only a session's ID and timeout, and not whose it is. So two sources in which different clients own it give the same files,
+and both clients send the same hello. Any rule admits both, or neither. To admit neither is to import no sessions. `imported_session_taken_first` is expected to fail.
+
+A session that was resumed before format 6 is adopted at its next reconnect.
+
+## Cost
+One more barrier when an imported session reconnects. Its client must keep its name.
+
+## Tests
+`imported_session_taken_over`.

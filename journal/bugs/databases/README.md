@@ -59,3 +59,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A listing of 16 MB was refused as one of over 64 MB](large-listing-refused.md)
 - [After a reconnect, a child's creation was told before its parent's](missed-changes-out-of-order.md)
 - [A lasting watch was told of a deletion that never happened](watch-told-of-a-deletion-that-never-was.md)
+- [Sessions that came back together were dropped](missed-events-overfilled-a-budget.md)
+- [A valid multi failed among nodes of 2 KB](multi-among-small-nodes.md)
+- [A pipelined read saw half of an ended session](pipelined-read-saw-half-a-session.md)
+- [A read that waited for a session's end cost a watcher its connection](waiting-read-dropped-a-watcher.md)

@@ -20,4 +20,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A row of spaces was dropped, and a second header became a row](import-misjudges-blank-and-header-rows.md)
 - [Two rows with one key passed if a chunk ended between them](import-repeated-key-unnoticed.md)
 - [Four more imports that lost rows or nodes in silence](four-holes-in-the-fixes.md)
-- [An import takes a lone ZooKeeper's files without their last snapshot and last log](copy-without-last-snapshot-and-log.md)
+- [An import took a lone ZooKeeper's files without their last snapshot and last log](copy-without-last-snapshot-and-log.md)

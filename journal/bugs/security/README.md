@@ -33,3 +33,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A client's certificate of version 1 was refused](version-1-client-refused.md)
 - [A full server let a live client's session expire](full-server-expired-a-password-client.md)
 - [A reader learnt who holds a hidden node, and from where](reader-saw-past-acls.md)
+- [A backup's reader can log in by SASL](backup-reader-logs-in-by-sasl.md)
+- [A full server hung up during a login, and kazoo gave up](full-server-ended-a-login.md)
+- [Any client could take over an imported session](imported-session-taken-over.md)

@@ -8,17 +8,24 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_tls::Dialer;
-use ureq::http::{Request, Response, StatusCode, header};
+use ureq::http::{HeaderValue, Request, Response, StatusCode, header};
 use ureq::middleware::MiddlewareNext;
 use ureq::{Agent, Body, SendBody, Timeout};
 
 use crate::cluster_file::Target;
+use crate::node::tickets::TICKET_HEADER;
 
 const CONNECT_WAIT: Duration = Duration::from_secs(1);
 /// Reads answer within a second, so a node that takes longer is paused or cut off.
 const GET_WAIT: Duration = Duration::from_secs(2);
 /// A stream of lines ends after this long, so that none can hang its reader for good.
 const STREAM_TIME_MAX: Duration = Duration::from_secs(60);
+/// No ticket gets so high.
+const NO_TICKET: u64 = u64::MAX;
+/// How often a command is given while others keep coming first.
+const TICKETS_MAX: u32 = 100;
+/// The longest pause grows by this with each race that is lost.
+const RACE_PAUSE: Duration = Duration::from_millis(20);
 
 const IN_DOUBT: &str =
     "may have got the request and carried it out; see `stratum status` before you repeat it";
@@ -101,7 +108,7 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        let request = |url| self.agent.post(url).send_json(body);
+        let request = |url: String| self.post_with_ticket(&url, body);
         Ok(serde_json::from_str(&self.send(path, Effect::Changes, request)?)?)
     }
 
@@ -111,8 +118,29 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        let request = |url| self.agent.post(url).send_json(body);
+        let request = |url: String| self.post_with_ticket(&url, body);
         Ok(serde_json::from_str(&self.send(path, Effect::ChangesEachTime, request)?)?)
+    }
+
+    /// A command that a later one could undo is refused until it brings the ticket that the refusal names.
+    fn post_with_ticket(
+        &self,
+        url: &str,
+        body: &impl Serialize,
+    ) -> Result<Response<Body>, ureq::Error> {
+        let post = |ticket: &HeaderValue| {
+            self.agent.post(url).header(TICKET_HEADER, ticket).send_json(body)
+        };
+        let mut response = post(&NO_TICKET.into())?;
+        for races in 0..TICKETS_MAX {
+            let Some(ticket) = response.headers().get(TICKET_HEADER) else { break };
+            response = post(ticket)?;
+            if response.headers().contains_key(TICKET_HEADER) {
+                std::thread::sleep((RACE_PAUSE * races).mul_f64(rand::random()));
+                response = post(&NO_TICKET.into())?;
+            }
+        }
+        Ok(response)
     }
 
     /// One try at one node, for a caller that [turns to the next](Self::turn_to_next) by itself.

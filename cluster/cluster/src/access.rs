@@ -65,6 +65,7 @@ impl Node {
             change(&mut grants);
             grants.sort();
             grants.dedup();
+            self.check_ticket().await.map_err(unavailable)?;
             let swapping = self.meta().swap(&key, register.version, to_json(&grants));
             match swapping.await.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(grants),

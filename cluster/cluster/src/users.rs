@@ -45,6 +45,7 @@ impl Node {
             if json.len() > BYTES_MAX && !takes_away {
                 return Err(Rejection::Full.into());
             }
+            self.check_ticket().await.map_err(unavailable)?;
             let swapping = self.meta().swap(USERS, register.version, json);
             match swapping.await.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(takes_away),

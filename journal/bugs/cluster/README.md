@@ -38,3 +38,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A relay that restarted while the MetaStore was down kept its ports shut](restarted-relay-needed-the-meta-store.md)
 - [A stopping relay swallowed requests](stopping-relay-swallowed-requests.md)
 - [A replica that woke from a pause threw clients off their new connections](woken-replica-took-sessions.md)
+- [A command that its operator had given up on undid a later one](abandoned-commands-undid-later-ones.md)
+- [`shard split s8` said that s8 had half of s8](shard-had-half-of-itself.md)

@@ -26,6 +26,7 @@ mod privacy;
 mod reserve;
 mod shared_pages;
 mod stores;
+pub(crate) mod tickets;
 mod tree;
 mod zookeeper_frontend;
 

@@ -14,6 +14,7 @@ mod room;
 mod skipping;
 mod status;
 mod switching;
+mod tickets;
 mod token_floor;
 mod verification;
 
@@ -30,6 +31,7 @@ pub(crate) use self::orders::{Done, Order, Task};
 pub use self::resume::Resumed;
 pub use self::skipping::SkipRequest;
 pub use self::status::{NodeStatus, Overview, ReplicaStatus, ShardStatus};
+pub use self::tickets::{Subject, Ticketed};
 pub use self::token_floor::check_requested_floor;
 pub use self::verification::Verification;
 use crate::Node;

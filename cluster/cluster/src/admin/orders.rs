@@ -84,9 +84,18 @@ impl Request for Order {
 impl Node {
     /// Seals a shard's live segment and opens the next. Returns once appends flow again.
     pub async fn reconfigure(&self, shard: LogId, change: Change) -> Result<(), AdminError> {
+        self.reconfigure_by(shard, || std::future::ready(Ok(change.clone()))).await
+    }
+
+    /// `plan` is asked anew for each segment that is to be sealed, so its change is no older than that.
+    pub(super) async fn reconfigure_by<F: Future<Output = Result<Change, AdminError>>>(
+        &self,
+        shard: LogId,
+        plan: impl Fn() -> F,
+    ) -> Result<(), AdminError> {
         self.replicas_of(shard).await?;
         let (mut live, mut races) = (self.read_chain(shard).await?.live().number, 0);
-        while let Err(why) = self.replace_segment(shard, live, change.clone()).await {
+        while let Err(why) = self.replace_segment(shard, live, plan().await?).await {
             races += 1;
             match self.read_chain(shard).await.map(|chain| chain.live().number) {
                 Ok(now) if now != live && races < RACES_MAX => live = now,
@@ -104,6 +113,7 @@ impl Node {
         change: Change,
     ) -> Result<(), AdminError> {
         let replaces = (self.format() >= Format::Fourth).then_some(live);
+        self.check_ticket().await.map_err(unavailable)?;
         self.delegate(shard, Task::Reconfigure(Change { replaces, ..change })).await.map(drop)
     }
 
@@ -114,6 +124,7 @@ impl Node {
         on: bool,
     ) -> Result<(), AdminError> {
         let turn = self.next_turn(shard, &layer).await?;
+        self.check_ticket().await.map_err(unavailable)?;
         self.delegate(shard, Task::Switch { layer, on, turn }).await.map(drop)
     }
 

@@ -29,9 +29,17 @@ impl Node {
         if let Some(node) = only_on {
             self.confine(shard, node).await?;
         }
+        let is_alone = self.settled_placement(shard).await?.nodes().len() == 1;
+        self.reconfigure_by(shard, || self.plan_switch(shard, &kind)).await?;
+        if is_alone && kind != local::KIND {
+            self.unpin_shard(shard).await?;
+        }
+        Ok(())
+    }
+
+    async fn plan_switch(&self, shard: LogId, kind: &str) -> Result<Change, AdminError> {
         let placement = self.settled_placement(shard).await?;
-        let (is_local, is_alone) = (kind == local::KIND, placement.nodes().len() == 1);
-        if is_local && !is_alone {
+        if kind == local::KIND && placement.nodes().len() != 1 {
             return Err(AdminError::Invalid(format!(
                 "a local log is lost with its one disk; to give up all other copies of {shard}, \
                  name the node to keep with --only-on"
@@ -39,11 +47,7 @@ impl Node {
         }
         let change = Change::because(format!("an operator switched it to {kind}"));
         let servers = (!kind.starts_with(etcd::SCHEME)).then_some(placement.servers);
-        self.reconfigure(shard, Change { kind: Some(kind), servers, ..change }).await?;
-        if is_alone && !is_local {
-            self.unpin_shard(shard).await?;
-        }
-        Ok(())
+        Ok(Change { kind: Some(kind.into()), servers, ..change })
     }
 
     async fn settled_placement(&self, shard: LogId) -> Result<Placement, AdminError> {

@@ -139,6 +139,7 @@ impl Backups {
             if value == register.value {
                 return Ok(record.id);
             }
+            self.node.check_ticket().await.map_err(unavailable)?;
             match meta.swap(PLAN, register.version, value).await.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(record.id),
                 Swap::Lost(newer) => register = newer,

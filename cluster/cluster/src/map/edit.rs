@@ -49,6 +49,7 @@ impl Node {
             let record = record.transpose().map_err(|why| MetaError(format!("{key}: {why}")))?;
             // One that was removed is `null`.
             let Some(changed) = change(record.flatten()) else { break };
+            self.check_ticket().await?;
             (register, is_written) =
                 match self.meta().swap(&key, register.version, to_json(&changed)).await? {
                     Swap::Done(register) => (register, true),

@@ -22,6 +22,7 @@ use stratum_types::LogId;
 
 pub(crate) use self::on_replicas::SplitStep;
 pub(crate) use self::plan::{DATASETS_MAX, child_start, start_of_log_at};
+use crate::map::SplitPlan;
 use crate::placement::majority;
 use crate::{AdminError, Node};
 
@@ -35,16 +36,26 @@ impl Node {
     /// Gives the upper half of each of a shard's ranges to a new shard, and returns that. If a
     /// split of it is unfinished, this finishes that one and begins no other.
     pub async fn split_shard(&self, shard: LogId) -> Result<LogId, AdminError> {
-        let plan = self.plan_split(shard).await?;
+        loop {
+            // A shard that is still being split off has its parent's plan.
+            let plan = self.plan_split(shard).await?;
+            self.finish_split(&plan).await?;
+            if plan.parent == shard {
+                return Ok(plan.fork.child);
+            }
+        }
+    }
+
+    async fn finish_split(&self, plan: &SplitPlan) -> Result<(), AdminError> {
         let (child, deadline) = (plan.fork.child, self.host().now() + SPLIT_WAIT);
-        while let Err(why) = self.carry_out(&plan).await {
+        while let Err(why) = self.carry_out(plan).await {
             if self.host().now() > deadline || !self.may_be_only_slow(plan.parent).await {
                 let why = format!("{why}; the split into {child} will go on by itself");
                 return Err(AdminError::Unavailable(why));
             }
             self.host().sleep(TAKEOVER_PAUSE).await;
         }
-        Ok(child)
+        Ok(())
     }
 
     /// Whether the MetaStore answers, and enough of the shard's replicas for a split.

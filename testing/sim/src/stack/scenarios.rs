@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stratum_host::sim::Sim;
 use stratum_stack::Fault;
 use stratum_table::Table;
+use stratum_types::LogId;
 
 use super::StackSystem;
 use crate::Cluster;
@@ -79,5 +80,19 @@ fn a_split_gets_past_two_deaths_and_a_halted_replica() {
             || Vec::from_iter(witness.is_splitting(shard).then(|| shard.to_string()));
         cluster.expect_progress("the split ends", is_splitting).await;
         cluster.machine(nodes[2]).kill();
+    });
+}
+
+#[test]
+fn a_shard_that_is_told_to_split_while_it_is_split_off_gets_a_child_of_its_own() {
+    with_upkeep(0, async |system, cluster| {
+        let (stage, parent) = (&system.stage, system.stage.shards[0]);
+        let node = stage.node(cluster.nodes[0]).unwrap();
+        let (child, grandchild) = futures::join!(node.split_shard(parent), async {
+            stage.sim.next_mark("split.forked").await;
+            let child = (1..100).map(LogId).find(|&it| it != parent && node.is_splitting(it));
+            node.split_shard(child.unwrap()).await
+        });
+        assert_ne!(child.unwrap(), grandchild.unwrap(), "it is said to have half of itself");
     });
 }

@@ -1,0 +1,115 @@
+//! Keeps a command that its operator has given up on from undoing a later one.
+//!
+//! A request can arrive late, and a node can freeze half-way through one. So each subject has a register,
+//! and a command brings the version that its caller has just been told: its ticket. Its first change
+//! spends the ticket, which voids all others. Only a caller who still waits can bring a new one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_log::{MetaError, MetaStore, Swap, Version};
+use stratum_types::{LogId, NodeId};
+use tokio::sync::{Mutex, Notify};
+
+use super::{AdminError, unavailable};
+use crate::Node;
+
+/// Commands on one subject can undo each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    Access,
+    Backup,
+    Instances,
+    Layers,
+    Node(NodeId),
+    Shard(LogId),
+}
+
+impl Subject {
+    fn key(self) -> String {
+        match self {
+            Self::Access => "tickets/access".into(),
+            Self::Backup => "tickets/backup".into(),
+            Self::Instances => "tickets/instances".into(),
+            Self::Layers => "tickets/layers".into(),
+            Self::Node(node) => format!("tickets/{node}"),
+            Self::Shard(shard) => format!("tickets/{shard}"),
+        }
+    }
+}
+
+pub enum Ticketed<T> {
+    Ran(T),
+    /// The command may have begun. It can be given again with this ticket.
+    Void(u64),
+}
+
+struct Ticket {
+    key: String,
+    brought: Version,
+    /// What the register is at, unless another command has come first.
+    expected: Mutex<Version>,
+    voided: Notify,
+}
+
+tokio::task_local! {
+    static TICKET: Arc<Ticket>;
+}
+
+impl Node {
+    /// A command that brings no ticket voids others, and is never void itself.
+    pub async fn run_with_ticket<T>(
+        &self,
+        subject: Subject,
+        ticket: Option<u64>,
+        command: impl Future<Output = T>,
+    ) -> Result<Ticketed<T>, AdminError> {
+        self.refresh_own_map().await?;
+        let key = subject.key();
+        let current =
+            async || self.meta().read(&key).await.map(|it| it.version).map_err(unavailable);
+        let version = current().await?;
+        let Some(brought) = ticket.map(Version) else {
+            // If this loses, the winner has voided them.
+            self.meta().swap(&key, version, Bytes::new()).await.map_err(unavailable)?;
+            return Ok(Ticketed::Ran(command.await));
+        };
+        if brought != version {
+            return Ok(Ticketed::Void(version.0));
+        }
+        let (expected, voided) = (Mutex::new(brought), Notify::new());
+        let ticket = Arc::new(Ticket { key: key.clone(), brought, expected, voided });
+        let running = TICKET.scope(ticket.clone(), async {
+            let outcome = command.await;
+            // One that found nothing to change must void the others too.
+            if *ticket.expected.lock().await == brought {
+                self.check_ticket().await.map_err(unavailable)?;
+            }
+            Ok(Ticketed::Ran(outcome))
+        });
+        tokio::select! {
+            biased;
+            outcome = running => outcome,
+            () = ticket.voided.notified() => Ok(Ticketed::Void(current().await?.0)),
+        }
+    }
+
+    /// Never returns within a command whose ticket is void. Call it after reading what is to be changed,
+    /// and make the change depend on that reading, so that no later command fits between the two.
+    pub(crate) async fn check_ticket(&self) -> Result<(), MetaError> {
+        let Ok(ticket) = TICKET.try_with(Arc::clone) else { return Ok(()) };
+        let mut expected = ticket.expected.lock().await;
+        if *expected == ticket.brought {
+            if let Swap::Done(spent) =
+                self.meta().swap(&ticket.key, *expected, Bytes::new()).await?
+            {
+                *expected = spent.version;
+                return Ok(());
+            }
+        } else if self.meta().read(&ticket.key).await?.version == *expected {
+            return Ok(());
+        }
+        ticket.voided.notify_one();
+        std::future::pending().await
+    }
+}

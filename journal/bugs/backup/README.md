@@ -44,3 +44,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`backup wait` took a round too many](wait-took-a-round-too-many.md)
 - [An unfinished restore took changes that spoilt it](changes-during-a-restore.md)
 - [An outage of the archive made a snapshot start over](outage-restarted-a-snapshot.md)
+- [A repeated restore kept things of its first attempt](two-attempts-at-a-restore.md)
+- [Changing a backup's schedule cut it to seven days](repeated-start-shortened-the-backup.md)

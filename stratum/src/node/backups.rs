@@ -10,7 +10,7 @@ use stratum_cluster::Node;
 use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration, Restored};
 use stratum_stack::WallTime;
 
-use super::http::{Reply, reply};
+use super::http::{Refusal, Reply, reply};
 
 pub(super) fn of(node: &Node) -> Backups {
     Backups::new(node.clone(), Arc::new(crate::archive::open))
@@ -25,7 +25,23 @@ pub(super) fn routes(node: &Node) -> Router<Node> {
         .with_state(of(node))
 }
 
-async fn start(State(backups): State<Backups>, Json(plan): Json<Plan>) -> Reply {
+#[derive(Deserialize)]
+struct StartOptions {
+    /// The plan's `keep` is only a default, which must not delete what the running plan keeps.
+    #[serde(default)]
+    keep_is_default: bool,
+}
+
+async fn start(
+    State(backups): State<Backups>,
+    Query(options): Query<StartOptions>,
+    Json(mut plan): Json<Plan>,
+) -> Reply {
+    if options.keep_is_default
+        && let Some(keep) = backups.keep().await.map_err(Refusal)?
+    {
+        plan.schedule.keep = plan.schedule.keep.max(keep);
+    }
     reply(backups.start(plan).await)
 }
 

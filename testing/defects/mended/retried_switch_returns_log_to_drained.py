@@ -7,6 +7,7 @@ the list of servers from before the move. If the three are switched off before t
 
 CONTROL=1 makes the same pauses with no switch.
 """
+import itertools
 import signal
 import time
 
@@ -49,7 +50,7 @@ if wait_for(is_on_drained, 8, pause=0.002):
 time.sleep(3)
 say(chain := cluster.must("log", "chain", shard, *at(controller)))
 lines = [line for line in chain.splitlines() if line.startswith("segment")]
-went_back = any(f" {drained[0]} " not in old and f" {drained[0]} " in new for old, new in zip(lines, lines[1:]))
+went_back = any(f" {drained[0]} " not in old and f" {drained[0]} " in new for old, new in itertools.pairwise(lines))
 is_readable = read_log(cluster, "journal", 10) == ["first"]
 verdict([went_back and f"{asked} woke, and put the log back on the drained {drained}",
          not is_readable and f"they were switched off, and it cannot be read: {cluster.findings(controller)}"], "the log stays where it is")

@@ -79,6 +79,12 @@ impl Backups {
         self.change_plan(|known| *known = Some(plan.clone())).await.map(drop)
     }
 
+    /// How far back the running plan keeps moments, if there is one.
+    pub async fn keep(&self) -> Result<Option<Duration>, AdminError> {
+        let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
+        Ok(PlanRecord::decode(&register)?.and_then(|it| it.plan).map(|it| it.schedule.keep))
+    }
+
     /// What was shipped stays where it is, for good.
     pub async fn stop(&self) -> Result<(), AdminError> {
         self.change_plan(|known| *known = None).await.map(drop)

@@ -92,11 +92,7 @@ impl Backups {
             return Ok(Restored::Earlier);
         }
         if let Some(users) = &map.users {
-            self.node
-                .meta()
-                .swap(USERS, Version::ZERO, to_json(users))
-                .await
-                .map_err(unavailable)?;
+            self.restore_register(USERS, users).await?;
         }
         let last_id = Some(map.last_dataset_id + DATASET_IDS_SKIPPED);
         self.node
@@ -122,18 +118,28 @@ impl Backups {
         self.node.make_default_instances().await?;
         self.node.await_lease_default().await;
 
-        // A client's register is written only if it never was, so a repeat undoes no revocation.
-        for (client, grants) in &map.grants {
-            let key = format!("{GRANTS}{client}");
-            self.node
-                .meta()
-                .swap(&key, Version::ZERO, to_json(grants))
-                .await
-                .map_err(unavailable)?;
+        // An earlier attempt may have given rights that the backup has lost since.
+        let mut grants = self.node.grants().await?;
+        grants.values_mut().for_each(Vec::clear);
+        grants.extend(map.grants.clone());
+        for (client, grants) in &grants {
+            self.restore_register(&format!("{GRANTS}{client}"), grants).await?;
         }
         self.note_progress(|it| it.has_ended = true).await?;
         self.node.await_all_ports().await;
         Ok(Restored::Now)
+    }
+
+    /// Does nothing once another attempt has ended the restore, since operators may then write.
+    async fn restore_register(&self, key: &str, value: &impl Serialize) -> Result<(), AdminError> {
+        let (meta, value) = (self.node.meta(), to_json(value));
+        let mut register = meta.read(key).await.map_err(unavailable)?;
+        while register.value != value && !self.note_progress(|_| {}).await?.has_ended {
+            let swapping = meta.swap(key, register.version, value.clone());
+            let (Swap::Done(now) | Swap::Lost(now)) = swapping.await.map_err(unavailable)?;
+            register = now;
+        }
+        Ok(())
     }
 
     /// A founding needs every member, and the rest of a restore does not.

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use stratum_types::{Mark, Position};
+use stratum_types::{Mark, Position, wire};
 use tokio::sync::MutexGuard;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Condition, Event, Replica, Status};
 use crate::{
@@ -143,7 +144,8 @@ impl Rebuild<'_> {
         self.unblock(move |replica| {
             let mut txn = LayerTxn::new(replica.reload()?, std::iter::empty());
             replica.raise_counters(&mut txn, start, floor, &datasets)?;
-            let eras = Eras::after([], replica.shared.peers.host().random());
+            // A repeated restore may have two builders, whose stores must be the same.
+            let eras = Eras::after([], xxh3_64(&wire::encode(&(start, floor))));
             replica.begin_era_at(start, &eras, txn.changes()).map_err(Fault::from)
         })
         .await?;

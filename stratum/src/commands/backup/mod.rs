@@ -19,6 +19,8 @@ use crate::cluster_file::Target;
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 
+const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -39,9 +41,9 @@ enum Command {
         /// A restore replays up to this much of the log
         #[arg(long, default_value = "6h", value_parser = parse_duration)]
         snapshot_every: Duration,
-        /// Any moment this far back stays restorable
-        #[arg(long, default_value = "7d", value_parser = parse_duration)]
-        keep: Duration,
+        /// Any moment this far back stays restorable [default: 7d, or the running plan's if longer]
+        #[arg(long, value_parser = parse_duration)]
+        keep: Option<Duration>,
     },
     /// Ship no more. What was shipped stays
     Stop,
@@ -63,9 +65,11 @@ impl Args {
         let admin = || AdminClient::of(&self.target);
         match self.command {
             Command::Start { place, ship_every, snapshot_every, keep } => {
+                let path = format!("/v1/backup/start?keep_is_default={}", keep.is_none());
+                let keep = keep.unwrap_or(DEFAULT_KEEP);
                 let schedule = Schedule { ship_every, snapshot_every, keep };
                 let plan = Plan { destination: place.destination()?, schedule };
-                admin()?.post::<()>("/v1/backup/start", &plan)?;
+                admin()?.post::<()>(&path, &plan)?;
                 println!("Backing up to {}; see `stratum backup status`.", plan.destination.url);
             }
             Command::Stop => admin()?.post("/v1/backup/stop", &())?,

@@ -120,7 +120,6 @@ None has a script, and none is mended.
 | what | it takes |
 | --- | --- |
 | Placement can give a shard to a node whose build lacks a database that is in use | A cluster of different builds, and a move or a repair after the database's first command. |
-| The check of a recursive watch reads cold ancestors under the hub's lock | Ancestors that have left the caches, and a slow disk. Other ZooKeeper connections of that node then wait. |
 | The warning of too little room for connections ignores gRPC clients | Many etcd or table connections, which a failure would also move to the surviving nodes. |
 | A snapshot begins again | S3 is out for over three minutes while it is shipped. |
 

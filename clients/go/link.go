@@ -43,6 +43,7 @@ type link struct {
 	nextProbe   time.Time
 	// failures counts the streams that have broken since the node was last heard.
 	failures int
+	unwanted unwanted
 }
 
 type call struct {
@@ -135,6 +136,7 @@ func (l *link) wake() {
 // lose needs the lock, and a call that is pending.
 func (l *link) lose(c *call, why string) {
 	delete(l.pending, c.tag)
+	l.unwanted.noteLost(c.tag)
 	c.failure = lost(c.wasSent, why)
 	close(c.done)
 }
@@ -156,7 +158,7 @@ func (l *link) run() {
 		}
 		l.mu.Lock()
 		isWanted = len(l.pending) > 0 || l.wantsPing
-		l.isRunning = isWanted
+		l.isRunning, l.unwanted = isWanted, unwanted{}
 		l.mu.Unlock()
 	}
 }

@@ -36,10 +36,32 @@ func TestAStreamIsCloggedOnlyWhileItBringsMuchThatNobodyAwaits(t *testing.T) {
 	late(100)
 	expect(t, s.isClogged(later), false)
 	late(cloggedBytesMin)
-	expect(t, s.isClogged(s.unwantedSince), false)
+	expect(t, s.isClogged(s.unwanted.all.since), false)
 	expect(t, s.isClogged(later), true)
 	s.pending[2] = &call{}
 	expect(t, len(s.match(appendCall(nil, 2, nil))), 1)
+	expect(t, s.isClogged(later), false)
+}
+
+func TestAwaitedRepliesDoNotKeepAStreamBehindWhichNewCallsTimeOut(t *testing.T) {
+	s := &stream{link: newLink(t.Context(), nil)}
+	large := must(encode(&pb.Reply{Response: &pb.Reply_Scan{Scan: &pb.ScanResponse{Next: make([]byte, 1<<20)}}}))
+	later := time.Now().Add(time.Hour)
+	s.lastTag = 100
+	for tag := uint64(2); tag < 20; tag += 2 {
+		s.pending[tag] = &call{}
+		s.match(appendCall(appendCall(nil, tag-1, large), tag, large))
+	}
+	timeOut := func(tag uint64) {
+		s.pending[tag] = &call{tag: tag, done: make(chan struct{})}
+		s.expire(false)
+	}
+	timeOut(100)
+	expect(t, s.isClogged(later), false)
+	timeOut(101)
+	expect(t, s.isClogged(later), true)
+	s.pending[102] = &call{}
+	s.match(appendCall(nil, 102, nil))
 	expect(t, s.isClogged(later), false)
 }
 

@@ -26,10 +26,6 @@ const (
 	quietMax   = 200 * time.Millisecond
 	silenceMax = time.Second
 	idleMax    = time.Minute
-	// A stream is ended once it has brought only replies to lost calls for so long, and so much of
-	// them. A node cannot know that a call is lost, and new calls would wait behind the rest.
-	cloggedTimeMin  = 3 * time.Second
-	cloggedBytesMin = 4 << 20
 
 	// pingTag is that of a call that asks for nothing, which a node refuses at once.
 	pingTag = 0
@@ -48,9 +44,6 @@ type stream struct {
 	wasHeard  atomic.Bool
 	// hasProgressed is set even if only a piece of a message has moved.
 	hasProgressed atomic.Bool
-	// These are of the replies since the last one that was awaited.
-	unwantedBytes int
-	unwantedSince time.Time
 }
 
 // converse runs one stream. It returns nil if that was closed for being idle.
@@ -145,7 +138,9 @@ func (s *stream) receive(pipeline grpc.ClientStream) error {
 }
 
 func (s *stream) isClogged(now time.Time) bool {
-	return s.unwantedBytes >= cloggedBytesMin && now.Sub(s.unwantedSince) >= cloggedTimeMin
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unwanted.clogs(now)
 }
 
 // match gives each reply to its call, and returns those calls.
@@ -160,12 +155,10 @@ func (s *stream) match(replies []byte) (answered []*call) {
 		eachFirstField(reply, protowire.VarintType, func(field []byte) { tag, _ = protowire.ConsumeVarint(field) })
 		if c := s.pending[tag]; c != nil {
 			delete(s.pending, tag)
-			c.reply, answered, s.unwantedBytes = reply, append(answered, c), 0
+			c.reply, answered = reply, append(answered, c)
+			s.unwanted.noteAwaited(tag)
 		} else if tag != pingTag {
-			if s.unwantedBytes == 0 {
-				s.unwantedSince = time.Now()
-			}
-			s.unwantedBytes += len(reply)
+			s.unwanted.add(len(reply), s.lastTag)
 		}
 	})
 	return answered

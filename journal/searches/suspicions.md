@@ -106,7 +106,6 @@ None is open: [all are closed](#admitted-and-closed-since).
 | [Small commands among long keys are slow](../bugs/databases/long-keys-after-an-upgrade.md#what-is-left) (*seen*) | A store of e51ed8b that is not rewritten yet. It is not rewritten if its index fits in the cache but not beside others, nor before a restart if it came as a snapshot. |
 | [Many small Txns halt the home shard for tens of seconds](../bugs/databases/ranges-among-long-keys.md#what-is-left) | About eight times as many long keys as the known issue's script writes. |
 | [Some rows of a multi are not read ahead](../bugs/databases/ranges-among-long-keys.md#what-is-left) | Many long paths. And large nodes, a parent with a long ACL, TTL nodes or sequential ones. |
-| [A connection hangs with its node's disk](../bugs/databases/table-read-hung.md#what-is-left) | The disk begins to hang just as a warmed row has left the caches. Or the task that settles datasets reads from it (*seen*). |
 | [A replica stops for a whole drain](../bugs/overload/small-rows-outran-the-drain.md#what-is-left) (*seen*) | Its disk stalls for many seconds. The others go on. |
 | [A shard on etcd takes seconds for each write](five-failures-under-overload.md) (*seen*) | Each of etcd's syncs takes 50 ms more. |
 | [New calls wait behind replies that nobody awaits](../bugs/clients/replies-that-nobody-awaited.md#what-is-left) | A program of your own uses `Pipeline`, gives up on calls, and keeps its stream. |
@@ -119,7 +118,6 @@ None has a script, and none is mended.
 
 | what | it takes |
 | --- | --- |
-| Placement can give a shard to a node whose build lacks a database that is in use | A cluster of different builds, and a move or a repair after the database's first command. |
 | The check of a recursive watch reads cold ancestors under the hub's lock | Ancestors that have left the caches, and a slow disk. Other ZooKeeper connections of that node then wait. |
 | The warning of too little room for connections ignores gRPC clients | Many etcd or table connections, which a failure would also move to the surviving nodes. |
 | A snapshot begins again | S3 is out for over three minutes while it is shipped. |

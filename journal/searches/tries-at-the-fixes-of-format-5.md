@@ -12,4 +12,3 @@ Independent testers (models) read each group of fixes, and tried to break it on 
 - In doubt a row shows the earliest end of its life, so an export and an import may shorten it.
 - The poll of the time may refuse all writes above a second of round trip.
 - A second `instance drop` says that there is no such instance, so it cannot confirm a first that a node missed.
-- `Lock` with no lease grants one that has no owner.

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stratum_stack::{
-    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Handle, Notes,
+    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Handle, Notes, View,
 };
 use stratum_types::{LogId, wire};
 
@@ -177,7 +177,7 @@ impl<D: Configurable> Served<D> {
                 if *is_unsettled && self.led_replica(dataset.shard_of(0)).is_some() {
                     self.host().mark("serving.change_finished_by_another");
                     let _ = self.settle(&name, &dataset, configuration.clone()).await;
-                } else if !is_unsettled && let Some(held) = self.held_after_loss(&dataset) {
+                } else if !is_unsettled && let Some(held) = self.held_after_loss(&dataset).await {
                     let _ =
                         self.note_unsettled(&name, &dataset, held.max(configuration.clone())).await;
                 }
@@ -187,12 +187,21 @@ impl<D: Configurable> Served<D> {
 
     /// An accepted loss may take a shard or the map back to before a change. If a shard that this
     /// node leads has had such a loss, and differs from the map, this gives its configuration.
-    fn held_after_loss(&self, dataset: &Dataset) -> Option<Configuration> {
-        dataset.ranges.iter().find_map(|range| {
-            let view = self.led_replica(range.shard)?.read_stale().ok()?;
-            view.era().ok().filter(|era| *era != Era::default())?;
-            view.configuration(dataset.id).ok().filter(|held| *held != dataset.notes.configuration)
-        })
+    async fn held_after_loss(&self, dataset: &Dataset) -> Option<Configuration> {
+        let id = dataset.id;
+        let read = move |view: &View| {
+            (view.era()? != Era::default()).then(|| view.configuration(id)).transpose()
+        };
+        for range in dataset.ranges.iter() {
+            if let Some(replica) = self.led_replica(range.shard)
+                && let Ok(view) = replica.read_stale()
+                && let Ok(Some(held)) = self.read_view(&replica, view, read).await
+                && held != dataset.notes.configuration
+            {
+                return Some(held);
+            }
+        }
+        None
     }
 
     fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {

@@ -90,6 +90,23 @@ fn a_short_range_leaves_the_shared_thread_just_if_it_is_cold() {
 }
 
 #[test]
+fn a_get_that_is_cold_again_after_its_warming_leaves_the_shared_thread() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let shard = TestShard::start(&sim, 1, |parts| Stack::over(parts).serve(Counters)).await;
+        let (peers, replica) = (shard.peers(1), shard.database::<Counters>(1));
+        let served =
+            serve_among(peers.host(), peers, Some(replica.clone()), Vec::new(), Budget::default());
+        let store: &dyn std::any::Any = shard.store(1);
+        store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+        served.propose(Add { counter: 0, amount: 1 }).await.unwrap().unwrap();
+        let view = replica.read().await.unwrap();
+        assert_eq!(served.read_view(&replica, view, |view| view.get(b"row")).await, Ok(None));
+        assert_eq!(sim.marked("stack.read_aside"), 1);
+    });
+}
+
+#[test]
 fn a_long_read_is_tried_only_once_before_it_leaves_the_shared_thread() {
     let sim = Sim::new(0);
     sim.clone().run(async move {

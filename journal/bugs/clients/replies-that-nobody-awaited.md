@@ -54,9 +54,15 @@ None of the 342 had taken effect before, and none was said not to have arrived. 
 
 ## What is left
 Any other program that uses `Pipeline`, and gives up on calls, must end its stream in the same way. The Python client does not use it.
-If over a ninth of a surge's bytes are still awaited, the stream is kept, and new calls wait as they do behind any burst.
-`many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` is expected to fail. To end that stream too would put in doubt the many writes that it is serving, so it was not tried.
+New calls still wait behind a burst whose replies are all awaited.
 
-## A fix that was taken back
-dba22d1d ended a stream once a new call had timed out behind it, however many replies were awaited. The expected failure then passed.
-But `a_few_awaited_replies_do_not_keep_a_stream_that_serves_no_new_call` demands that such a stream is kept, and nobody had weighed the two.
+## Many patient calls
+If over a ninth of a surge's bytes were awaited, the stream was kept, and new calls timed out. Now awaited replies make up for nothing once a call has timed out that was made after the unwanted ones began.
+`many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting` was expected to fail, and passes unchanged.
+
+dba22d1d had that rule, broke `a_few_awaited_replies_do_not_keep_a_stream_that_serves_no_new_call`, and was taken back. We guessed that the two tests contradict each other. They do not: that commit had also
+stopped restarting the 3 s when awaited replies had made up for all. Each count now has its own start.
+
+The Go client restarted its count at any awaited reply, so one patient call in 4 MB was enough there. It has the new rule too: `TestAwaitedRepliesDoNotKeepAStreamBehindWhichNewCallsTimeOut`.
+
+The cost is that more patient calls are lost with such a stream, and sent again. Their writes are in doubt until then.

@@ -26,11 +26,23 @@ average was over 200. Writes of 1,200 rows held it up for 0.2 s before any of th
 One command can hold its shard up for about ten times as long as before. Other costly commands wait for it, and for up to 1.5 s more. In that
 flood 3 of 30 writes ended as "outcome unknown" after 3 s.
 
+## Replacing large rows
+A put or a delete of tens of megabytes of existing rows was still rejected on a table with an index, which had to read them all to find their entries.
+
+From format 6, a row of over 4 KiB has a *reverse entry* in each index, with its indexed value and its expiry. A put or a delete reads those in its place. They lie in their index's range, after all values,
+so a drop, a split and a restore treat them as they do other entries. A row has none unless it is sixteen times as long as its key, which bounds the room that they take.
+
+One entry for all of a row's indexes would be cheaper, but is stale or gone once an index is added or dropped. A larger allowance would only move the limit, since 10,000 mutations can name 10 GB.
+
+It costs a large row one more small entry for each index, and each write on a table that has had such a row one more lookup. Rows from before format 6 get theirs when they are next written, or when their index is built anew.
+
+`a_write_may_replace_many_large_rows_that_an_index_has_to_read` was expected to fail. It passes in format 6, and no longer runs in the format before.
+`a_write_may_delete_many_large_rows_that_were_there_before_their_index` is new, and the model's random rows now include large ones.
+
 ## Still open
-A write that must read or rewrite tens of megabytes of *existing* rows is rejected, though it is within a write's limits. So may one whose index entries
-have very long keys. 10,000 mutations can name 10 GB of rows, and an index must read them all in the write's one step. No bound that keeps
-bystanders served allows that. It would take storing each row's indexed values apart from it, which is a new layout, and was not tried.
-`a_write_may_replace_many_large_rows_that_an_index_has_to_read` shows it, and is expected to fail.
+A write is still rejected if it updates tens of megabytes of existing rows, or checks their versions. So may one whose index entries have very long keys.
+An update rewrites its row, and no bound that keeps bystanders served allows 10 GB of that in one step. It would take storing columns apart.
+`a_write_may_update_many_large_rows` shows it, and is expected to fail.
 
 ## Attacked
 - **Broken: on several shards at once these writes [ended a node](../overload/long-writes-on-many-shards.md).**

@@ -8,3 +8,6 @@ Found by an independent tester (a model): `etcd_empty_authority_refused`, which 
 ## Why it is open
 That mending is sound only because its one letter is never longer than what it replaces. A longer entry could leave HPACK's table at the node before it leaves the client's, which ends the connection with all of its calls.
 A sound fix decodes and encodes every block of headers anew, or changes `h2`. Neither was built.
+
+Two shortcuts were weighed later, by reading. A larger table at the node must be announced, and some clients then use all of it. To leave the header out means renumbering every later index,
+also in the frames that are passed on unread.

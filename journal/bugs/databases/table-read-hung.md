@@ -32,6 +32,8 @@ The test's scene was at fault, though. About a second after a start the node had
 That happened in 14 runs of 14 that shared one core. Now the rows outgrow the cache. Its checks are as they were.
 Another reviewer accepted that as no less strict. With the new scene, 6a16fc57 failed in three runs of three, and a debugger showed a scan that hung on a client's thread, which is the first cause. This build passed 20 runs of 20, on one to six cores.
 
-## What is left
-A row that has left the caches between its warming and its answer is read again on a client's thread. If the disk begins to hang in just that moment, that connection hangs with it. This was found by reading.
-The task that settles datasets reads a shard's era on a client's thread too. A debugger showed it hanging there on 6a16fc57, and that code is as it was. Another thread served the clients meanwhile.
+## Two more such reads
+A row that had left the caches between its warming and its answer was read again on a client's thread. Now that read leaves the thread, as a long one does, and has its deadline.
+So a burst that outgrows the cache of rows is served one read at a time on each stream. That was not measured. The test is `a_get_that_is_cold_again_after_its_warming_leaves_the_shared_thread`.
+
+The task that settles datasets read each shard's era on a client's thread, where a debugger had shown it hanging. It now reads on another thread if the row is cold. That has no test.

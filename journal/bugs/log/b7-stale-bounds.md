@@ -27,3 +27,8 @@ By a reviewer who had no hand in the fix.
   the field, and always does so. `a_log_is_followed_while_the_meta_store_is_down` was seen to fail before.
 - Only read: a caller joins only a read that has yet to begin, so its answer is never older than its call. Trims that follow each other faster
   than a barrier and a read could keep `GetBounds` starting over until it is refused, after 3 s. That was not tried.
+
+## Bounds while the MetaStore is down
+That is still refused. Two fixes were weighed, and neither was built.
+- If each trim sealed the open segment, a barrier would vouch for the trim point. But a trim that met the MetaStore's outage would leave the log sealed, and stop its appends.
+- A trim could be stored by a majority of the open segment's servers before it takes effect, and each seal would have to carry it over. That is a new rule of quorums, which outside engines could not follow.

@@ -37,3 +37,13 @@ tables, as rows can, and only dropping the table gives that back.
 - Run, and mended: [answers filled the reserve](answers-fill-disks.md) as locks had.
 - Read, by a third reviewer: that refusal. A split's child inherits the list of dropped datasets with the swept locks, the list has only IDs that
   were dropped, and no client's command is empty, as a step of the sweep is. Nothing was found.
+
+## A delete under a new lock
+That cost was a bug of its own, on the customer's list: a client that took a lock in order to make room could not delete.
+
+From format 6 a shard takes 64 KiB of new locks while its disks are full. The count begins anew with the first new lock that finds room. It is kept in the row of the empty name, since any other key may be a lock's.
+A flood of locks can still use that up, and then deletes under new locks are refused as before. Some bound must stay, since a lock is kept for as long as its table.
+
+To let in only a delete that frees more than its lock takes was weighed, and not built. A delete does not read its row, and one that is repeated frees nothing.
+
+The test is `full_disks_take_a_delete_under_a_lock_that_is_new_to_the_shard`, with [another scene](../../replaced-checks/delete-under-a-new-lock.md).

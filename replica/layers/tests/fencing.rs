@@ -203,13 +203,17 @@ async fn locks(shard: &TestShard) -> usize {
     shard.contents(1).await.iter().filter(|(key, _)| key.starts_with(&tag)).count()
 }
 
-/// Takes new locks until one is refused for want of space, and says how many it took.
-async fn filled_with_locks(sim: &Sim) -> (TestShard, u32) {
+async fn on_a_small_disk(sim: &Sim) -> TestShard {
     let stack = |parts| stack(parts).layer_below("time", DiskPressure::new).serve(Sharded);
     let mut shard = TestShard::start(sim, 1, stack).await;
     shard.machine(1).set_disk_size(2 << 20);
     shard.measure_disks();
-    let mut taken = 0;
+    shard
+}
+
+/// Takes new locks until one is refused for want of space, and says how many it took.
+async fn filled_with_locks(sim: &Sim) -> (TestShard, u32) {
+    let (shard, mut taken) = (on_a_small_disk(sim).await, 0);
     while write_under(&shard, 1, taken, 1).await != Err(FailureKind::DiskFull) {
         taken += 1;
         assert!(taken < 2000, "nothing is refused");
@@ -219,14 +223,25 @@ async fn filled_with_locks(sim: &Sim) -> (TestShard, u32) {
     (shard, taken)
 }
 
-/// A known issue. The lock's token would have to be kept for as long as its table.
 #[test]
-#[should_panic(expected = "the delete is refused: DiskFull")] // known issue
 fn full_disks_take_a_delete_under_a_lock_that_is_new_to_the_shard() {
     let sim = Sim::new(1);
     sim.run(async {
-        let (shard, taken) = filled_with_locks(&sim).await;
-        write_under(&shard, 1, taken + 1, 1).await.expect("the delete is refused");
+        let (shard, mut locks) = (on_a_small_disk(&sim).await, 0..);
+        // Two spells together take more locks than one may.
+        for disk_bytes in [2 << 20, 4 << 20] {
+            shard.machine(1).set_disk_size(disk_bytes);
+            sim.sleep(Duration::from_secs(10)).await;
+            let mut taken_when_full = 0;
+            while taken_when_full < 40 {
+                let lock = locks.next().unwrap();
+                taken_when_full += u32::from(shard.is_disk_full(1));
+                write_under(&shard, 1, lock, 2).await.expect("the delete is refused");
+                assert_eq!(write_under(&shard, 1, lock, 1).await, Err(FailureKind::Superseded));
+                shard.store(1).flush().unwrap();
+                sim.sleep(Duration::from_millis(100)).await;
+            }
+        }
     });
 }
 
@@ -235,7 +250,7 @@ fn full_disks_take_no_new_lock_and_still_take_cleanup_under_a_known_one() {
     let sim = Sim::new(1);
     sim.run(async {
         let (shard, taken) = filled_with_locks(&sim).await;
-        assert_eq!(locks(&shard).await, taken as usize);
+        assert_eq!(locks(&shard).await, taken as usize + 1, "one row has their bytes");
         assert_eq!(deliver(&shard, token(1)).await, Err(FailureKind::DiskFull));
         assert_eq!(write_under(&shard, 1, 0, 2).await, Ok(()));
         assert_eq!(write_under(&shard, 1, 0, 1).await, Err(FailureKind::Superseded));

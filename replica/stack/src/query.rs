@@ -41,12 +41,6 @@ impl BriefReader {
         }
     }
 
-    /// The same as [`View::briefly`].
-    pub fn read<T>(&mut self, read: impl FnOnce(&View) -> T) -> Option<T> {
-        self.meter.restart(DiskUse::Gets);
-        Some(read(&self.view)).filter(|_| !self.meter.is_stopped())
-    }
-
     /// Brings what a brief `read` needs into memory. It is for a thread that may wait for the disk.
     pub fn warm<T>(&mut self, read: impl FnOnce(&View) -> T) {
         self.meter.restart(DiskUse::Anything);

@@ -133,6 +133,7 @@ impl Node {
                 check_drain(map, &roll, node, &self.meta().status().members)?;
                 for (&shard, record) in &map.shards {
                     let copies = record.destination().replicas.contains(&node).into();
+                    map.check_builds_for(record, copies).map_err(AdminError::Invalid)?;
                     rooms.check_copies(shard, map.nodes_free_for(record), copies)?;
                 }
             }

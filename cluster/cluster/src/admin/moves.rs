@@ -61,6 +61,7 @@ impl Node {
             count.map_or(Ok(()), |count| check_replicas(map, shard, &record, count))?;
             check_not_confined(map, shard, &record)?;
             let more = count.unwrap_or(0).saturating_sub(record.replicas.len());
+            map.check_builds_for(&record, more).map_err(AdminError::Invalid)?;
             rooms.check_copies(shard, map.nodes_free_for(&record), more)?;
             Ok(record)
         })
@@ -166,13 +167,16 @@ fn check_move(
     servers: Vec<NodeId>,
 ) -> Result<Placement, AdminError> {
     let (layout, now) = (map.filled_layout(|_| false), record.placement());
-    let copies = now.servers.len();
+    let (copies, missing) = (now.servers.len(), map.missing_databases());
+    let barred = missing.barred_from(record);
     let why = if let Some(node) = servers.iter().find(|node| !map.nodes.contains_key(node)) {
         format!("{node} has not joined the cluster")
     } else if let Some(node) = servers.iter().find(|node| map.roll.draining.contains(node)) {
         format!("{node} is drained; name another, or run `stratum node drain {node} --cancel`")
     } else if let Some(node) = map.outdated_nodes().find(|node| servers.contains(node)) {
         format!("{node} runs a build that cannot read {shard}; upgrade it first, or name another")
+    } else if let Some((node, database)) = servers.iter().find_map(|it| barred.get_key_value(it)) {
+        format!("{node} runs a build without {database:?}; upgrade it first, or name another")
     } else if let Some(node) = servers.iter().find(|node| map.roll.lost.contains(node)) {
         format!("{node} has been down too long to be given anything; name another")
     } else if servers.len() < copies {
@@ -182,7 +186,8 @@ fn check_move(
         format!("one zone or rack would hold more of {shard} than it need; see `stratum node list`")
     } else {
         let wanted = map.replicas_wanted(record).map(|it| it.max(majority(servers.len())));
-        return Ok(layout.with_replicas(servers, &now, wanted, &|node| map.roll.is_leaving(node)));
+        let is_unfit = |node| map.roll.is_leaving(node) || barred.contains_key(&node);
+        return Ok(layout.with_replicas(servers, &now, wanted, &is_unfit));
     };
     Err(AdminError::Invalid(why))
 }

@@ -243,6 +243,7 @@ impl Controller {
     fn survey(&self, broken: &[(LogId, NodeId)]) -> (Layout, Vec<Shard>) {
         let map = self.node.map();
         let datasets = map.dataset_counts();
+        let missing = map.missing_databases();
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
             placement: record.placement(),
@@ -261,6 +262,7 @@ impl Controller {
             is_busy: record.is_recovering || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
+            barred: missing.barred_from(record).into_keys().collect(),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),
         };
         let mut layout =

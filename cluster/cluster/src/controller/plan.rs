@@ -46,6 +46,8 @@ pub(super) struct Shard {
     pub is_down: bool,
     /// The nodes that have long been unable to open their stores of it.
     pub broken: Vec<NodeId>,
+    /// The nodes whose builds lack one of its databases.
+    pub barred: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,13 +80,14 @@ impl Shard {
         self.moving.as_ref().map_or(&self.placement, |moving| &moving.to)
     }
 
-    /// Whether `node` has it already, or has the disk space for it. Repair may go into the reserve.
+    /// Whether `node` has it already, or has the build and the disk space for it. Repair may go into
+    /// the reserve.
     fn fits_on(&self, node: NodeId, layout: &Layout, reason: Reason) -> bool {
         let priority =
             if reason == Reason::Repair { Priority::Coordination } else { Priority::Data };
         self.placement.contains(node)
             || self.destination().contains(node)
-            || layout.fits(node, self.disk_bytes, priority)
+            || (layout.fits(node, self.disk_bytes, priority) && !self.barred.contains(&node))
     }
 }
 

@@ -8,6 +8,7 @@ mod history;
 mod instances;
 mod json;
 mod lineage;
+mod missing_databases;
 mod new_datasets;
 mod placing;
 mod records;

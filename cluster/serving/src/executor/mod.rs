@@ -199,7 +199,7 @@ impl<D: Database, W: Work> Executor<D, W> {
                     let run = |view: &View| read.work.run(view);
                     let attempt = match group.stage {
                         Stage::Untried => reader.read_at_once(run),
-                        Stage::Warmed => reader.read(run).ok_or(Slow::Long),
+                        Stage::Warmed => reader.read_at_once(run).map_err(|_| Slow::Long),
                         Stage::Long => Err(Slow::Long),
                     };
                     match attempt {

@@ -51,7 +51,14 @@ impl Frontend {
         let later =
             stream::try_unfold(observer, |mut it| async { Ok(Some((it.next().await?, it))) });
         let looks = stream::iter([Ok(first)]).chain(later);
-        Ok(looks.try_filter_map(|(it, _charge)| future::ok(it.kv.is_some().then_some(it))).boxed())
+        let mut last = None;
+        let news = looks.try_filter_map(move |(it, _charge)| {
+            let found = it.kv.as_ref().map(|kv| (kv.mod_revision, kv.key.to_vec()));
+            let is_news = found.is_some() && found != last;
+            last = found;
+            future::ok(is_news.then_some(it))
+        });
+        Ok(news.boxed())
     }
 
     async fn leader_at(
@@ -79,7 +86,7 @@ impl Observer {
     /// A leader's new value is taken from its event, since that revision may be compacted by now.
     async fn next(&mut self) -> Result<(pb::LeaderResponse, Charge), Status> {
         let changes = self.changes.as_mut().expect("it has looked once");
-        let event = changes.try_next().await?.ok_or(Compacted)?;
+        let Some(event) = changes.try_next().await? else { return self.look(0).await };
         let revision = event.kv.as_ref().map_or(0, |kv| kv.mod_revision);
         if self.leader.is_some() && event.kind() == Kind::Put {
             let told = pb::LeaderResponse { header: self.frontend.header(revision), kv: event.kv };

@@ -104,9 +104,9 @@ pub(super) async fn answer(
         "/etcdserverpb.Lease/LeaseLeases" => {
             call.unary(Reads, |it| frontend.leases_within(permit, it)).await
         }
-        "/v3lockpb.Lock/Lock" => call.contend(|it| frontend.lock(it)).await,
+        "/v3lockpb.Lock/Lock" => call.contend(|it| frontend.lock(permit, it)).await,
         "/v3lockpb.Lock/Unlock" => call.unary(Writes, |it| frontend.unlock(it)).await,
-        "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(it)).await,
+        "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(permit, it)).await,
         "/v3electionpb.Election/Proclaim" => call.proclaim().await,
         "/v3electionpb.Election/Resign" => call.unary(Writes, |it| frontend.resign(it)).await,
         "/v3electionpb.Election/Leader" => call.unary(Reads, |it| frontend.leader(it)).await,

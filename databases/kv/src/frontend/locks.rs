@@ -2,9 +2,11 @@
 //! each contender has a key under the lock's name, and the oldest key holds it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use stratum_access::Permit;
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
@@ -21,13 +23,16 @@ use crate::pb::{self, SortOrder, watch_request};
 const TTL_SECONDS: i64 = 60;
 /// About what a contender's task and its reads take. They may outlast its call.
 const CONTENDER_BYTES: usize = 16 << 10;
+/// So that a caller whose watches are refused does not look again without rest.
+const REFUSED_WATCH_PAUSE: Duration = Duration::from_millis(100);
 
 impl Frontend {
     pub async fn lock(
         self: &Arc<Self>,
+        permit: &Permit,
         request: pb::CampaignRequest,
     ) -> Result<pb::LockResponse, Status> {
-        let pb::CampaignResponse { header, leader } = self.campaign(request).await?;
+        let pb::CampaignResponse { header, leader } = self.campaign(permit, request).await?;
         Ok(pb::LockResponse { header, key: leader.unwrap_or_default().key })
     }
 
@@ -40,12 +45,14 @@ impl Frontend {
     /// the line when the caller has gone.
     pub async fn campaign(
         self: &Arc<Self>,
+        permit: &Permit,
         request: pb::CampaignRequest,
     ) -> Result<pb::CampaignResponse, Status> {
         let (frontend, (mut answer, answered)) = (self.clone(), oneshot::channel());
+        let permit = permit.clone();
         let contending = async move {
             let _charge = frontend.account().hold(CONTENDER_BYTES);
-            let (leader, joined) = match frontend.join(request).await {
+            let (leader, joined) = match frontend.join(&permit, request).await {
                 Ok(place) => place,
                 Err(status) => return drop(answer.send(Err(status))),
             };
@@ -101,11 +108,12 @@ impl Frontend {
     /// Returns the contender's place, which it keeps if it had one, and the revision of this put.
     async fn join(
         &self,
+        permit: &Permit,
         request: pb::CampaignRequest,
     ) -> Result<(pb::LeaderKey, Revision), Status> {
         let pb::CampaignRequest { name, mut lease, value } = request;
         if lease == 0 {
-            lease = self.grant(pb::GrantRequest { ttl: TTL_SECONDS, id: 0 }).await?.id;
+            lease = self.grant_to(permit, pb::GrantRequest { ttl: TTL_SECONDS, id: 0 }).await?.id;
         }
         let sign = if lease < 0 { "-" } else { "" };
         let key = under(&name, &format!("/{sign}{:x}", lease.unsigned_abs()));
@@ -167,8 +175,13 @@ impl Frontend {
     pub(super) fn changes(self: Arc<Self>, watch: pb::WatchCreate) -> Streaming<pb::Event> {
         let create = pb::WatchRequest { request: Some(watch_request::Request::Create(watch)) };
         let permit = Permit::UNLIMITED.charging(self.account().clone());
+        let host = self.host.clone();
         let responses = self.watch_within(permit, stream::iter([Ok(create)]).boxed(), false);
-        let open = responses.try_take_while(|response| future::ok(!response.canceled));
+        let open = responses.try_take_while(move |response| {
+            let (is_open, is_refused) = (!response.canceled, response.canceled && response.created);
+            let pause = OptionFuture::from(is_refused.then(|| host.sleep(REFUSED_WATCH_PAUSE)));
+            pause.map(move |_| Ok(is_open))
+        });
         open.map_ok(|response| stream::iter(response.events).map(Ok)).try_flatten().boxed()
     }
 }

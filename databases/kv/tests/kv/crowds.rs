@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_access::{Budget, MemoryLimits};
+use stratum_access::{Budget, MemoryLimits, Permit};
 use stratum_kv::pb;
 
 use crate::{put, simulate};
@@ -42,13 +42,37 @@ fn an_observer_reads_the_line_only_when_its_leader_changes() {
 }
 
 #[test]
+fn an_observer_whose_watch_is_compacted_away_goes_on_with_the_present_leader() {
+    for has_news in [false, true] {
+        simulate(async |rig| {
+            let (frontend, host) = (&rig.frontend, rig.sim.host());
+            frontend.put(put("e/leader", "first")).await.unwrap();
+            let request = pb::LeaderRequest { name: "e".into() };
+            let mut leaders = frontend.clone().observe(request).await.unwrap();
+            let mut next = async || {
+                let told = host.timeout(A_WHILE, leaders.try_next()).await.ok()?;
+                told.expect("the stream has ended")?.kv.map(|kv| kv.value)
+            };
+            assert_eq!(next().await.unwrap(), "first");
+            frontend.put(put(if has_news { "e/leader" } else { "other" }, "news")).await.unwrap();
+            let revision = frontend.put(put("other", "")).await.unwrap().header.unwrap().revision;
+            frontend.compact(pb::CompactRequest { revision }).await.unwrap();
+            assert_eq!(next().await, has_news.then(|| "news".into()));
+            frontend.put(put("e/leader", "last")).await.unwrap();
+            assert_eq!(next().await.unwrap(), "last");
+        });
+    }
+}
+
+#[test]
 fn a_contender_is_charged_for_its_task_and_its_watch() {
     simulate(async |rig| {
         let budget = Budget::default();
         let frontend = rig.frontend.for_client(budget.open_account("client"));
         let request = pb::CampaignRequest { name: vec![1; 10_000].into(), ..Default::default() };
-        frontend.lock(request.clone()).await.unwrap();
-        let mut waiting = Box::pin(frontend.lock(request));
+        let permit = Permit::UNLIMITED;
+        frontend.lock(&permit, request.clone()).await.unwrap();
+        let mut waiting = Box::pin(frontend.lock(&permit, request));
         assert!(rig.sim.host().timeout(A_WHILE, &mut waiting).await.is_err());
         assert!(budget.bytes() > 30_000);
         drop(waiting);

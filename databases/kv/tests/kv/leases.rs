@@ -295,6 +295,22 @@ fn a_lease_is_renewed_by_its_owner_and_by_who_may_write_all_its_keys() {
 }
 
 #[test]
+fn the_lease_that_a_lock_grants_is_its_callers() {
+    simulate(async |rig| {
+        let (holder, stranger) = (Gate::default(), writer_of(&["a"]).await);
+        holder.mark_filled();
+        let holder = holder.permit(&Principal::Client("holder".into())).await;
+        let request = pb::CampaignRequest { name: "lock".into(), ..Default::default() };
+        let id = rig.frontend.campaign(&holder, request).await.unwrap().leader.unwrap().lease;
+        for (permit, expected) in [(holder, Ok(60)), (stranger, Err(PermissionDenied))] {
+            let requests = stream::iter([Ok(pb::LeaseId { id })]).boxed();
+            let answer = rig.frontend.clone().keep_alive_within(permit, requests).next().await;
+            assert_eq!(answer.unwrap().map(|it| it.ttl).map_err(|it| it.code()), expected);
+        }
+    });
+}
+
+#[test]
 fn leases_have_a_quota_of_which_one_client_gets_a_quarter_and_their_end_gives_it_back() {
     simulate(async |rig| {
         let budget = Budget::default();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use stratum_access::Permit;
 use stratum_host::Task;
 use stratum_kv::frontend::Frontend;
 use stratum_kv::pb;
@@ -50,7 +51,8 @@ struct Call {
 async fn ask(rig: &Rig, frontend: &Arc<Frontend>, lease: i64) -> Call {
     let (frontend, (answering, answer)) = (frontend.clone(), oneshot::channel());
     let request = pb::CampaignRequest { name: "lock".into(), lease, ..Default::default() };
-    let calling = async move { drop(answering.send(frontend.lock(request).await)) };
+    let calling =
+        async move { drop(answering.send(frontend.lock(&Permit::UNLIMITED, request).await)) };
     let call = Call { answer, _calling: rig.sim.host().spawn(calling) };
     settle(rig).await;
     call

@@ -203,13 +203,19 @@ impl Write<'_> {
             return Ok(());
         };
         self.txn.begin_part(ROW_ALLOWANCE);
-        self.touch(sort)?;
+        let known_expiry = match &mut self.followers {
+            Some(it) => it.look_up(self.txn, &self.partition, sort)?.map(|old| old.expiry),
+            None => None,
+        };
         match change {
             Change::Put(columns) => self.put(index, sort, None, columns.0.as_ref())?,
             Change::Add { column, amount } => self.add(index, sort, column, *amount)?,
             Change::Delete => self.txn.delete(&self.partition.key(sort)),
             Change::PutFor { columns, ttl_ms } => {
-                let old = self.read(sort)?.and_then(|row| row.expiry());
+                let old = match known_expiry {
+                    Some(old) => old,
+                    None => self.read(sort)?.and_then(|row| row.expiry()),
+                };
                 let expiry = self.renew(sort, old, *ttl_ms)?;
                 self.put(index, sort, expiry, columns.0.as_ref())?;
             }
@@ -222,14 +228,6 @@ impl Write<'_> {
                 self.put(index, sort, expiry, &columns)?;
             }
         }
-        Ok(())
-    }
-
-    /// Tells the followers of a row that is about to change.
-    fn touch(&mut self, sort: &[u8]) -> Step {
-        let Some(followers) = &self.followers else { return Ok(()) };
-        let old = if followers.wants_old_row(sort) { self.read(sort)? } else { None };
-        self.followers.iter_mut().for_each(|followers| followers.touch(sort, old.clone()));
         Ok(())
     }
 

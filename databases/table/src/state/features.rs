@@ -10,7 +10,7 @@ use super::apply::{ROW_ALLOWANCE, Step};
 use super::chores::Chores;
 use super::feed;
 use super::head::{Head, Mode};
-use super::index::{self, IndexId};
+use super::index::{self, IndexId, Indexed};
 use super::keys::{self, PREFIX_BYTES, Space};
 use super::{Partition, StoredRow};
 
@@ -32,6 +32,8 @@ pub struct Features {
     pub feed_retention_ms: u64,
     /// The indexes that lack some rows, each with the address of the first that it may lack.
     pub building: BTreeMap<IndexId, Bytes>,
+    /// Until there was one, no write looks for any.
+    pub has_reverse_entries: bool,
 }
 
 impl Features {
@@ -41,6 +43,12 @@ impl Features {
 
     pub(super) fn write(&self, txn: &mut Txn, table: DatasetId) {
         txn.put_value(&Space::Features.of(table), self);
+    }
+
+    pub(super) fn note_reverse_entry(&mut self, txn: &mut Txn, table: DatasetId) {
+        if !std::mem::replace(&mut self.has_reverse_entries, true) {
+            self.write(txn, table);
+        }
     }
 
     pub fn has_feed(&self) -> bool {
@@ -103,9 +111,14 @@ pub(super) struct Followers {
     table: DatasetId,
     features: Features,
     /// The rows that it changes, by sort key, as they were if an index needs to know.
-    touched: BTreeMap<Bytes, Option<StoredRow>>,
+    touched: BTreeMap<Bytes, Old>,
     /// The write is a row's expiry, and no client's.
     pub is_expiry: bool,
+}
+
+enum Old {
+    Row(Option<StoredRow>),
+    Unread(Indexed),
 }
 
 impl Followers {
@@ -117,23 +130,49 @@ impl Followers {
         Ok(Some(Box::new(Self { table, features, touched: BTreeMap::new(), is_expiry: false })))
     }
 
-    pub fn wants_old_row(&self, sort: &[u8]) -> bool {
-        !self.features.indexes.is_empty() && !self.touched.contains_key(sort)
+    /// For a row that is about to change. It is read only if the indexes need that. Gives what its
+    /// reverse entries say, if those were read in its place.
+    pub fn look_up(
+        &mut self,
+        txn: &Txn,
+        partition: &Partition,
+        sort: &[u8],
+    ) -> Result<Option<&Indexed>, Fault> {
+        if self.features.indexes.is_empty() || self.touched.contains_key(sort) {
+            self.touch(sort, None);
+            return Ok(None);
+        }
+        let address = &partition.key(sort)[PREFIX_BYTES..];
+        let old = match Indexed::of_reverse_entries(txn, self.table, &self.features, address)? {
+            Some(indexed) => Old::Unread(indexed),
+            None => Old::Row(partition.get(txn, sort)?),
+        };
+        Ok(match self.touched.entry(Bytes::copy_from_slice(sort)).or_insert(old) {
+            Old::Unread(indexed) => Some(indexed),
+            Old::Row(_) => None,
+        })
     }
 
     pub fn touch(&mut self, sort: &[u8], old: Option<StoredRow>) {
-        self.touched.entry(Bytes::copy_from_slice(sort)).or_insert(old);
+        self.touched.entry(Bytes::copy_from_slice(sort)).or_insert(Old::Row(old));
     }
 
     /// Comes after the write's last change.
     pub fn follow(self, txn: &mut Txn, partition: &Partition, version: u64) -> Step {
-        let Self { table, features, touched, is_expiry } = self;
+        let Self { table, mut features, touched, is_expiry } = self;
         let mut changes = Vec::with_capacity(touched.len());
         for (sort, old) in touched {
             txn.begin_part(ROW_ALLOWANCE + features.indexes.len() as u64 * INDEX_ALLOWANCE);
             let new = partition.get(txn, &sort)?;
             let address = &partition.key(&sort)[PREFIX_BYTES..];
-            index::update(txn, table, &features.indexes, address, &old, &new);
+            if !features.indexes.is_empty() {
+                let old = match old {
+                    Old::Row(row) => Indexed::of_row(txn, &features, address, row.as_ref()),
+                    Old::Unread(indexed) => indexed,
+                };
+                let new = Indexed::of_row(txn, &features, address, new.as_ref());
+                index::update(txn, table, &mut features, address, [old, new]);
+            }
             changes.push((sort, new));
         }
         if features.has_feed() && !changes.is_empty() {

@@ -1,7 +1,6 @@
 //! Secondary indexes. An entry lives on its row's shard and changes in the same transaction, so the
 //! two never disagree, and a query asks every shard.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +11,9 @@ use stratum_stack::{
     Abort, Addressed, DatasetId, Failure, FailureKind, Fault, Format, Read, Slice, Txn, View,
     WallTime,
 };
-use stratum_table_api::limits::INDEXED_BYTES_MAX;
+use stratum_table_api::limits::{INDEXED_BYTES_MAX, INDEXES_MAX};
 use stratum_table_api::pb::value::Kind;
+use stratum_types::wire;
 
 use super::chores::Share;
 use super::features::Features;
@@ -26,6 +26,10 @@ pub type IndexId = u64;
 /// Where the value begins in an entry.
 const VALUE_START: usize = PREFIX_BYTES + size_of::<IndexId>();
 const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
+/// In place of the value in a reverse entry. It comes after all values, so no query meets it.
+const REVERSE: &[u8] = &[0xff, 0];
+/// The longest write can afford to read rows of this size. To change it needs a new format.
+const SMALL_ROW_BYTES_MAX: usize = 4 << 10;
 
 pub(super) fn prefix(table: DatasetId, id: IndexId) -> Key {
     Space::Index.key(table, &[&id.to_be_bytes()])
@@ -73,30 +77,87 @@ fn value_in(row: &StoredRow, column: &str, bytes_max: usize) -> Option<Vec<u8>> 
     Some(ordered(&StoredRow::cells(Some(row)).pick([column].into_iter()).next()??, bytes_max))
 }
 
+/// Spares a write that replaces or deletes a large row from reading it.
+#[derive(Serialize, Deserialize)]
+struct ReverseEntry {
+    value: Option<Vec<u8>>,
+    expiry: Option<WallTime>,
+}
+
+/// What a table's indexes have of one row.
+pub(super) struct Indexed {
+    /// By index, in the order of their columns.
+    values: Vec<Option<Vec<u8>>>,
+    pub expiry: Option<WallTime>,
+    /// If not, it has no reverse entries.
+    is_large: bool,
+    has_all_reverse_entries: bool,
+}
+
+impl Indexed {
+    pub fn of_row(txn: &Txn, features: &Features, address: &[u8], row: Option<&StoredRow>) -> Self {
+        let values = StoredRow::cells(row).pick(features.indexes.keys().map(String::as_str));
+        Self {
+            values: values.map(|it| Some(ordered(&it?, INDEXED_BYTES_MAX))).collect(),
+            expiry: row.and_then(StoredRow::expiry),
+            is_large: row.is_some_and(|row| is_large(txn, address, row)),
+            has_all_reverse_entries: false,
+        }
+    }
+
+    /// There is none unless every index has one for that row.
+    pub fn of_reverse_entries(
+        txn: &Txn,
+        table: DatasetId,
+        features: &Features,
+        address: &[u8],
+    ) -> Result<Option<Self>, Fault> {
+        if !features.has_reverse_entries {
+            return Ok(None);
+        }
+        let (mut values, mut expiry) = (Vec::new(), None);
+        for &id in features.indexes.values() {
+            let found = txn.get_value::<ReverseEntry>(&entry(table, id, REVERSE, address))?;
+            let Some(found) = found else { return Ok(None) };
+            values.push(found.value);
+            expiry = found.expiry;
+        }
+        Ok(Some(Self { values, expiry, is_large: true, has_all_reverse_entries: true }))
+    }
+}
+
+/// Its reverse entries together take no more room for their keys than the row does.
+fn is_large(txn: &Txn, address: &[u8], row: &StoredRow) -> bool {
+    row.bytes() > SMALL_ROW_BYTES_MAX.max(INDEXES_MAX * address.len())
+        && txn.format() >= Format::Sixth
+}
+
 /// An index that is being built follows writes too, whichever side of the builder they are on.
 pub(super) fn update(
     txn: &mut Txn,
     table: DatasetId,
-    indexes: &BTreeMap<String, IndexId>,
+    features: &mut Features,
     address: &[u8],
-    old: &Option<StoredRow>,
-    new: &Option<StoredRow>,
+    [old, new]: [Indexed; 2],
 ) {
-    if indexes.is_empty() {
-        return;
-    }
-    let columns = || indexes.keys().map(String::as_str);
-    let [old, new] = [old, new].map(|row| StoredRow::cells(row.as_ref()).pick(columns()));
-    for (&id, values) in indexes.values().zip(old.zip(new)) {
-        let [old, new] = <[_; 2]>::from(values).map(|it| Some(ordered(&it?, INDEXED_BYTES_MAX)));
-        if old != new {
-            if let Some(old) = old {
-                txn.delete(&entry(table, id, &old, address));
+    for (&id, (was, is)) in features.indexes.values().zip(old.values.iter().zip(&new.values)) {
+        if was != is {
+            if let Some(was) = was {
+                txn.delete(&entry(table, id, was, address));
             }
-            if let Some(new) = new {
-                txn.put(&entry(table, id, &new, address), Bytes::new());
+            if let Some(is) = is {
+                txn.put(&entry(table, id, is, address), Bytes::new());
             }
         }
+        if new.is_large && (was != is || old.expiry != new.expiry || !old.has_all_reverse_entries) {
+            let reverse = ReverseEntry { value: is.clone(), expiry: new.expiry };
+            txn.put_value(&entry(table, id, REVERSE, address), &reverse);
+        } else if old.is_large && !new.is_large {
+            txn.delete(&entry(table, id, REVERSE, address));
+        }
+    }
+    if new.is_large {
+        features.note_reverse_entry(txn, table);
     }
 }
 
@@ -106,6 +167,7 @@ pub(super) fn keep_building(
     table: DatasetId,
     features: &mut Features,
 ) -> Result<Option<WallTime>, Fault> {
+    wire::declare_stored::<ReverseEntry>();
     if txn.format() < Format::Third {
         return build_some(txn, table, features);
     }
@@ -130,7 +192,7 @@ pub(super) fn build(txn: &mut Txn, table: DatasetId, id: IndexId) -> Result<(), 
     {
         // After a split, some are the other half's.
         if (&first[..]..&until[..]).contains(&&row.0[..]) {
-            add_entry(txn, table, &features, id, row);
+            add_entry(txn, table, &mut features, id, row);
         }
     }
     if txn.is_job_done() {
@@ -153,14 +215,20 @@ fn rows_from(txn: &Txn, table: DatasetId, address: &[u8]) -> [Key; 2] {
 fn add_entry(
     txn: &mut Txn,
     table: DatasetId,
-    features: &Features,
+    features: &mut Features,
     id: IndexId,
     (key, row): (Bytes, Bytes),
 ) {
     let column = features.indexes.iter().find(|(_, it)| **it == id).map(|(name, _)| name);
-    if let Some(value) = column.and_then(|name| value_in(&StoredRow(row), name, INDEXED_BYTES_MAX))
-    {
-        txn.put(&entry(table, id, &value, &key[PREFIX_BYTES..]), Bytes::new());
+    let (address, row) = (&key[PREFIX_BYTES..], StoredRow(row));
+    let value = column.and_then(|name| value_in(&row, name, INDEXED_BYTES_MAX));
+    if let Some(value) = &value {
+        txn.put(&entry(table, id, value, address), Bytes::new());
+    }
+    if is_large(txn, address, &row) {
+        let reverse = ReverseEntry { value, expiry: row.expiry() };
+        txn.put_value(&entry(table, id, REVERSE, address), &reverse);
+        features.note_reverse_entry(txn, table);
     }
 }
 

@@ -6,6 +6,7 @@
 //! table 8                                its features, if it has any
 //! table 9                                its chores
 //! table 10 index value address           an index entry
+//! table 10 index 255 0 address           a reverse entry: a large row's value in that index
 //! table 11 time address                  a row that may expire then
 //!
 //! address = hash length partition sort

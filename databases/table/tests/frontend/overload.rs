@@ -111,9 +111,7 @@ async fn a_few_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_wait
     surge_and_call_anew(50).await;
 }
 
-/// A known issue. A stream is kept while over a ninth of what it brings is awaited.
 #[tokio::test]
-#[should_panic(expected = "no new call was served")] // known issue
 async fn many_patient_calls_in_a_surge_do_not_keep_a_slow_clients_new_ones_waiting() {
     surge_and_call_anew(2).await;
 }

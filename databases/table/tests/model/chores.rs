@@ -34,13 +34,17 @@ struct Rig {
 
 fn run(test: impl AsyncFn(Rig)) {
     for format in [Format::PREVIOUS, Format::NEWEST] {
-        let sim = Sim::new(7);
-        sim.run(async {
-            let shard = start_in(&sim, format).await;
-            test(Rig::on(&sim, &shard)).await;
-            assert_eq!(shard.contents(1).await, shard.contents(2).await);
-        });
+        run_in(format, &test);
     }
+}
+
+fn run_in(format: Format, test: impl AsyncFn(Rig)) {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start_in(&sim, format).await;
+        test(Rig::on(&sim, &shard)).await;
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+    });
 }
 
 fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
@@ -389,16 +393,49 @@ fn a_write_of_many_rows_may_change_no_more_bytes_than_one_of_few() {
     });
 }
 
-/// An open bug: see `journal/bugs/databases/e2-long-writes-and-multis.md`.
 #[test]
-#[should_panic = "OverBudget"] // known issue
 fn a_write_may_replace_many_large_rows_that_an_index_has_to_read() {
-    run(async |rig| {
+    run_in(Format::NEWEST, async |rig| {
         rig.tables.create_index(&rig.table, "v").await.unwrap();
         for row in 0..50 {
             let large = puts(row..row + 1, Kind::Blob(vec![0; 1_000_000].into()), 0);
             rig.replica.propose(&large).await.unwrap().unwrap();
         }
         rig.replica.propose(&puts(0..50, Kind::Flag(true), 0)).await.unwrap().unwrap();
+        assert_eq!(rig.keys_after_a_while().await, 2 * 50 + RECORDS);
+        assert_eq!(rig.query().await.unwrap().len(), 50);
+    });
+}
+
+/// Puts 50 large rows, indexes them, and then makes one write that does this to each.
+async fn change_many_large_rows(rig: &Rig, change: Change) {
+    for row in 0..50 {
+        let large = puts(row..row + 1, Kind::Blob(vec![0; 1_000_000].into()), 0);
+        rig.replica.propose(&large).await.unwrap().unwrap();
+    }
+    rig.tables.create_index(&rig.table, "v").await.unwrap();
+    rig.sim.sleep(LONG).await;
+    let mut write = puts(0..50, Kind::Flag(true), 0);
+    let Command::Write { mutations, .. } = &mut write else { unreachable!() };
+    mutations.iter_mut().for_each(|it| it.change = Some(change.clone()));
+    rig.replica.propose(&write).await.unwrap().unwrap();
+}
+
+#[test]
+fn a_write_may_delete_many_large_rows_that_were_there_before_their_index() {
+    run_in(Format::NEWEST, async |rig| {
+        change_many_large_rows(&rig, Change::Delete).await;
+        assert_eq!(rig.keys_after_a_while().await, RECORDS);
+    });
+}
+
+/// An open bug: see `journal/bugs/databases/e2-long-writes-and-multis.md`.
+#[test]
+#[should_panic = "OverBudget"] // known issue
+fn a_write_may_update_many_large_rows() {
+    run_in(Format::NEWEST, async |rig| {
+        let columns = Columns::encode([("n".into(), Value::default())].into());
+        let update = Change::Update { columns, remove: Default::default(), ttl_ms: None };
+        change_many_large_rows(&rig, update).await;
     });
 }

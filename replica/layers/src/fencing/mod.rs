@@ -1,6 +1,7 @@
 //! Refuses a command that comes from an earlier holder of a lock than one already seen.
 //! `docs/write-a-layer.md` builds this layer step by step.
 
+mod rows;
 mod sweep;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Task;
 use stratum_stack::{
     Applied, Attachment, Context, DatasetId, Entry, FailureKind, Format, Freed, Layer, LayerTxn,
-    Proposal, Read, Roles, Rule,
+    Proposal, Roles, Rule,
 };
 
 use crate::batching::Batching;
@@ -73,7 +74,7 @@ impl Layer for Fencing {
         if bounds_locks && sweep::is_of_dropped_dataset(txn, &fence.lock) {
             return sweep::apply(txn, &fence.lock, rest);
         }
-        let highest = txn.get_value(&fence.lock)?.unwrap_or(0);
+        let highest = rows::highest(txn, &fence.lock)?;
         // A fence with no command only asks that the token be at least its own.
         if fence.token < highest && !rest.bytes().is_empty() {
             let why = format!("the lock has passed to token {highest}; stop, or take it again");
@@ -81,12 +82,12 @@ impl Layer for Fencing {
         }
         if fence.token > highest {
             // A new lock is new data, even if its command only deletes.
-            if bounds_locks && highest == 0 && txn.is_disk_full() {
+            if bounds_locks && highest == 0 && !rows::find_room(txn, &fence.lock)? {
                 let why =
                     "the shard is out of disk space, and takes no new lock; delete data first";
                 return rest.reject(txn, FailureKind::DiskFull.because(why));
             }
-            txn.put_value(&fence.lock, &fence.token);
+            rows::set_highest(txn, &fence.lock, fence.token)?;
         }
         rest.apply(txn)
     }

@@ -25,7 +25,7 @@ pub(crate) enum Length {
 #[repr(u8)]
 pub(crate) enum DiskUse {
     Nothing,
-    /// For a read that has been warmed. Only a range can tell cheaply that its rows are cached.
+    /// Only a range can tell cheaply that its rows are cached.
     Gets,
     Anything,
 }

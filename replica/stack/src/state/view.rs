@@ -56,8 +56,7 @@ impl View {
     }
 
     pub fn era(&self) -> Result<Era, Fault> {
-        let stored = self.snapshot.get(&store_key(PLAYER, ERA))?;
-        Ok(stored.map(|era| wire::decode(&era)).transpose()?.unwrap_or_default())
+        Ok(self.clone().of(PLAYER).get_value(ERA)?.unwrap_or_default())
     }
 
     pub(crate) fn eras(&self) -> Result<Eras, Fault> {

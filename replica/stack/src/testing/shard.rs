@@ -86,6 +86,10 @@ impl TestShard {
         self.measuring.insert(node, host.spawn(measuring));
     }
 
+    pub fn is_disk_full(&self, node: u32) -> bool {
+        self.replica(node).shared().quota.refused().is_some()
+    }
+
     pub fn machine(&self, node: u32) -> SimMachine {
         self.sim.machine(&format!("n{node}"))
     }

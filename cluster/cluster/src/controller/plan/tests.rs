@@ -33,6 +33,7 @@ pub fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
         has_strayed: false,
         is_down: false,
         broken: Vec::new(),
+        barred: BTreeSet::new(),
     };
     (0..).zip(placements).map(shard).collect()
 }

@@ -27,7 +27,8 @@ const CALLS_MAX: usize = 1 << 18;
 const CLOGGED_TIME_MIN: Duration = Duration::from_secs(3);
 const CLOGGED_BYTES_MIN: usize = 4 << 20;
 /// An awaited reply makes up for this many times its bytes. To end a stream loses the patient calls
-/// too, but if they are so few, they are served sooner by being sent again.
+/// too, but if they are so few, they are served sooner by being sent again. Once new calls time out
+/// behind them, they make up for nothing.
 const AWAITED_WEIGHT: usize = 8;
 /// A call that asks for nothing, which a frontend refuses at once. No real call has its tag.
 const PING: u64 = 0;
@@ -67,14 +68,18 @@ impl Lately {
     }
 }
 
-/// Replies to lost calls, with few awaited ones between them.
+/// Replies to lost calls, since a new call was last answered.
 struct Unwanted {
     first: Instant,
     last: Instant,
-    /// Less what the awaited ones have made up for.
     bytes: usize,
+    /// The same, less what the awaited ones between them have made up for.
+    excess_bytes: usize,
+    /// When that was last zero.
+    excess_since: Instant,
     /// Calls with later tags were made after `first`. If one is answered in time, none is held up.
     last_tag: u64,
+    has_lost_later_call: bool,
 }
 
 struct Unsent {
@@ -158,14 +163,25 @@ impl PendingCalls {
         if let Some(call) = self.calls.remove(&tag) {
             let _ = call.reply_to.send(Ok(response));
             self.unwanted.take_if(|run| {
-                run.bytes = run.bytes.saturating_sub(AWAITED_WEIGHT * bytes);
-                run.bytes == 0 || tag > run.last_tag
+                run.excess_bytes = run.excess_bytes.saturating_sub(AWAITED_WEIGHT * bytes);
+                tag > run.last_tag
             });
         } else if tag != PING {
             let (now, last_tag) = (Instant::now(), self.last_tag);
-            let run =
-                self.unwanted.get_or_insert(Unwanted { first: now, last: now, bytes: 0, last_tag });
+            let run = self.unwanted.get_or_insert(Unwanted {
+                first: now,
+                last: now,
+                bytes: 0,
+                excess_bytes: 0,
+                excess_since: now,
+                last_tag,
+                has_lost_later_call: false,
+            });
             (run.last, run.bytes) = (now, run.bytes + bytes);
+            if run.excess_bytes == 0 {
+                run.excess_since = now;
+            }
+            run.excess_bytes += bytes;
         }
         if tag == self.last_tag {
             // The stream has caught up.
@@ -177,7 +193,11 @@ impl PendingCalls {
     /// burst however long that takes. So a slow reader may be owed gigabytes, ahead of any new call.
     pub fn is_clogged(&self) -> bool {
         self.unwanted.as_ref().is_some_and(|run| {
-            run.last - run.first >= CLOGGED_TIME_MIN && run.bytes >= CLOGGED_BYTES_MIN
+            let (since, bytes) = match run.has_lost_later_call {
+                true => (run.first, run.bytes),
+                false => (run.excess_since, run.excess_bytes),
+            };
+            run.last - since >= CLOGGED_TIME_MIN && bytes >= CLOGGED_BYTES_MIN
         })
     }
 
@@ -190,7 +210,10 @@ impl PendingCalls {
                 if is_overloaded { patience.deadline_in_overload } else { patience.deadline };
             deadline <= now || (is_quiet && patience.is_hasty)
         };
-        for (_, call) in self.calls.extract_if(.., is_over) {
+        for (tag, call) in self.calls.extract_if(.., is_over) {
+            if let Some(run) = &mut self.unwanted {
+                run.has_lost_later_call |= tag > run.last_tag;
+            }
             let lost = Lost { may_have_arrived: true, why: "no reply came in time".into() };
             let _ = call.reply_to.send(Err(lost));
         }

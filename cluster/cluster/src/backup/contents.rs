@@ -8,13 +8,15 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_access::users::Users;
 use stratum_services::backup::{Archive, BackupError, Catalog, Recipe, Vault};
-use stratum_stack::WallTime;
+use stratum_stack::{Format, WallTime};
 use stratum_types::LogId;
 
 use super::datasets::Candidates;
 use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory, SavedMap};
 
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
+/// A shard that has been on the map for longer, and has nothing in the archive, may have lost it.
+const FIRST_SNAPSHOT_WAIT: Duration = Duration::from_secs(60);
 const SHARDS_AT_ONCE: usize = 4;
 /// Names the moments that `backup wait` has printed, which are by the shards' own time.
 pub(super) const PROMISED: &str = "moments";
@@ -96,9 +98,26 @@ impl Contents {
         let first = self.epochs.iter().rposition(|epoch| Some(*epoch.span.start()) <= latest);
         let maps = self.epochs[first.unwrap_or(0)..].iter().map(Epoch::last_map);
         let shards = BTreeSet::from_iter(maps.flat_map(|map| map.shards.keys()));
-        shards.into_iter().try_for_each(|id| self.shards[id].check_end())?;
+        for &id in shards {
+            self.shards[&id].check_end()?;
+            self.check_is_saved_or_new(id)?;
+        }
         let none = || BackupError::Incomplete("a moment with the map and all of its shards".into());
         latest.ok_or_else(none)
+    }
+
+    /// A shard whose whole folder is lost looks like one that has yet to ship.
+    fn check_is_saved_or_new(&self, shard: LogId) -> Result<(), BackupError> {
+        let own = self.epochs.iter().filter(|it| it.last_map().shards.contains_key(&shard));
+        let known = own.map(|it| it.span.clone()).reduce(|a, b| *a.start()..=*b.end());
+        let is_old = |known: Span| {
+            *known.start() + FIRST_SNAPSHOT_WAIT < *known.end()
+                || self.promised.iter().any(|&[time]| known.contains(&WallTime(time)))
+        };
+        if self.shards[&shard].has_snapshot() || !known.is_some_and(is_old) {
+            return Ok(());
+        }
+        Err(BackupError::Incomplete(format!("every snapshot of {shard}")))
     }
 
     /// Fails if `time` may have been read from a wall clock, and a shard's time was another then.
@@ -177,6 +196,15 @@ impl RestorePoint {
     pub async fn verify(&self) -> Result<(), BackupError> {
         let verifying = self.recipes.values().map(|recipe| recipe.verify(&self.vault));
         stream::iter(verifying).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
+    }
+
+    /// The newest that any of its shards may be in.
+    pub(super) async fn format(&self) -> Result<Format, BackupError> {
+        let mut newest = Format::First;
+        for recipe in self.recipes.values() {
+            newest = newest.max(recipe.format(&self.vault).await?);
+        }
+        Ok(newest)
     }
 
     pub fn shard_count(&self) -> usize {

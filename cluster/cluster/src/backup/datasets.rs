@@ -154,6 +154,7 @@ mod tests {
                 last_dataset_id: 1,
                 grants,
                 users: None,
+                shards_dropped: None,
                 token_floor,
             };
             MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }

@@ -1,7 +1,7 @@
 //! Restores one instance from a backup into a running cluster, on a new shard.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::WallTime;
+use stratum_stack::{Format, WallTime};
 
 use super::restore::{POSITIONS_SKIPPED, Rebuild};
 use super::{Backups, Contents, Destination};
@@ -37,6 +37,14 @@ impl Backups {
         let (saved_shard, saved) = point.map.instance(&saved_name).expect("each epoch has it");
         let new = NewInstance { database: saved.database.clone(), name, port };
         let instance = self.node.check_new_instance(new).await?;
+        let format = point.format().await?;
+        if format > self.node.format().max(Format::PREVIOUS) {
+            return Err(AdminError::Invalid(format!(
+                "that instance was saved in {}, which this cluster does not have yet; upgrade every \
+                 node first",
+                format.name()
+            )));
+        }
         let last_floor = point.map.token_floor.unwrap_or_default();
         self.node.check_has_tokens_to_spare(last_floor)?;
         let floor = self.node.raise_token_floor(last_floor, requested_floor).await?;

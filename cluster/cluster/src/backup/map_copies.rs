@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
 use stratum_access::users::Users;
 use stratum_services::backup::{Backup, BackupError, Clock, Schedule, Vault};
-use stratum_stack::{Dataset, Replica, TokenFloor, WallTime};
+use stratum_stack::{Dataset, Format, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
+use super::looks::Looks;
 use super::{Backups, clock_of};
 use crate::map::{ClusterRecord, Dropped, Key, Lineage, ShardRecord};
 use crate::{Instance, Purpose};
@@ -43,6 +44,10 @@ pub(super) struct SavedMap {
     /// Of the last recovery or restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token_floor: Option<TokenFloor>,
+    /// How many there ever were. It shows an instance that came and went between two looks. There is
+    /// none before format 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shards_dropped: Option<usize>,
 }
 
 /// Nothing of where it was, so that moves change nothing here.
@@ -60,7 +65,7 @@ pub(super) struct MapCopy {
     pub map: SavedMap,
 }
 
-/// Consecutive copies with the same shards, between which no dataset came and went unseen.
+/// Consecutive copies with the same shards, between which no dataset or shard came and went unseen.
 pub(super) struct Epoch {
     /// The moments that may be restored from them.
     pub span: RangeInclusive<WallTime>,
@@ -99,7 +104,10 @@ impl Epoch {
 
     fn goes_on_with(&self, next: &SavedMap) -> bool {
         let last = self.last_map();
-        next.shards == last.shards && next.dropped.since(&last.dropped).is_some()
+        let counts = last.shards_dropped.zip(next.shards_dropped);
+        next.shards == last.shards
+            && counts.is_none_or(|(before, after)| before == after)
+            && next.dropped.since(&last.dropped).is_some()
     }
 }
 
@@ -148,9 +156,11 @@ impl MapCopy {
         numbers: &[[u64; 1]],
     ) -> Result<MapHistory, BackupError> {
         let (mut epochs, mut next) = (Vec::<Epoch>::new(), None);
+        let looks = Looks::list(vault).await?;
         for &[number] in numbers {
             let copy = unless_damaged(Self::read(vault, number).await)?;
-            let Some(copy) = copy else { continue };
+            let Some(mut copy) = copy else { continue };
+            looks.extend(number, &mut copy);
             let follows = next.replace(number + 1) == Some(number);
             let mut from = copy.from;
             let earlier_end = epochs.iter().rev().nth(1).map(|it| *it.span.end() + MARGIN);
@@ -244,13 +254,20 @@ impl Backups {
             }
             Some((number, _)) => (number + 1, number + 1, after),
         };
-        let copy = serde_json::to_string(&MapCopy { from, until: before, map });
-        let copy = copy.expect("keys are strings");
+        let copy = MapCopy { from, until: before, map };
+        let note = match numbers.last() == Some(&[last]) {
+            true => Some(Looks::note(vault, last, &copy).await?),
+            false => None,
+        };
+        let copy = serde_json::to_string(&copy).expect("keys are strings");
         for number in first..=last {
             vault.put(&Vault::name(FOLDER, &[number]), &copy).await?;
         }
         *own_number = Some(last);
         vault.put(HEAD, &last).await?;
+        if let Some((note, &[oldest])) = note.zip(numbers.first()) {
+            let _the_next_look_tries_again = Looks::delete_outdated(vault, note, oldest).await;
+        }
         // A copy is needed for the moments up to the next, however long none could be made.
         if let [[oldest], _, ..] = numbers[..]
             && let Some(next) = MapCopy::first_of(vault, &numbers[1..]).await?
@@ -286,8 +303,11 @@ impl Backups {
     async fn look(&self) -> Result<Option<SavedMap>, BackupError> {
         let unavailable = |why: stratum_log::MetaError| BackupError::Unavailable(why.to_string());
         self.node.refresh_map().await.map_err(unavailable)?;
+        let shards_dropped;
+        let has_count = self.node.format() >= Format::Sixth;
         let saved = {
             let map = self.node.map();
+            shards_dropped = has_count.then_some(map.dropped_shards.len());
             let stacked = map.shards.iter().filter(|(_, it)| it.holds_rows());
             let shards = stacked.map(|(&id, record)| Some((id, SavedShard::of(record)?))).collect();
             let datasets = map.datasets.iter().map(|(database, datasets)| {
@@ -315,6 +335,7 @@ impl Backups {
             grants,
             users: Some(users).filter(|it| !it.is_unused()),
             token_floor,
+            shards_dropped,
         }))
     }
 }
@@ -352,6 +373,7 @@ mod tests {
                     last_dataset_id,
                     grants,
                     users: None,
+                    shards_dropped: None,
                     token_floor,
                 };
                 let (from, until) = (WallTime(from * 1000), WallTime(until * 1000));

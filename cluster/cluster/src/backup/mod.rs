@@ -6,6 +6,7 @@
 mod contents;
 mod datasets;
 mod instances;
+mod looks;
 mod map_copies;
 mod plan;
 mod restore;

@@ -11,16 +11,16 @@ use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{Catalog, Vault};
-use stratum_stack::{Condition, DatasetId, Replica, TokenFloor, WallTime};
+use stratum_stack::{Condition, DatasetId, Format, Replica, TokenFloor, WallTime};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::map_copies::SavedShard;
-use super::{Backups, Contents, Destination};
-use crate::AdminError;
+use super::{Backups, Contents, Destination, RestorePoint};
 use crate::access::GRANTS;
 use crate::admin::{check_requested_floor, unavailable};
 use crate::map::{DATASET_IDS_SKIPPED, Key, RestoreRecord, RestoreRequest, ShardRecord, to_json};
 use crate::users::USERS;
+use crate::{AdminError, Purpose};
 
 /// Room for the entries that a backup which still runs may add between two attempts.
 pub(super) const POSITIONS_SKIPPED: u64 = 1_000_000;
@@ -91,6 +91,7 @@ impl Backups {
         if self.note_progress(|_| {}).await?.has_ended {
             return Ok(Restored::Earlier);
         }
+        self.check_nodes_can_take(&point).await?;
         if let Some(users) = &map.users {
             self.node
                 .meta()
@@ -134,6 +135,23 @@ impl Backups {
         self.note_progress(|it| it.has_ended = true).await?;
         self.node.await_all_ports().await;
         Ok(Restored::Now)
+    }
+
+    async fn check_nodes_can_take(&self, point: &RestorePoint) -> Result<(), AdminError> {
+        let instances = point.map.shards.values().filter_map(|it| match &it.purpose {
+            Purpose::Instance(instance) if !instance.is_default() => Some(instance),
+            _ => None,
+        });
+        let instances = Vec::from_iter(instances);
+        self.node.map().check_ports_differ(&instances).map_err(AdminError::Invalid)?;
+        let oldest = self.node.map().nodes.iter().map(|(&id, it)| (it.format(), id)).min();
+        if let Some((format, node)) = oldest.filter(|it| it.0 < Format::NEWEST)
+            && format.max(Format::PREVIOUS) < point.format().await?
+        {
+            let why = format!("{node} runs a build that cannot read this backup; upgrade it first");
+            return Err(AdminError::Invalid(why));
+        }
+        Ok(())
     }
 
     /// A founding needs every member, and the rest of a restore does not.

@@ -139,6 +139,27 @@ impl Map {
         Some(i32::from(port) - i32::from(split_address(&first.peer_address)?.1))
     }
 
+    /// For named instances that were made on nodes with other addresses.
+    pub fn check_ports_differ(&self, instances: &[&Instance]) -> Result<(), String> {
+        let own =
+            self.nodes.values().flat_map(|it| it.frontends.values().chain([&it.peer_address]));
+        let mut taken = BTreeSet::from_iter(own.filter_map(|it| split_address(it)));
+        for instance in instances {
+            let all = self.nodes.values().filter_map(|it| instance.endpoint(&it.peer_address));
+            for (host, port) in all {
+                if !taken.insert((host, port)) {
+                    return Err(format!(
+                        "the instance {:?} would share {host}:{port} with another port of the \
+                         cluster; restore onto empty nodes that have addresses of their own, or \
+                         onto one node",
+                        instance.name
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The instances that have the name of `wanted`, or one of its ports on some machine.
     pub fn rivals_of(&self, wanted: &Instance) -> Vec<(LogId, Instance, Stage)> {
         let peers = || self.nodes.values().map(|record| &*record.peer_address);

@@ -86,6 +86,10 @@ impl Catalog {
         self.bases.iter().filter_map(window).filter(|window| !window.is_empty()).collect()
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        !self.bases.is_empty()
+    }
+
     /// Fails if the latest that was shipped is no longer all there.
     pub fn check_end(&self) -> Result<(), BackupError> {
         let is_new = matches!(self.bases[..], [base] if self.last_reach() <= base.time)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use stratum_stack::{DatasetId, Position, Replica, TokenFloor, WallTime};
+use stratum_stack::{DatasetId, Format, Position, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::bases::Rows;
@@ -25,6 +25,12 @@ impl Recipe {
     /// Past every entry that may be restored.
     pub fn end(&self) -> Position {
         self.run.end().position()
+    }
+
+    /// That of its last object, since a shard's format only rises.
+    pub async fn format(&self, vault: &Vault) -> Result<Format, BackupError> {
+        let last = self.run.shipments.last().map(|it| it.name(self.shard));
+        vault.shard_format(&last.unwrap_or_else(|| self.run.base.part_name(self.shard, 0))).await
     }
 
     /// Like [`verify`](Self::verify), but it only looks that the objects are there.

@@ -180,16 +180,29 @@ impl Vault {
         self.archive.put(name, object).await.map_err(BackupError::Unavailable)
     }
 
+    /// For an object with a shard's rows or entries.
+    pub(super) async fn shard_format(&self, name: &str) -> Result<Format, BackupError> {
+        let object = self.archive.get(name).await.map_err(BackupError::Unavailable)?;
+        let object = object.ok_or_else(|| BackupError::Incomplete(name.into()))?;
+        Ok(self.open(name, &object)?.0)
+    }
+
     fn unseal<T: DeserializeOwned>(&self, name: &str, object: &[u8]) -> Result<T, BackupError> {
+        wire::decode(self.open(name, object)?.1).map_err(|why| {
+            BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
+        })
+    }
+
+    fn open<'a>(&self, name: &str, object: &'a [u8]) -> Result<(Format, &'a [u8]), BackupError> {
         let damaged = || BackupError::Damaged(name.into());
         let parts = object.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
         let sound = parts.filter(|(checksum, checked)| **checksum == self.checksum(name, checked));
         let parts = sound.and_then(|(_, checked)| checked.split_first_chunk());
         let (format, contents) = parts.ok_or_else(damaged)?;
         match u32::from_le_bytes(*format) {
-            FORMAT_MIN..=FORMAT_MAX => wire::decode(contents).map_err(|why| {
-                BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
-            }),
+            number @ FORMAT_MIN..=FORMAT_MAX => {
+                Ok((Format::ALL[(number - FORMAT_MIN) as usize], contents))
+            }
             other => Err(BackupError::Refused(format!(
                 "{name} is in format {other}, and this program reads {FORMAT_MIN} to {FORMAT_MAX}; \
                  use {} release",

@@ -86,11 +86,6 @@ impl Peers {
         if node == self.me() { Some(self.identity().incarnation) } else { self.watch(node).1 }
     }
 
-    /// The longest that a ping of `node` has lately taken.
-    pub fn round_trip(&self, node: NodeId) -> Duration {
-        self.existing_link(node).map_or(Duration::ZERO, |it| it.vitals.lock().pings.round_trip_max)
-    }
-
     /// Whether `node` is up, and says that its disk hangs or refuses writes.
     pub fn has_bad_disk(&self, node: NodeId) -> bool {
         if node == self.me() { self.host().has_bad_disk() } else { self.watch(node).2 }

@@ -5,7 +5,15 @@
 With 200 ms of round trip between one node and the rest, all served. But that node's status said `DOWN` and pointed to `recover`, and the others said that it did not answer.
 Status gave each node 150 ms, wherever it was.
 
-Each now also gets its recent round trip, up to 250 ms. A longer fixed wait would have made status late whenever a node had just been paused.
-Beyond 400 ms a node still counts as silent, as it does for all purposes from half a second.
+## What failed
+Each node also got its recent round trip, up to 250 ms. `status_calls_far_shard_down` then still failed one run in five, with "n6 does not answer".
+By the code, that measure loses a quarter each second, and of two nodes that watch each other only one pings. So the other's falls to nothing. Nor is there any before the first ping.
 
-That is not enough. `status_calls_far_shard_down` passed three times, and then failed beside other tests, with "n6 does not answer". We have not traced that; the measured round trip fades, which may be why. It stays open.
+## Fix
+Every node gets 350 ms, and the measure is no longer used. The choice of shards for a new table had the same short wait, and now has 400 ms.
+
+## Cost
+Status takes 200 ms longer while a node has stopped answering and is not yet seen as down. A node that is over 350 ms away is said not to answer.
+
+## Test
+`status_calls_far_shard_down`.

@@ -21,6 +21,8 @@ use crate::{
     ShardLoad,
 };
 
+/// Enough for a node in another region. Status may wait twice for it, and must answer within a second.
+const CENSUS_WAIT: Duration = Duration::from_millis(350);
 const REPORT_WAIT: Duration = Duration::from_millis(150);
 /// For a shard that is down. What each of its nodes says is among its problems.
 const REASONS_MAX: usize = 2;
@@ -158,9 +160,9 @@ impl Node {
             Vec::from_iter(surviving_map.as_ref().unwrap_or(&self.map()).nodes.keys().copied());
         let mut census = Census::default();
         if surviving_map.is_some() {
-            census = Census::take_directly(self.peers(), &nodes, REPORT_WAIT).await;
+            census = Census::take_directly(self.peers(), &nodes, CENSUS_WAIT).await;
         } else {
-            census.take(self.peers(), &nodes, REPORT_WAIT).await;
+            census.take(self.peers(), &nodes, CENSUS_WAIT).await;
         }
         let unprotected = self.unprotected();
         let (nodes, mut shards, down) = self.describe_all(

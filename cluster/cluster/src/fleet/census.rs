@@ -18,8 +18,6 @@ use crate::Node;
 
 /// What a speaker is given on top of the time that it may wait for its group.
 const SPEAKING_TIME: Duration = Duration::from_millis(100);
-/// A far node gets up to this much longer, which still lets status answer within a second.
-const ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 
 /// The reports of the nodes that answered.
 type Answers = BTreeMap<NodeId, Reports>;
@@ -170,8 +168,7 @@ impl Node {
 async fn ask_each(peers: &Peers, nodes: &[NodeId], wait: Duration) -> Answers {
     let may_answer = nodes.iter().filter(|&&node| !peers.health_if_watched(node).is_down());
     let calls = may_answer.map(|&node| {
-        let distance = peers.round_trip(node).min(ROUND_TRIP_MAX);
-        let call = peers.call(node, &AskReports, wait + distance);
+        let call = peers.call(node, &AskReports, wait);
         async move { Some((node, call.await.ok()?)) }
     });
     join_all(calls).await.into_iter().flatten().collect()

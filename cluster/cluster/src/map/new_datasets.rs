@@ -12,7 +12,7 @@ use crate::fleet::Census;
 use crate::placement::{Bulk, Weight};
 use crate::{Node, ShardLoad};
 
-const ANSWER_WAIT: Duration = Duration::from_millis(150);
+const ANSWER_WAIT: Duration = Duration::from_millis(400);
 /// What a dataset is expected to add to a shard. Without it, all that are made before any is filled
 /// would go to the same one.
 const DATASET_WEIGHT: u64 = Weight::IDLE.0 / 20;

@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """One node is 200 ms of round trip from the five that hold the shard, as in another region. Nothing fails.
 
-Every node passes /healthz, and reads and writes go through the far node. But its status gives each peer only 150 ms. So it says that
-the shard is DOWN and that no other node answers, and points to `stratum recover`. The others say that the far node does not answer.
+Every node passes /healthz, and reads and writes go through the far node. But its status gave each peer only 150 ms. So it said that
+the shard was DOWN and that no other node answered, and pointed to `stratum recover`. The others said that the far node did not answer.
 CONTROL=1 makes the round trip 40 ms.
 """
 import contextlib

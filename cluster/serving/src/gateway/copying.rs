@@ -42,7 +42,7 @@ pub(super) async fn copy_both_ways(
             }
         });
         let answers = pin!(copy(from_frontend, &mut to_client, account, || ()));
-        select(answers, select(requests, pin!(leaving.then(|()| await_answers())))).await;
+        select(answers, select(requests, pin!(leaving.then(|()| host.sleep(ANSWER_WAIT))))).await;
     }
     let closing = async {
         to_client.shutdown().await?;

@@ -21,9 +21,6 @@ use crate::snapshot::Snapshot;
 
 const PLAY_CHECK: Duration = Duration::from_millis(100);
 const REPORT_WAIT: Duration = Duration::from_millis(500);
-/// A transfer may take this many times `catch_up_max`. Without an end, one that trickles would
-/// have the log fill the healthy replicas' disks.
-const TRANSFER_ALLOWANCE: u32 = 12;
 /// Disks that refuse new data still keep this fraction of their room for replicas that are behind.
 /// Else one whose snapshot takes a while could never return.
 const RESERVE_SHARE: u64 = 16;
@@ -95,10 +92,8 @@ impl Claimant {
     fn hear(&mut self, progress: Progress, now: Instant, catch_up_max: Duration) {
         (self.flushed, self.needs, self.heard) = (progress.flushed, progress.needs, now);
         self.pinned_since = progress.is_pinned.then(|| self.pinned_since.unwrap_or(now));
-        if let Some(lasted) = self.pinned_since.map(|since| now - since)
-            && lasted < catch_up_max * TRANSFER_ALLOWANCE
-        {
-            // The longer a transfer takes, the more there is to play after it.
+        if let Some(lasted) = self.pinned_since.map(|since| now - since) {
+            // The longer a transfer takes, the more there is to play after it. Only room bounds that.
             self.goal_due = now + catch_up_max + lasted;
         }
     }

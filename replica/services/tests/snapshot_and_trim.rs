@@ -243,16 +243,21 @@ fn a_replica_that_is_slower_than_the_log_skips_ahead_and_does_not_hold_it_all() 
 
 #[test]
 fn a_transfer_that_outlasts_the_time_for_catching_up_still_ends() {
-    fn stack(parts: Parts) -> Stack {
-        let slow = snapshot::Settings {
-            bytes_per_second_max: 200,
-            chunk_bytes: 100,
-            ..Default::default()
-        };
-        let catch_up_max = 5 * SECOND;
+    is_fetched_once_at(200, 5 * SECOND);
+}
+
+#[test]
+fn a_transfer_that_outlasts_it_dozens_of_times_still_ends() {
+    is_fetched_once_at(50, SECOND);
+}
+
+fn is_fetched_once_at(bytes_per_second_max: u64, catch_up_max: Duration) {
+    let stack = move |parts: Parts| {
+        let slow =
+            snapshot::Settings { bytes_per_second_max, chunk_bytes: 100, ..Default::default() };
         let trim = trim::Settings { flush_every: SECOND, catch_up_max, ..Default::default() };
         Stack::over(parts).service(Snapshot::with(slow)).service(Trim::with(trim)).serve(Counters)
-    }
+    };
 
     let sim = Sim::new(0);
     sim.clone().run(async move {

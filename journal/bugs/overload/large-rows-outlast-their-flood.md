@@ -1,13 +1,17 @@
 # A flood of large rows outlasts its cause
 
-Found by the customer's list: `large_rows_outlast_flood`. **It is still open.**
+**Open.** It is on the customer's list, and `large_rows_outlast_flood` shows it.
 
 ## Traced
-In one run, by each process's memory and the writes of each second. The backlog is in the client. When the flood ended it held 700 MB, and no node had more than 400 MB at any time.
-The shard then took 220 to 400 rows a second, and their latency grew by a second each second, until the last ones met their deadline of 10 s. Only 62 failed.
-So the nodes refuse nothing: they read a stream as fast as its client's budget frees, and the client sends its calls in order.
+[We had guessed](../../decisions/speed/one-fair-queue.md#not-solved) that large messages wait for room at the node. But the backlog is in the client.
+On 19faeba8, on a very busy machine, the generator held over 1 GB until 10 s after the flood began, and no node held over 0.4 GB.
+The shard took 50 to 250 rows a second throughout. Then about 2,200 calls reached their deadline together, and writes took 13 ms again. With one client in place of two, about 700 did.
 
-## Options, none of which was built
-- *The node discards a message that has no room.* It must still read all 700 MB, and the client sends a refused call again until its deadline.
-- *The client gives up calls that have waited a second to be sent.* A loader that sends a burst, and today has all of it written within its deadline, would see failures.
-- *The client sends the newest first.* New calls would be quick, but the script also counts the old ones.
+The Rust client lets 1,024 calls back off and try again until their deadline, whatever their size, and holds 64 MB unsent for each connection. Here that is more than the shard
+takes in ten seconds. New calls wait behind those, or find no room to back off.
+
+## What was weighed
+Nothing was built.
+- *Count those calls by their bytes.* `backing_off_max` promises that a caller with fewer calls in flight is only slowed down, so programs that rely on that would get errors.
+- *Refuse sooner at the node.* The same calls would come back.
+- *Let a client's retries go only while none of its first tries waits, and let a newcomer take the oldest one's place.* That keeps the promise, and is the fix to try.

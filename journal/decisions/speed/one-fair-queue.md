@@ -107,7 +107,7 @@ The first try, 0a14a7df, took a burst's wait from when it went stale, and so she
 - **Other kinds are served in a flood that fills the cores, but not within twice their limits.** Each of a call's two or three steps waits for a turn of every busy connection.
 - **One client's ZooKeeper sessions and its streams take turns by connection**, so 500 busy sessions starve three streams. A share of the loops for each port should mend that. It was not tried.
 - **Nothing paces writes by the followers.** In the flood of puts, ZooKeeper reads had a p99 of 1.4 s, and of 3 s where the followers had half the leader's cores. Their lag is the likely cause.
-- **A flood of large rows** was not traced. By reading, once its client's budget is full, a large message waits for room, on a timer, and holds up its stream where it should be refused.
+- **A flood of large rows** [was later traced to the client](../../bugs/overload/large-rows-outlast-their-flood.md). Our guess was that once its client's budget is full, a large message waits for room, on a timer, and holds up its stream where it should be refused.
   With three nodes on one core, `large_rows_outlast_flood` failed 3 times of 3 at both 151918b8 and 6c36c60d. On six cores it failed 0 and 1 times of 4.
 - The run queue still has a probe of its own, since its tasks are in no `FairQueue`.
 - The clients are unchanged. Those in Rust and Go let 1,024 calls back off at once, and Python's has one call for each thread.

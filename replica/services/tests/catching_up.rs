@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_host::Host;
-use stratum_host::sim::Sim;
+use stratum_host::sim::{Sim, SimMachine};
 use stratum_services::snapshot::{Settings, Snapshot};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
@@ -25,8 +25,8 @@ const COMMANDS_MAX: u64 = 250;
 const COPY_BYTES_PER_SECOND: u64 = 2 * COMMANDS_MAX * COMMAND_BYTES as u64;
 const COMMANDS_KEPT: u64 = 4 * COMMANDS_MAX;
 
-/// Counts its commands, and keeps the last ones.
-struct Sink;
+/// Counts its commands, and keeps the last ones. Each seems to take time on the machine, if one is given.
+struct Sink(Option<SimMachine>);
 
 impl Database for Sink {
     const NAME: &'static str = "sink";
@@ -41,9 +41,12 @@ impl Database for Sink {
         (_, body): Self::Command,
         _: &mut Vec<()>,
     ) -> Result<u64, Abort<()>> {
-        let count = txn.get_value(b"count")?.unwrap_or(0) + 1;
+        self.0.iter().for_each(|it| it.advance_clocks(SECOND / COMMANDS_MAX as u32));
+        let count: u64 = txn.get_value(b"count")?.unwrap_or(0) + 1;
         txn.put_value(b"count", &count);
-        txn.put(&(count % COMMANDS_KEPT).to_be_bytes(), body);
+        // A row that is rewritten unchanged would be in no round of a transfer.
+        let row = Bytes::from([&count.to_be_bytes(), &body[..]].concat());
+        txn.put(&(count % COMMANDS_KEPT).to_be_bytes(), row);
         Ok(count)
     }
 
@@ -168,13 +171,25 @@ impl Flood<'_> {
 
 /// n3 is away for 15 s of a flood through `nodes`, and then plays at this percentage of the others.
 fn after_an_absence(nodes: &[u32], speed: u64, test: impl AsyncFnOnce(&mut Flood)) {
+    return_to_flood(nodes, speed, false, test);
+}
+
+/// On machines that are `short_of_cpu`, players are busy, and a copy is slower than the log.
+fn return_to_flood(
+    nodes: &[u32],
+    speed: u64,
+    short_of_cpu: bool,
+    test: impl AsyncFnOnce(&mut Flood),
+) {
     let sim = Sim::new(1);
+    let world = sim.clone();
     let stack = move |mut parts: Parts| {
+        let machine = short_of_cpu.then(|| world.machine(&parts.peers.me().to_string()));
+        let bytes_per_second_max = COPY_BYTES_PER_SECOND / if short_of_cpu { 3 } else { 1 };
         let speed = if parts.peers.me() == NodeId(3) { speed } else { 100 };
         parts.log = Arc::new(SlowLog(parts.log, parts.peers.host().clone(), speed));
-        let settings =
-            Settings { bytes_per_second_max: COPY_BYTES_PER_SECOND, ..Settings::default() };
-        Stack::over(parts).service(Snapshot::with(settings)).serve(Sink)
+        let settings = Settings { bytes_per_second_max, ..Settings::default() };
+        Stack::over(parts).service(Snapshot::with(settings)).serve(Sink(machine))
     };
     sim.run(async {
         let (shard, (taken, sent, slowest)) =
@@ -254,5 +269,42 @@ fn a_replica_that_is_somewhat_slow_for_good_does_not_set_the_pace_for_good() {
         }
         flood.go_on_for(4).await;
         assert!(flood.go_on_for(60).await >= 85);
+    });
+}
+
+#[test]
+fn a_shard_that_outruns_both_copy_and_player_is_throttled_until_its_replica_has_caught_up() {
+    for nodes in [&[1][..], &[1, 2]] {
+        return_to_flood(nodes, 100, true, async |flood| {
+            let mut calm_seconds = 0;
+            while calm_seconds < 10 {
+                assert!(flood.sim.elapsed() < 80 * SECOND, "it does not catch up");
+                let taken = flood.go_on_for(1).await;
+                assert!(taken >= 20, "the shard took {taken}%");
+                calm_seconds = if flood.is_n3_behind() { 0 } else { calm_seconds + 1 };
+            }
+            assert!(flood.go_on_for(5).await >= 95, "the shard is still throttled");
+            assert!(*flood.slowest.lock().unwrap() < 2 * SECOND, "{:?}", flood.slowest);
+        });
+    }
+}
+
+#[test]
+fn a_throttle_ends_when_its_replica_dies() {
+    return_to_flood(&[1], 100, true, async |flood| {
+        while flood.go_on_for(1).await > 60 {
+            assert!(flood.sim.elapsed() < 100 * SECOND, "the shard is never throttled");
+        }
+        flood.shard.machine(3).kill();
+        flood.go_on_for(4).await;
+        assert!(flood.go_on_for(5).await >= 85);
+    });
+}
+
+#[test]
+fn a_replica_that_no_throttle_helps_costs_its_shard_little() {
+    return_to_flood(&[1], 10, true, async |flood| {
+        let taken = flood.go_on_for(120).await;
+        assert!(taken >= 85, "the shard took {taken}%");
     });
 }

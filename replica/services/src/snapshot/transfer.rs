@@ -166,6 +166,7 @@ impl Transfer<'_> {
             fetched = self.fetch_files(manifest, received, room) => fetched?,
             why = self.keep_handle() => return Err(why),
         }
+        self.service.checkpoint_arrived.notify_waiters();
         // Nothing more is needed of a donor that has been found sound.
         let keeping_handle = async {
             self.keep_handle().await;

@@ -31,6 +31,7 @@ impl InstanceFrontend for EtcdFrontend {
     ) {
         let (host, settings) =
             (served.host().clone(), self.settings(instance, kv.replica().shard()));
+        let importing = super::import_reports::keep_reporting(&self.0, instance, kv.clone());
         let (frontend, _open) = Frontend::open(served, kv, settings);
         let paths =
             frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
@@ -40,7 +41,7 @@ impl InstanceFrontend for EtcdFrontend {
             paths,
             frontend.clone().identify(),
         );
-        stratum_frontend::serve_grpc(host, entrance, frontend.routes()).await;
+        futures::join!(stratum_frontend::serve_grpc(host, entrance, frontend.routes()), importing);
     }
 }
 

@@ -14,6 +14,7 @@ pub mod http;
 pub mod http_cursors;
 pub mod http_frontend;
 pub(crate) mod huge_pages;
+mod import_reports;
 mod imports;
 pub mod instances;
 mod log_writer;

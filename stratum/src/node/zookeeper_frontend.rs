@@ -53,7 +53,9 @@ impl InstanceFrontend for ZooKeeperFrontend {
             false => Vec::new(),
         };
         let listing = frontend::keep_listing_servers(served.clone(), namespace.clone(), servers);
-        futures::join!(frontend::serve(served, namespace, entrance, settings), reporting, listing);
+        let importing = super::import_reports::keep_reporting(node, instance, namespace.clone());
+        let serving = frontend::serve(served, namespace, entrance, settings);
+        futures::join!(serving, reporting, listing, importing);
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a node says of itself, and of the shards that it has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
@@ -43,6 +43,9 @@ pub struct FrontendHealth {
     pub zookeeper_connections_max: u64,
     /// Why it cannot listen for some named instance.
     pub port_failure: Option<String>,
+    /// The instances that its replicas keep closed for an import.
+    #[serde(default)]
+    pub importing: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +109,9 @@ impl Node {
         Reports {
             frontends: if is_understood {
                 let port_failure = self.ports().failure();
-                FrontendHealth { port_failure, ..self.frontend_health().clone() }
+                let mut health = FrontendHealth { port_failure, ..self.frontend_health().clone() };
+                health.importing.retain(|_| self.format() >= Format::Sixth);
+                health
             } else {
                 Default::default()
             },

@@ -1,12 +1,26 @@
-//! Findings about what lets clients in: certificates, ports, and room for connections.
+//! Findings about what lets clients in: certificates, ports, imports, and room for connections.
+
+use std::collections::BTreeSet;
 
 use stratum_cluster::{Overview, Purpose};
 
 use super::Finding;
-use super::Severity::Warning;
+use super::Severity::{Down, Warning};
 
 pub(super) fn of(overview: &Overview) -> impl Iterator<Item = Finding> {
-    certificates(overview).into_iter().chain(closed_ports(overview)).chain(connections(overview))
+    certificates(overview)
+        .into_iter()
+        .chain(closed_ports(overview))
+        .chain(imports(overview))
+        .chain(connections(overview))
+}
+
+fn imports(Overview { nodes, .. }: &Overview) -> Option<Finding> {
+    let closed = BTreeSet::from_iter(nodes.iter().flat_map(|it| &it.frontends.importing));
+    let what = "An import has not ended, so its database refuses clients";
+    let advice = "Unless it is still running, repeat `stratum import`, or give it `--discard`.";
+    let details = closed.iter().map(|name| format!("{name} is closed"));
+    (!closed.is_empty()).then(|| Down.finding(what, advice).with(details))
 }
 
 fn closed_ports(Overview { nodes, .. }: &Overview) -> Option<Finding> {

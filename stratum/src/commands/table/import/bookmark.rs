@@ -93,6 +93,9 @@ impl Bookmark {
         if hasher.digest() != place.digest {
             return Ok(Some(format!("the file has changed before line {}", place.lines + 1)));
         }
+        if place.rows > 0 && place.samples.is_empty() {
+            return Ok(Some("it has no sample of the rows that it counts as imported".into()));
+        }
         let are_there = place.samples.are_in(&destination.lanes[0]).await?;
         Ok((!are_there).then(|| "the table lacks rows that it counts as imported".into()))
     }

@@ -11,6 +11,7 @@ use stratum_table_api::limits::MUTATIONS_MAX;
 use super::format::{Format, Malformed};
 use super::line::{LINE_BYTES_MAX, Line};
 use super::repeats::KeyHash;
+use super::samples::end_of_life;
 
 /// Writes stop for a round trip between chunks, and an import that is cut short repeats one.
 const CHUNK_BYTES: usize = LINE_BYTES_MAX;
@@ -38,8 +39,8 @@ pub struct Write {
     pub partition: Bytes,
     pub mutations: Vec<Mutation>,
     pub first_line: u64,
-    /// One of its rows that never expires, if it has any.
-    pub lasting: Option<Key>,
+    /// Its row that lasts longest, and when that expires.
+    pub lasting: (Key, Option<u64>),
 }
 
 pub struct Parsed {
@@ -102,11 +103,12 @@ fn gather(lines: Vec<Line>) -> Vec<Write> {
         if writes.get(*index).is_none_or(is_full) {
             (*index, *bytes) = (writes.len(), 0);
             let (mutations, first_line) = (Vec::new(), line.number);
-            writes.push(Write { partition, mutations, first_line, lasting: None });
+            let lasting = (line.key.clone(), line.expires_at_ms);
+            writes.push(Write { partition, mutations, first_line, lasting });
         }
         writes[*index].mutations.push(line.put);
-        if !line.expires {
-            writes[*index].lasting = Some(line.key);
+        if end_of_life(line.expires_at_ms) >= end_of_life(writes[*index].lasting.1) {
+            writes[*index].lasting = (line.key, line.expires_at_ms);
         }
         *bytes += line.bytes;
     }

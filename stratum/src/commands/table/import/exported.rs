@@ -1,7 +1,6 @@
 //! A line as `stratum table scan --json` prints it.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -38,18 +37,11 @@ pub fn parse(text: &str, number: u64) -> Result<Line, String> {
         Err(why) => Err(format!("column {name:?} {why}")),
     };
     let columns = row.columns.into_iter().map(column).collect::<Result<_, _>>()?;
-    let ttl = row.expires_at_ms.filter(|&at| at > 0).map(time_left);
-    Line::new(number, Key { partition, sort }, columns, ttl)
+    Line::new(number, Key { partition, sort }, columns, row.expires_at_ms.filter(|&at| at > 0))
 }
 
 fn key(which: &str, json: &RawValue) -> Result<Bytes, String> {
     parse_key(json.get()).map_err(|why| format!("the {which} key {why}"))
-}
-
-/// A row whose time is up still replaces the one before it.
-fn time_left(expires_at_ms: u64) -> Duration {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Duration::from_millis(expires_at_ms).saturating_sub(now).max(Duration::from_millis(1))
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! One row of the input. All that the server would refuse is refused here, where its line is known
 //! and the lines before it can still be written.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use stratum_client::{Key, Mutation, Value};
 use stratum_table::Columns;
@@ -18,7 +18,7 @@ pub struct Line {
     pub number: u64,
     pub key: Key,
     pub put: Mutation,
-    pub expires: bool,
+    pub expires_at_ms: Option<u64>,
     /// No less than it takes in a write.
     pub bytes: usize,
 }
@@ -36,7 +36,7 @@ impl Line {
         number: u64,
         key: Key,
         columns: Vec<(String, pb::Value)>,
-        ttl: Option<Duration>,
+        expires_at_ms: Option<u64>,
     ) -> Result<Self, String> {
         if key.partition.is_empty() {
             return Err("the partition key is empty".into());
@@ -56,10 +56,17 @@ impl Line {
             check_size(&columns)?;
         }
         let typed = |(name, value)| Some((name, Value::from_message(value)?));
+        // A row whose time is up still replaces the one before it.
+        let ttl = expires_at_ms.map(|at| time_until(at).max(Duration::from_millis(1)));
         let put = Mutation::put(key.sort.clone(), columns.into_iter().filter_map(typed)).ttl(ttl);
         let bytes = bytes + COLUMN_OVERHEAD_MAX + key.partition.len() + key.sort.len();
-        Ok(Self { number, key, put, expires: ttl.is_some(), bytes })
+        Ok(Self { number, key, put, expires_at_ms, bytes })
     }
+}
+
+pub fn time_until(at_ms: u64) -> Duration {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Duration::from_millis(at_ms).saturating_sub(now)
 }
 
 /// What is wrong with a line of JSON.

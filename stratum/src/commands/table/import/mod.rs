@@ -217,8 +217,8 @@ async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> 
     };
     let mut writing = stream::iter(writes).map(write).buffer_unordered(WRITES_IN_FLIGHT);
     let mut samples = Samples::default();
-    while let Some((lasting, version)) = writing.try_next().await? {
-        lasting.into_iter().for_each(|key| samples.note(key, version));
+    while let Some(((key, expires_at_ms), version)) = writing.try_next().await? {
+        samples.note(key, version, expires_at_ms);
     }
     Ok(samples)
 }

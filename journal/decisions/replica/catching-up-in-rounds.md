@@ -72,5 +72,6 @@ Three more runs with larger stores filled the 9 GB, and show nothing. None of th
 
 ## What is left
 - A new store has a cold cache and a compaction to finish, which is probably why it does not close the last second on a saturated shard. `catch_up_at_saturation` was not run.
+  The shard is [now throttled for it](../../bugs/overload/snapshots-never-closed-the-gap.md).
 - If the donor dies before the checkpoint is whole, that starts over, since no two stores have the same files.
 - A replica that is slow for good fetches a snapshot for a fifth of the time, and each has every replica read its store.

@@ -44,4 +44,3 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [`stopping_relay_swallows_requests` measured time](stopping-relay.md)
 - [A test took rights away during a restore](rights-during-a-restore.md)
 - [Checks of missed events, and of `exists`](missed-events-and-exists.md)
-- [Imports that now give `--last-zxid`](imports-with-last-zxid.md)

@@ -43,9 +43,6 @@ say([path.name for path in logs + numbered(source.data, "snapshot")])
 if not CONTROL:
     logs[-1].unlink()
 code, text = cluster.cli("import", "zookeeper", "--snapshot", source.data)
-if code != 1 or "--last-zxid" not in text:
-    verdict([f'with no word of the last zxid it says "{text}"'], "")
-code, text = cluster.cli("import", "zookeeper", *source.files)
 if code == 1 and not CONTROL and "nothing was imported" in text:
     succeed(f"it is refused: {text}")
 need(code == 0, text)

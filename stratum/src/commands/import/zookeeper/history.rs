@@ -14,6 +14,9 @@ pub struct History {
     pub last: Zxid,
     /// Of the tree as of `last`, if the log says.
     pub digest: Option<Digest>,
+    first: Zxid,
+    /// The last zxid before the log that is being replayed.
+    before_log: Zxid,
     /// Transactions that are known to exist, and have not come yet.
     awaited: BTreeSet<Zxid>,
     /// Why those just after `last` may be missing.
@@ -36,7 +39,26 @@ impl History {
     /// It begins with a snapshot at `first`, and must pass each later zxid that is `known`.
     pub fn new(first: Zxid, known: impl Iterator<Item = Zxid>) -> Self {
         let awaited = known.filter(|&it| it > first && counter_of(it) > 0).collect();
-        Self { last: first, digest: None, awaited, doubt: None, spans_epochs: false }
+        Self {
+            last: first,
+            digest: None,
+            first,
+            before_log: first,
+            awaited,
+            doubt: None,
+            spans_epochs: false,
+        }
+    }
+
+    pub fn begin_log_at(&mut self, zxid: Zxid) {
+        self.before_log = Zxid(zxid.0.saturating_sub(1));
+    }
+
+    /// ZooKeeper begins a log with each snapshot, though under load their zxids differ a little. So
+    /// a snapshot that is nearer to the last log's end than to its start may have had a later log.
+    fn may_lack_last_log(&self) -> bool {
+        self.last.0.abs_diff(self.first.0)
+            <= self.first.0.abs_diff(self.before_log.min(self.first).0)
     }
 
     /// Says whether this transaction is a new one.
@@ -106,12 +128,12 @@ impl History {
                  last zxid as --last-zxid: that of `srvr`, or the highest that this message shows \
                  for any server's folder"
             ),
-            (None, _) => bail!(
-                "a copy cannot show that it has the newest files, and {ends}. Give the source's last \
-                 zxid as --last-zxid: that of `srvr`, or the one that this message shows for the \
-                 server's own folder"
-            ),
-            (Some(_), None) => Ok(()),
+            (None, _) if self.may_lack_last_log() => {
+                bail!(
+                    "no log begins with the snapshot, so the last may be missing; {ends}. {confirm}"
+                )
+            }
+            _ => Ok(()),
         }
     }
 }

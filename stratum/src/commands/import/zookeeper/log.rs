@@ -50,6 +50,9 @@ pub fn replay(path: &Path, tree: Tree, history: &mut History) -> anyhow::Result<
         };
         let mut input = Input(&bytes);
         let (session, _xid, zxid, time, kind): (_, i32, Zxid, _, _) = field(&mut input)?;
+        if is_empty {
+            history.begin_log_at(zxid);
+        }
         if history.advance_to(zxid)? {
             let (session, stamp) = (SessionId(session), (zxid, wall_time(time)));
             Transaction { tree, session, stamp }.apply(kind, &mut input)?;

@@ -22,7 +22,7 @@ pub struct LogOptions {
     /// Take the snapshot alone, and lose the writes from when it began
     #[arg(long, requires = "snapshot", conflicts_with = "logs")]
     without_logs: bool,
-    /// The leader's last zxid, as `srvr` shows it. It is needed with logs, which must reach it
+    /// The leader's last zxid, as `srvr` shows it. The files must reach it. An ensemble's need it
     #[arg(long, value_name = "ZXID", requires = "snapshot", conflicts_with = "without_logs")]
     #[arg(value_parser = parse_zxid)]
     last_zxid: Option<Zxid>,

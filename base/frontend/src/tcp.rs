@@ -94,7 +94,8 @@ struct Connections {
     known: BTreeMap<u64, Task>,
     /// Each with its client, if that is known.
     surplus: BTreeMap<u64, (Task, Option<String>)>,
-    greeted_surplus: BTreeMap<u64, (Task, Option<String>)>,
+    /// They have as many places again, so that they keep no newcomer from being heard. The latest is last.
+    greeted_surplus: Vec<(u64, (Task, Option<String>))>,
 }
 
 impl Connections {
@@ -116,9 +117,20 @@ impl Connections {
                 self.strangers.remove(&number);
                 self.known.remove(&number);
                 self.surplus.remove(&number);
-                self.greeted_surplus.remove(&number);
+                self.greeted_surplus.retain(|it| it.0 != number);
             }
         }
+    }
+
+    fn evict_surplus(&mut self, places: usize) -> Option<(Task, Option<String>)> {
+        let evicted = if self.surplus.len() > places {
+            self.surplus.pop_first()
+        } else if self.greeted_surplus.len() > places {
+            self.greeted_surplus.pop()
+        } else {
+            None
+        };
+        evicted.map(|(_, connection)| connection)
     }
 
     fn evict_stranger(&mut self) -> bool {
@@ -140,11 +152,10 @@ pub async fn serve_tcp(
     let (mut connections, mut number) = (Connections::default(), 0);
     let (mut waiting_since, mut was_idle) = (host.now(), true);
     loop {
-        if connections.surplus.len() + connections.greeted_surplus.len() > entrance.surplus_max {
-            match connections.surplus.pop_first() {
-                Some((_, (_, Some(client)))) => protocol.note_backlog_of(&client),
-                _ => protocol.note_backlog(),
-            }
+        match connections.evict_surplus(entrance.surplus_max) {
+            Some((_, Some(client))) => protocol.note_backlog_of(&client),
+            Some((_, None)) => protocol.note_backlog(),
+            None => {}
         }
         open.set(connections.len() as i64);
         let accepted = tokio::select! {

@@ -54,6 +54,16 @@ impl Node {
         }
     }
 
+    /// Rewrites the users as they are. A change that was under way has then landed, or must begin again.
+    pub async fn rewrite_users(&self) -> Result<Users, ChangeError> {
+        if self.format() >= Format::Third {
+            let register = self.meta().read(USERS).await.map_err(unavailable)?;
+            let same = to_json(&parse(&register)?);
+            self.meta().swap(USERS, register.version, same).await.map_err(unavailable)?;
+        }
+        self.users().await
+    }
+
     /// As [`confirm_grants`](Self::confirm_grants).
     pub async fn confirm_users(&self) -> Result<(), ChangeError> {
         match &*self.nodes_behind_on("").await.map_err(unavailable)? {

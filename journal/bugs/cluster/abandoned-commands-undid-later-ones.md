@@ -28,7 +28,10 @@ A switch now also reads the placement anew for each try, since the controller mo
 ## Cost
 One more round trip, and one more write to the MetaStore, for each such command.
 
+## The first fix fell short
+A node can freeze between the check of its ticket and the write that follows. A later command that wrote the same record still won, but one that found nothing to change did not.
+We took that for too narrow to matter. Another tester hit it in `spent_ticket_stops_restarted_backup`, and saw that the opposite of a command that has not landed *always* finds nothing to change.
+So commands now write the backup's plan, the layers' switches and the users even if those stay the same. Only the first of these three has a test.
+
 ## What is left
-A node can freeze between the check of its ticket and the write that follows. A later command that writes the same record still wins.
-One that finds nothing to write does not, as with `backup start` of the plan that is running. That was not staged.
 A request with no ticket, as from an earlier program or from `etcdctl user`, is never void.

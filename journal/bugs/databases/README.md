@@ -64,3 +64,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A pipelined read saw half of an ended session](pipelined-read-saw-half-a-session.md)
 - [A read that waited for a session's end cost a watcher its connection](waiting-read-dropped-a-watcher.md)
 - [A recursive watch's cold reads hold up a node's other ZooKeeper clients](cold-ancestors-delay-others.md)
+- [Three fixes to the namespace dropped clients who had no part in them](namespace-fixes-dropped-bystanders.md)

@@ -56,7 +56,7 @@ async fn set_password(State(node): State<Node>, Json(new): Json<NewPassword>) ->
 
 /// Deletes the client's user, if it has one.
 async fn delete_user(node: &Node, client: &str) -> Result<(), ChangeError> {
-    if node.users().await?.users.contains_key(client) {
+    if node.rewrite_users().await?.users.contains_key(client) {
         node.save_users(Change::DeleteUser { user: client.into() }).await?;
     }
     Ok(())

@@ -45,7 +45,8 @@ impl Node {
         }
         let note = |switches: Option<Switches>| {
             let mut switches = switches.unwrap_or_default();
-            (switches.insert(layer.clone(), on) != Some(on)).then_some(switches)
+            switches.insert(layer.clone(), on);
+            Some(switches)
         };
         self.update(Key::Switches, note).await.map_err(unavailable)?;
         self.switch_the_rest(&layer, on, &mut switched).await?;

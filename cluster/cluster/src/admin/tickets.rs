@@ -96,6 +96,7 @@ impl Node {
 
     /// Never returns within a command whose ticket is void. Call it after reading what is to be changed,
     /// and make the change depend on that reading, so that no later command fits between the two.
+    /// For that, a command must write its record even if it finds nothing to change.
     pub(crate) async fn check_ticket(&self) -> Result<(), MetaError> {
         let Ok(ticket) = TICKET.try_with(Arc::clone) else { return Ok(()) };
         let mut expected = ticket.expected.lock().await;

@@ -53,7 +53,9 @@ impl Backups {
         let _restoring = self.serve_restores();
         let mut register = self.node.meta().watch(PLAN);
         loop {
-            let record = PlanRecord::decode(&register.borrow_and_update());
+            let seen = register.borrow().clone();
+            let record = PlanRecord::decode(&seen);
+            let changing = async { register.wait_for(|it| it.value != seen.value).await.map(drop) };
             let working = async {
                 match record.and_then(|record| self.vault_of(record)) {
                     Ok(Some((vault, plan))) => self.carry_out(&vault, plan.schedule).await,
@@ -69,7 +71,7 @@ impl Backups {
             };
             tokio::select! {
                 biased;
-                Ok(()) = register.changed() => {}
+                Ok(()) = changing => {}
                 () = working => {}
             }
         }

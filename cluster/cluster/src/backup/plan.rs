@@ -142,9 +142,6 @@ impl Backups {
             let mut record = PlanRecord::decode(&register)?.unwrap_or_else(first);
             change(&mut record.plan);
             let value = to_json(&record);
-            if value == register.value {
-                return Ok(record.id);
-            }
             self.node.check_ticket().await.map_err(unavailable)?;
             match meta.swap(PLAN, register.version, value).await.map_err(unavailable)? {
                 Swap::Done(_) => return Ok(record.id),

@@ -67,19 +67,12 @@ impl ParkedReads {
 
 impl ParkedRead {
     /// Moves the answer on to `zxid`, if that is later.
-    fn settle(&mut self, hub: &Hub, reader: SessionId, zxid: Zxid) -> Result<(), Hangup> {
+    fn settle(&mut self, hub: &Hub, zxid: Zxid) -> Result<(), Hangup> {
         let Some(claim) = self.claim.take() else { return Ok(()) };
-        let parked_at = self.zxid;
         self.zxid = self.zxid.max(zxid);
         self.answer = match hub.release(claim, self.zxid)? {
             Difference::Unchanged => return Ok(()),
             Difference::Deleted => Err(Code::NoNode),
-            Difference::Became(image)
-                if may_depend_on_others(&image.stat, reader)
-                    && hub.last_half_ended() > parked_at =>
-            {
-                return Err(Hangup::Unavailable);
-            }
             Difference::Became(image) if self.wants_data => self.data_of(image)?,
             Difference::Became(image) => {
                 image.acl.check(&self.credentials, READ).map(|()| Found::Stat(image.stat))
@@ -155,7 +148,7 @@ impl Connection<'_> {
             && let Some(mut read) = self.parked.reads.pop_front()
         {
             let zxid = self.writes.last_zxid.max(self.last_notified);
-            read.settle(&self.frontend.hub, self.epoch.session, zxid)?;
+            read.settle(&self.frontend.hub, zxid)?;
             if read.answer.as_ref().map_or(0, weight) > read.bytes && self.socket.is_congested() {
                 self.parked.reads.push_front(read);
                 return Ok(false);

@@ -18,6 +18,8 @@ use crate::tree::Node;
 
 /// How much of what its watches have missed a connection may keep without its client's turn.
 const OUT_OF_TURN_BYTES_MAX: usize = 16 << 10;
+/// How much it may gather in order to sort it. More is told in batches, each in order.
+const SORTED_BYTES_MAX: usize = 16 << 20;
 
 type Turn = Box<dyn Send>;
 
@@ -90,10 +92,7 @@ impl Connection<'_> {
         if has_lasting {
             missed.sort_by_key(|(zxid, ..)| *zxid);
         }
-        for (zxid, change, path) in missed {
-            self.notify_up_to(zxid)?;
-            reply::notification(self.socket.output(), change, &path);
-        }
+        self.tell_missed(missed)?;
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
         self.acknowledge(xid, Ok(())).await
     }
@@ -168,9 +167,24 @@ impl Connection<'_> {
             self.serving_bytes += 2 * bytes_of(&more);
             self.charge();
             missed.append(&mut more);
+            if bytes > SORTED_BYTES_MAX {
+                missed.sort_by_key(|(zxid, ..)| *zxid);
+                self.tell_missed(std::mem::take(&mut missed))?;
+                self.serving_bytes -= 2 * std::mem::take(&mut bytes);
+                seen.clear();
+                self.charge();
+            }
         }
         self.serving_bytes -= 2 * bytes;
         Ok(missed)
+    }
+
+    fn tell_missed(&mut self, missed: Vec<Missed>) -> Result<(), Hangup> {
+        for (zxid, change, path) in missed {
+            self.notify_up_to(zxid)?;
+            reply::notification(self.socket.output(), change, &path);
+        }
+        Ok(())
     }
 
     async fn take_turn(&mut self) -> Result<Turn, Hangup> {

@@ -53,7 +53,6 @@ pub(in crate::frontend) struct Rules {
     pub(super) versions: Versions,
     /// The sessions that have ended, and still own nodes.
     pub(super) ending: Vec<SessionId>,
-    pub(super) last_half_ended: Zxid,
     /// Of the last event.
     pub(super) zxid: Zxid,
 }
@@ -83,7 +82,7 @@ impl Protocol for Rules {
                     self.ending.retain(|it| it != session);
                     if *has_more {
                         self.ending.push(*session);
-                        self.last_half_ended = *zxid;
+                        self.versions.note_half_ended(*session, *zxid);
                     }
                 }
                 Event::AclReplaced { zxid, path, old, image } => {

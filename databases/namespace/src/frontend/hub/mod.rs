@@ -116,11 +116,6 @@ impl Hub {
         self.hub.with(|rules, _| rules.versions.release(claim, zxid))
     }
 
-    /// The last command that left an ended session some of its nodes.
-    pub fn last_half_ended(&self) -> Zxid {
-        self.hub.with(|rules, _| rules.last_half_ended)
-    }
-
     /// Whether the connection has a recursive watch on any of these paths.
     pub fn is_watching_below<'a>(
         &self,

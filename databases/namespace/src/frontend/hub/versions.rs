@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use super::clients::acl_bytes;
 use crate::frontend::hangup::Hangup;
 use crate::machine::NodeImage;
-use crate::model::Zxid;
+use crate::model::{SessionId, Zxid, path};
 
 /// Beyond this the oldest versions go, so a client that is stuck harms only itself.
 const BYTES_MAX: usize = 32 << 20;
@@ -21,6 +21,8 @@ const VERSION_BYTES: usize = 256;
 /// An old version this small stays until the next one is old too. Each claim pays for one.
 pub(in crate::frontend) const CLAIM_BYTES: usize = 2 << 10;
 const IDLE_CAPACITY: usize = 1024;
+/// A node that has had so many is taken to have had all.
+const OWNERS_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Versions {
@@ -38,6 +40,10 @@ struct Claimed {
     versions: VecDeque<(Zxid, Option<NodeImage>)>,
     /// Of the newest version that has been dropped.
     dropped: Zxid,
+    /// The sessions that have made it or a child of it, as an ephemeral node, since it was claimed.
+    owners: Vec<SessionId>,
+    /// The last command that left one of those ended, and with some of its nodes.
+    half_ended: Zxid,
 }
 
 /// Has a node's versions after `since` recorded, until it is released.
@@ -57,8 +63,8 @@ impl Versions {
     /// `now` is the zxid of the last change that was offered to [`record`](Self::record).
     pub fn claim(&mut self, path: &str, now: Zxid) -> Claim {
         let claimed = self.claimed.entry(path.into()).or_insert_with_key(|path| {
-            let (claims, versions, dropped) = Default::default();
-            Claimed { path: path.clone(), claims, versions, dropped }
+            let (claims, versions, dropped, owners, half_ended) = Default::default();
+            Claimed { path: path.clone(), claims, versions, dropped, owners, half_ended }
         });
         claimed.claims += 1;
         Claim { path: claimed.path.clone(), since: now }
@@ -69,6 +75,9 @@ impl Versions {
         let claimed = self.entry_of(&claim.path).ok_or(Hangup::Gap)?;
         let count = claimed.versions.partition_point(|(made, _)| *made <= zxid);
         let difference = match count.checked_sub(1).map(|last| &claimed.versions[last]) {
+            Some((made, Some(_))) if *made.min(&claimed.half_ended) > claim.since => {
+                Err(Hangup::Unavailable)
+            }
             Some((made, image)) if *made > claim.since => {
                 Ok(image.clone().map_or(Difference::Deleted, Difference::Became))
             }
@@ -94,7 +103,29 @@ impl Versions {
         self.bytes = 0;
     }
 
+    pub fn note_half_ended(&mut self, session: SessionId, zxid: Zxid) {
+        for claimed in self.claimed.values_mut() {
+            if claimed.owners.len() == OWNERS_MAX || claimed.owners.contains(&session) {
+                claimed.half_ended = zxid;
+            }
+        }
+    }
+
+    fn note_owner(&mut self, path: &str, owner: SessionId) {
+        for path in [path].into_iter().chain(path::split(path).map(|(parent, _)| parent)) {
+            if let Some(Claimed { owners, .. }) = self.claimed.get_mut(path)
+                && owners.len() < OWNERS_MAX
+                && !owners.contains(&owner)
+            {
+                owners.push(owner);
+            }
+        }
+    }
+
     pub fn record(&mut self, path: &str, zxid: Zxid, image: Option<&NodeImage>) {
+        if let Some(image) = image.filter(|it| it.stat.ephemeral_owner != 0) {
+            self.note_owner(path, SessionId(image.stat.ephemeral_owner));
+        }
         let Some(claimed) = self.claimed.get_mut(path) else { return };
         let previous = claimed.versions.back().and_then(|(_, image)| image.as_ref());
         let image = image.map(|image| {

@@ -2,6 +2,10 @@
 
 A second reader (a model) judged two of these weaker: `the_time_runs_on_…` allows 40 s of lag, so it cannot catch a replica that follows a clock 30 s slow, and `nodes_that_knew_…` went with the vouching that it tested.
 
+`the_time_runs_on_…` has since been tightened. Its lag is now the lesser of the clock's error and the quiet, may grow by only a sixteenth, and is never a lead.
+`the_time_of_a_shard_in_use_does_not_follow_…` has the old 0.1 s, and catches a replica that follows a clock 30 s slow.
+The old limit cannot hold after a quiet. Two clocks that show 40 s and 10 s since the last stamp may be a right one and one set back, or one that has leapt and a right one. To stamp 40 would end lives early in the second case.
+
 See [the decision](../decisions/replica/time-between-two-bounds.md).
 
 | check | change | why |

@@ -5,9 +5,11 @@ These were read and reasoned about. No fix was built.
 | what | why it is open |
 | --- | --- |
 | An upgrade from a142a9c6 leaves a hole in a backup: `an_upgrade_of_all_at_once_leaves_no_hole`, `a_quick_rolling_upgrade_leaves_no_hole`. | The entry that would show one history was trimmed by the old release, and a store that has flushed since no longer knows its time there. What is left is to rebuild the shard from the archive, and compare its rows with the store's. Upgrades from a3b352b3 have marks, and no hole. |
-| `instance restore` is refused after about 6,000 uses. | A copy needs a floor above its source's only. But a backup records the cluster's floor alone, which each copy raises. It would take a floor in each shard's record. |
-| The drop of an instance costs the moments between two looks at the map. | The instance's last writes were never shipped, so to refuse those moments is right. The drop would have to close the shard, and wait for its last shipment. |
-| A poll of the time fails if most servers are over a second away, and then writes are refused. | A longer wait would also delay each write after a short cut. Polls would have to overlap. A call has three seconds, so that would gain round trips of up to 1.5 s. It was not reproduced. |
+| `instance restore` is refused after about 6,000 uses: `instance_restores_run_out`. | A copy needs a floor above its source's only. But a backup records the cluster's floor alone, which each copy raises. It would take a floor in each shard's record. |
+| The drop of an instance costs the moments between two looks at the map: `instance_drop_costs_moments`. | The instance's last writes were never shipped, so to refuse those moments is right. The drop would have to close the shard, and wait for its last shipment. |
+| A row that was written beside a slow clock names too early an end, so an exported copy expires early: `export_in_doubt_shortens_life`. | If it named the latest end, a clock a year ahead would make it name a year too much, and it would be deleted long before the time that it names. It would have to name both, which changes the stored row and the API. |
+| An earlier release gave a large cluster's default key-value store its own shard, so it is restored to another moment than the namespace: `old_large_cluster_restores_two_moments`. | Nothing merges shards, and [the other ways](../bugs/backup/restored-namespace-and-kv-disagreed.md#options-not-taken) tie the two shards' writes together. |
+| Before format 3, with the checksum layer off, a store of a lost history is shipped: `a_lost_store_is_not_put_in_a_backup_during_an_upgrade_without_the_checksum_layer`. | With neither salts nor digests, nothing in the log tells the two histories apart. |
 
 Two leads are closed. A restore whose builder dies [was already mended](../bugs/backup/restore-needs-its-builder.md).
 Two leaders that both ship a backup do no harm that we could find by reading, since an object's name decides its contents, and only equal marks join.

@@ -16,7 +16,7 @@ From format 5, on full disks, a table's rows expire at 128 KB of keys a second. 
 - *Stop expiry,* as deletes on such a table are stopped. The disks would stay full for good.
 
 ## Cost
-Rows outlive their time on full disks. The pace is for each table, so very many that expire at once still add up: `expiry_of_many_tables_fills_disks` is open. It needs one pace for each disk, which was not tried.
+Rows outlive their time on full disks. The pace was for each table, until [they came to share one](expiry-of-many-tables-filled-disks.md).
 
 ## Tests
 The script.

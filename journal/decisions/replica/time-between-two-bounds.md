@@ -45,4 +45,4 @@ While some servers are silent, one whose clock is ahead lengthens each new life 
 Before format 5, commands that start a life, and all changes of a node's data, are refused in doubt.
 
 ## What is left
-Ticks and layers' own entries still use a poll for half a second. So a leap of both of a node's clocks by less than that, or by a second during a poll, goes unseen.
+Ticks and layers' own entries still used a poll for half a second, so a short leap of both of a node's clocks went unseen. That was [mended later](time-as-the-clocks-showed-it.md).

@@ -71,7 +71,9 @@ async fn assert_it_lives_only_while_it_pings(sim: &Sim, shard: &TestShard, node:
 fn a_watch_that_was_suspended_has_its_whole_timeout_from_the_restart() {
     with_client(async |sim, shard| {
         send(&shard, 2, SuspendAll).await;
+        let tail = shard.log.tail();
         sim.sleep(3 * TIMEOUT).await;
+        assert!(shard.log.tail() < tail + 20, "its expiry is proposed again and again");
         send(&shard, 3, RestartAll).await;
         assert_it_lives_only_while_it_pings(sim, &shard, 2).await;
     });

@@ -9,10 +9,12 @@ use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::time::Time;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{FailureKind, Stack};
+use stratum_stack::{FailureKind, Format, Stack};
 use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// Right clocks differ by this much, since each rounds to a millisecond of its own.
+const ROUNDING: Duration = Duration::from_millis(1);
 const YEAR_MS: i64 = 365 * 86_400_000;
 
 fn with_replicas(replicas: u32, test: impl AsyncFn(&Sim, TestShard)) {
@@ -253,11 +255,87 @@ fn the_time_runs_on_beside_a_replica_that_starts_with_a_wrong_wall_clock() {
         let step = *sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]);
         shard.machine(2).step_wall_clock(step);
         shard.restart(2).await;
-        // A slow clock leaves the quiet 40 s in doubt, and a sixteenth of the time after them.
-        for (node, lag) in [(2, 40), (1, 47), (1, 53), (2, 59)] {
-            let lag = if step < 0 { SECOND * lag } else { Duration::ZERO };
-            assert!(error(sim, &shard, node).await < SECOND / 10 + lag);
-            sim.sleep(SECOND * 100).await;
+        // Nothing tells a clock that was set back from another's leap, so the quiet 40 s are in doubt.
+        let lag = error(sim, &shard, 2).await;
+        assert!(lag < SECOND / 10 + Duration::from_millis((-step).clamp(0, 40_000) as u64));
+        assert_time_runs_on(sim, &shard, lag, step < 0).await;
+    });
+}
+
+#[test]
+fn the_time_of_a_shard_in_use_does_not_follow_a_replica_that_starts_with_a_wrong_wall_clock() {
+    with_replicas(3, async |sim, mut shard| {
+        shard.machine(3).kill();
+        sim.sleep(SECOND * 40).await;
+        send(&shard, 1, Cancel(0)).await;
+        let step = *sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]);
+        shard.machine(2).step_wall_clock(step);
+        shard.restart(2).await;
+        assert_time_runs_on(sim, &shard, Duration::ZERO, step < 0).await;
+    });
+}
+
+/// Beside a slow clock it may lose a sixteenth.
+async fn assert_time_runs_on(sim: &Sim, shard: &TestShard, lag: Duration, is_slow: bool) {
+    let began = sim.host().now();
+    for _ in 0..4 {
+        for node in [2, 1] {
+            let lost = (sim.host().now() - began) / 16 * is_slow.into();
+            assert!(error(sim, shard, node).await < SECOND / 10 + lag + lost);
+            assert!(send(shard, node, Cancel(0)).await <= sim.host().wall_time() + ROUNDING);
+        }
+        sim.sleep(SECOND * 100).await;
+    }
+}
+
+/// Gives `check` by how much a command is backdated, unless it is refused.
+fn write_in_doubt_during_an_upgrade(check: fn(Option<Duration>)) {
+    let sim = Sim::new(0);
+    let stack =
+        |parts| Stack::over(parts).newest_format(Format::Fourth).layer(Time::new).serve(Bells);
+    sim.run(async {
+        let shard = TestShard::start(&sim, 3, stack).await;
+        send(&shard, 1, Cancel(0)).await;
+        shard.machine(3).kill();
+        sim.sleep(SECOND * 20).await;
+        shard.machine(2).step_wall_clock(-YEAR_MS);
+        let sent = sim.host().wall_time();
+        let outcome = shard.database::<Bells>(1).propose(&Cancel(0)).await;
+        check(outcome.ok().map(|stamp| sent - stamp.unwrap()));
+        shard.machine(2).step_wall_clock(YEAR_MS);
+        assert!(error(&sim, &shard, 1).await < SECOND / 10);
+    });
+}
+
+#[test]
+fn no_command_is_backdated_before_the_log_can_tell_of_doubt() {
+    write_in_doubt_during_an_upgrade(|backdated| assert!(backdated < Some(SECOND)));
+}
+
+#[test]
+#[should_panic = "it is refused"] // known issue
+fn writes_are_taken_in_doubt_during_an_upgrade() {
+    write_in_doubt_during_an_upgrade(|backdated| assert!(backdated.is_some(), "it is refused"));
+}
+
+#[test]
+fn a_node_whose_clocks_race_or_leap_as_it_polls_does_not_put_the_log_ahead() {
+    with_replicas(3, async |sim, shard| {
+        if sim.chance(0.5) {
+            shard.machine(3).kill();
+        }
+        shard.machine(1).set_drift(*sim.pick(&[0, 500_000]));
+        let due = sim.host().wall_time() + SECOND * 5;
+        send(&shard, 2, ring_after(1, SECOND * 5)).await;
+        while sim.host().wall_time() + SECOND / 10 < due {
+            let leap = async {
+                sim.sleep(sim.between(Duration::ZERO..SECOND / 2000)).await;
+                shard.machine(1).advance_clocks(sim.between(Duration::ZERO..SECOND * 9 / 10));
+            };
+            let (stamp, ()) = futures::join!(send(&shard, 1, Cancel(0)), leap);
+            assert!(stamp <= sim.host().wall_time() + ROUNDING, "the log is ahead");
+            assert!(rings(&shard, 1, 1).is_empty() || sim.host().wall_time() + ROUNDING >= due);
+            sim.sleep(SECOND / 20).await;
         }
     });
 }

@@ -205,8 +205,10 @@ impl<L: Layer> Roles<'_, L> {
 /// What some proposals need of the layer that [reads the time](Roles::reads_time).
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TimeNeed {
-    /// When the last command among them was made.
+    /// When the last command among them was made. Without it the time is read anew.
     pub since: Option<Instant>,
     /// Whether one [starts a lifetime](crate::Database::starts_lifetime).
     pub starts_lifetime: bool,
+    /// Whether it is an error that the wall clocks disagree.
+    pub refuses_doubt: bool,
 }

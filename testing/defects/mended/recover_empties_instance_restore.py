@@ -3,7 +3,8 @@
 That takes the unfinished instance for a shard that is down, and starts it empty. The restore, which still runs, takes that store for
 its own, prints "Restored", and opens the instance with none of its keys.
 
-A restore that succeeds must have the backup's data. With CONTROL=1 the three nodes only restart, so there is nothing to recover.
+A restore that succeeds must have the backup's data, and one that cannot must fail.
+With CONTROL=1 the three nodes only restart, so there is nothing to recover.
 """
 import os
 import time
@@ -53,5 +54,6 @@ is_throttling = False
 wait_for(lambda: restore.poll() is not None, 35)
 say(f"restore exits with {restore.poll()}: {cluster.output('restore.log')}")
 found = keys(store_at(asked, OTHER_PORT)) if restore.poll() == 0 else None
-verdict([found is not None and len(found) < COUNT and f"the restore succeeded with {len(found)} of {COUNT} keys"],
+verdict([found is not None and len(found) < COUNT and f"the restore succeeded with {len(found)} of {COUNT} keys",
+         restore.poll() is None and "the restore neither ends nor fails"],
         "the restore has all keys" if found else "the restore did not succeed")

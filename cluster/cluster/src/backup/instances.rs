@@ -5,7 +5,7 @@ use stratum_stack::WallTime;
 
 use super::restore::{POSITIONS_SKIPPED, Rebuild};
 use super::{Backups, Contents, Destination};
-use crate::admin::check_requested_floor;
+use crate::admin::{check_requested_floor, unavailable};
 use crate::{AdminError, InstanceChange, NewInstance};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,9 +41,17 @@ impl Backups {
         self.node.check_has_tokens_to_spare(last_floor)?;
         let floor = self.node.raise_token_floor(last_floor, requested_floor).await?;
         let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
-        let fill = |shard| {
+        let fill = |shard| async move {
             let (datasets, saved_shard) = (Default::default(), Some(saved_shard));
-            self.fill(Rebuild { source, time, shard, start, floor, datasets, saved_shard })
+            let rebuild = Rebuild { source, time, shard, start, floor, datasets, saved_shard };
+            tokio::select! {
+                biased;
+                filled = self.fill(rebuild) => filled,
+                // That passes over an unfinished shard, whose log may be lost too.
+                () = self.node.until_next_recovery() => Err(unavailable(
+                    "`stratum recover` has begun meanwhile; restore the instance again after it",
+                )),
+            }
         };
         let shard = self.node.make_instance(&instance, start, fill).await?;
         self.node.announce_instance(shard, &instance).await

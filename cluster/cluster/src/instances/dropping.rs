@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join};
 use stratum_types::LogId;
 
-use super::InstanceChange;
+use super::{InstanceChange, InstanceStatus};
 use crate::map::{Key, ShardRecord, Stage};
 use crate::{AdminError, Instance, Node};
 
@@ -31,8 +31,9 @@ impl Node {
             AdminError::NotFound(why)
         };
         let mut namesakes = self.instances(|it| it.name == name).into_iter();
-        let instance =
-            namesakes.find(|it| shard.is_none_or(|id| id == it.shard)).ok_or_else(unknown)?;
+        let Some(instance) = namesakes.find(|it| shard.is_none_or(|id| id == it.shard)) else {
+            return self.confirm_last_drop(name).await.unwrap_or_else(|| Err(unknown()));
+        };
         let shard = instance.shard;
         let drop = |record: Option<ShardRecord>| {
             let record = record.ok_or_else(unknown)?;
@@ -47,6 +48,27 @@ impl Node {
             instance,
             unconfirmed: self.confirm_stage(shard, Stage::Dropped).await,
         })
+    }
+
+    /// A drop that is given again says that the instance has gone only once every node has heard.
+    async fn confirm_last_drop(&self, name: &str) -> Option<Result<InstanceChange, AdminError>> {
+        let (shard, dropped) = self.map().dropped_instances().find(|(_, it)| it.name == name)?;
+        let unconfirmed = self.confirm_stage(shard, Stage::Dropped).await;
+        if unconfirmed.is_empty() {
+            let why =
+                format!("there is no instance {name:?} on {shard}: every node has dropped it");
+            return Some(Err(AdminError::NotFound(why)));
+        }
+        let instance = InstanceStatus {
+            qualified_name: dropped.qualified_name(),
+            name: dropped.name,
+            database: dropped.database,
+            shard,
+            is_open: false,
+            replicas: Vec::new(),
+            addresses: Default::default(),
+        };
+        Some(Ok(InstanceChange { instance, unconfirmed }))
     }
 
     pub(super) async fn revoke_grants_on(&self, on: &str) -> Result<(), AdminError> {

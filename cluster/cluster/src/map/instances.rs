@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use stratum_types::{LogId, NodeId};
 
-use super::{Map, Purpose};
+use super::{Key, Map, Purpose, ShardRecord, from_json};
 
 /// A name must fit in one label of a host name.
 const NAME_BYTES_MAX: usize = 63;
@@ -86,6 +86,17 @@ fn split_address(address: &str) -> Option<(&str, u16)> {
 }
 
 impl Map {
+    /// The latest first.
+    pub fn dropped_instances(&self) -> impl Iterator<Item = (LogId, Instance)> {
+        self.dropped_shards.iter().rev().filter_map(|&shard| {
+            let register = self.registers.get(&Key::Shard(shard).to_string())?;
+            match from_json::<ShardRecord>(&register.value).ok()?.purpose {
+                Purpose::Instance(instance) => Some((shard, instance)),
+                _ => None,
+            }
+        })
+    }
+
     /// Those that have a shard of their own.
     pub fn instances(&self) -> impl Iterator<Item = (LogId, &Instance, Stage)> {
         self.shards.iter().filter_map(|(&shard, record)| match &record.purpose {

@@ -25,6 +25,19 @@ impl Node {
         Ok(AttemptId(id))
     }
 
+    /// Returns once a recovery has begun after this call did.
+    pub(crate) async fn until_next_recovery(&self) {
+        let mut first = None;
+        loop {
+            if let Ok(latest) = self.read_record::<u32>(Key::RecoveryAttempt).await
+                && *first.get_or_insert(latest) != latest
+            {
+                return;
+            }
+            self.host().sleep(RIVAL_CHECK).await;
+        }
+    }
+
     pub(super) async fn until_superseded(&self, AttemptId(own): AttemptId) -> AdminError {
         loop {
             let latest = self.read_record::<u32>(Key::RecoveryAttempt).await;

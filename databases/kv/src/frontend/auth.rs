@@ -127,8 +127,7 @@ impl Frontend {
         let wrong = "etcdserver: authentication failed, invalid user ID or password";
         let login = gate.log_in(&self.host, caller, &name, Proof::Password(password)).await;
         let login = login.ok_or_else(|| Status::invalid_argument(wrong))?;
-        self.refresh_token_time().await;
-        let token = login.token(token_key, self.token_time());
+        let token = login.token(token_key, self.read_token_time().await.ok_or_else(no_leader)?);
         Ok(pb::TokenResponse { header: self.stale_header().await?, token })
     }
 

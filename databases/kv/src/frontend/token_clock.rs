@@ -39,17 +39,20 @@ impl Frontend {
             state if state.last_reading.is_some() => state.next_reading = now + READING_KEPT,
             _ => {}
         }
+        self.read_token_time().await;
+    }
+
+    /// By a new poll, so that none of this node's clocks has a say.
+    pub(super) async fn read_token_time(&self) -> Option<WallTime> {
+        let (state, now) = (&self.token_clock.0, self.host.now());
         let reading = async {
-            let time = self.handle.layer::<Time>()?;
-            let stamp = time.clone().stamp().await?;
-            Some((
-                self.host.now(),
-                WallTime(0) + (stamp - WallTime(0)).saturating_sub(time.lead()?),
-            ))
+            let time = self.handle.layer::<Time>()?.wall_time().await?;
+            Some((self.host.now(), time))
         };
         let reading = Box::pin(self.host.timeout(READING_WAIT, reading)).await.ok().flatten();
         let state = &mut *state.lock();
         state.last_reading = reading.or(state.last_reading);
         state.next_reading = now + READING_KEPT;
+        reading.map(|(_, time)| time)
     }
 }

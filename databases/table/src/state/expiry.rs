@@ -18,7 +18,7 @@ use stratum_types::wire;
 use super::chores::{self, Chores, Share};
 use super::features::Followers;
 use super::head::Head;
-use super::keys::{Address, Key, PREFIX_BYTES, Space, split_number};
+use super::keys::{Address, EXPIRY_PACE, Key, PREFIX_BYTES, Space, split_number};
 use super::{Partition, StoredRow};
 
 /// These decide what an entry of the log does, so changing one needs a new format.
@@ -26,6 +26,8 @@ const LEFT_ONE_IN: u64 = 64;
 /// An expiry adds its key to the store several times, and frees nothing until a compaction.
 const KEY_BYTES_PER_MS_ON_FULL_DISKS: usize = 128;
 const PAUSE_ON_FULL_DISKS: Duration = Duration::from_millis(250);
+/// What a table may earn in one turn while others are pausing.
+const SHARED_PAUSE_MIN: Duration = Duration::from_millis(15);
 /// [`Txn::doubt_ended`] says nothing of a doubt up to this.
 const DOUBT_UNNOTED_MAX: Duration = Duration::from_secs(1);
 const LOOK_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -100,6 +102,11 @@ pub(super) fn expire_some(
     if is_paced && now < chores.expiry_paused_until {
         return Ok(Some(chores.expiry_paused_until));
     }
+    // A table's pause begins when those of the shard's other tables have ended, so that all keep one pace.
+    let is_shared = is_paced && txn.format() >= Format::Sixth;
+    let others_end = if is_shared { txn.get_value(EXPIRY_PACE)? } else { None };
+    let pause_from = now.max(others_end.unwrap_or_default());
+    let pause_max = PAUSE_ON_FULL_DISKS.saturating_sub(pause_from - now).max(SHARED_PAUSE_MIN);
     let (from, until) = (entry(table, chores.expired_before, &[]), Space::Expiry.end(table));
     let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
     let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
@@ -107,7 +114,7 @@ pub(super) fn expire_some(
     let pause_after =
         |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64);
     for (key, doubt) in rows {
-        if txn.is_step_over() || (is_paced && pause_after(key_bytes) >= PAUSE_ON_FULL_DISKS) {
+        if txn.is_step_over() || (is_paced && pause_after(key_bytes) >= pause_max) {
             next = Some(key);
             break;
         }
@@ -132,7 +139,10 @@ pub(super) fn expire_some(
     let next = put_off.into_iter().chain(next).min();
     chores.expired_before = next.map_or(now, |next| next.min(now));
     if is_paced {
-        chores.expiry_paused_until = now + pause_after(key_bytes);
+        chores.expiry_paused_until = pause_from + pause_after(key_bytes);
+        if is_shared {
+            txn.put_value(EXPIRY_PACE, &chores.expiry_paused_until);
+        }
         return Ok(next.map(|next| next.max(chores.expiry_paused_until)));
     }
     Ok(next)

@@ -7,6 +7,7 @@
 //! table 9                                its chores
 //! table 10 index value address           an index entry
 //! table 11 time address                  a row that may expire then
+//! 0                                      the end of the last pause of expiry, in any table
 //!
 //! address = hash length partition sort
 //! ```
@@ -24,6 +25,9 @@ pub type Hashes = RangeInclusive<u64>;
 
 /// The table's ID and the space's.
 pub const PREFIX_BYTES: usize = 5;
+
+/// It is too short to be any table's.
+pub const EXPIRY_PACE: &[u8] = &[0];
 
 #[derive(Clone, Copy)]
 #[repr(u8)]

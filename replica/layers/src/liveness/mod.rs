@@ -148,6 +148,8 @@ impl Liveness {
             && let Some(started) = txn.get_value::<Option<Position>>(&all_started_key(key.0))?
             && started.is_none_or(|it| it >= as_of)
         {
+            // Or else its expiry would be proposed again at once, for as long as it is suspended.
+            self.state.lock().deadlines.renew(key, Duration::ZERO, self.context.host().now());
             return Ok(());
         }
         let row = txn.get_value::<Row>(&row_key(key))?;

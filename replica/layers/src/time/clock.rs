@@ -1,82 +1,87 @@
 //! What time one node puts on the entries that it proposes. It does no I/O.
 //!
-//! It trusts neither of its own clocks. It counts on from its last [poll](super::poll) for a moment
-//! only, and only while those two agree on how long ago that was.
+//! It is a time that most clocks had reached in the last [poll](super::poll). This node adds nothing by
+//! its own clocks, so it is not ahead of the true time, whatever a minority of clocks does.
+//!
+//! A clock that shows less than a time which was reached before it was read is [counted on](Count) from
+//! that time. That keeps the time running beside a slow clock, and in a log that is ahead of all. It
+//! never happens to a right clock, unless most were once ahead.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratum_host::{Host, Instant, WallTime};
+use stratum_host::{Instant, WallTime};
+use stratum_types::NodeId;
 
-use super::vote::Polled;
+use super::vote::{self, Bounds, Polled};
 
-/// How long a poll serves. One that is in use is repeated after half of that.
-pub(super) const FRESH_FOR: Duration = Duration::from_millis(500);
-/// How far a node's two clocks may part meanwhile.
+/// How long a poll serves the commands that were waiting when it began.
+const FRESH_FOR: Duration = Duration::from_millis(250);
+/// A log that is no further ahead of the wall clocks counts as level with them.
+pub(super) const LEAD_NEGLIGIBLE: Duration = Duration::from_millis(500);
+/// How far a lone node's two clocks may part between two polls.
 const PARTING_MAX: Duration = Duration::from_millis(10);
+/// A wall clock that parts further from this node's steady clock has been set, or that one has.
+const STEP_MIN: Duration = Duration::from_secs(1);
 /// How far a wall clock that has no other to check it can move the time, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
 
-/// Both of this node's clocks.
+/// A wall clock `showed` that after the time had `reached` this, in a poll that `began` then.
 #[derive(Clone, Copy)]
-pub(super) struct Local {
-    steady: Instant,
-    wall: WallTime,
+struct Count {
+    reached: WallTime,
+    showed: WallTime,
+    began: Instant,
 }
 
-impl Local {
-    pub fn read(host: &Host) -> Self {
-        Self { steady: host.now(), wall: host.wall_time() }
+impl Count {
+    /// The steady clock only holds it back or ends it, so that a wall clock's correction does not count.
+    fn at(self, shows: WallTime, now: Instant) -> Option<WallTime> {
+        let (wall, steady) = (shows - self.showed, now - self.began);
+        (shows >= self.showed && wall.abs_diff(steady) < STEP_MIN + steady / 16)
+            .then(|| self.reached + slowed(wall.min(steady)))
     }
 }
 
-/// Its times count from 1970. They keep fractions of a millisecond, since polls may be that close.
 #[derive(Clone, Copy)]
 struct LastPoll {
     began: Instant,
-    ended: Local,
-    by_wall_clocks: Duration,
-    /// The log's own time, counted on.
-    by_log: Duration,
+    ended: Instant,
+    time: WallTime,
+    /// How far that is beyond the latest that the wall clocks allow.
+    lead: Duration,
     is_known: bool,
     is_sure: bool,
-    /// The greatest age at which it was seen to serve.
-    served: Duration,
-}
-
-impl LastPoll {
-    /// There is none once it has ceased to serve.
-    fn age(&self, now: Local) -> Option<Duration> {
-        let (steady, wall) = (now.steady - self.ended.steady, now.wall - self.ended.wall);
-        (now.steady - self.began <= FRESH_FOR && steady.abs_diff(wall) <= PARTING_MAX)
-            .then_some(steady)
-    }
-
-    fn after(&self, age: Duration) -> WallTime {
-        WallTime(0) + (self.by_wall_clocks + age).max(self.by_log + slowed(age))
-    }
 }
 
 #[derive(Default)]
 pub(super) struct Clock {
     last: Option<LastPoll>,
-    last_sure: Option<(Duration, Instant)>,
+    counts: BTreeMap<NodeId, Count>,
+    /// From 1970. It keeps fractions of a millisecond, since polls may be that close.
+    last_alone: Option<(Duration, Instant)>,
     /// The most that the time could be when the last poll began that told it.
     latest: WallTime,
 }
 
 impl Clock {
-    /// It stands still once the last poll has ceased to serve.
-    pub fn read(&self, now: Local) -> Option<WallTime> {
-        self.last.map(|last| last.after(last.age(now).unwrap_or(last.served)))
+    pub fn read(&self) -> Option<WallTime> {
+        self.last.map(|last| last.time)
     }
 
-    /// By the steady clock alone. It says when to poll, and is never stamped.
+    pub fn read_without_lead(&self) -> Option<WallTime> {
+        self.last.map(|last| WallTime(0) + since_1970(last.time).saturating_sub(last.lead))
+    }
+
+    /// By the steady clock. It says when to poll, and is never stamped.
     pub fn estimate(&self, now: Instant) -> Option<WallTime> {
-        self.last.map(|last| last.after(now - last.ended.steady))
+        let (last, level) = (self.last?, self.read_without_lead()?);
+        let age = now - last.ended;
+        Some((level + age).max(last.time + slowed(age)))
     }
 
     pub fn lead(&self) -> Option<Duration> {
-        self.last.filter(|it| it.is_sure).map(|it| it.by_log.saturating_sub(it.by_wall_clocks))
+        self.last.filter(|it| it.is_sure).map(|it| it.lead)
     }
 
     pub fn is_set(&self) -> bool {
@@ -99,31 +104,24 @@ impl Clock {
         self.last.is_some_and(|last| last.is_sure)
     }
 
-    /// Says whether the last poll still serves. If so, no later [reading](Self::read) is before `now`.
-    pub fn advance(&mut self, now: Local) -> bool {
-        let Some(last) = &mut self.last else { return false };
-        last.age(now).map(|age| last.served = age).is_some()
-    }
-
-    pub fn has_polled_since(&self, then: Instant) -> bool {
-        self.last.is_some_and(|last| last.began >= then)
-    }
-
-    pub fn is_poll_due(&self, now: Local) -> bool {
-        let is_young = |last: LastPoll| now.steady - last.began <= FRESH_FOR / 2;
-        self.last.is_none_or(|last| last.age(now).is_none() || !is_young(last))
+    /// Whether the last poll will do for a command that was `made` then.
+    pub fn serves(&self, made: Instant, now: Instant) -> bool {
+        self.last.is_some_and(|last| last.began >= made && now - last.ended <= FRESH_FOR)
     }
 
     /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would
     /// fire another's timers early. Says whether the count must begin anew, with a poll.
     pub fn follow_stamp(&mut self, stamp: WallTime, now: Instant) -> bool {
-        let Some(last) = &mut self.last else { return false };
-        let (stamp, age) = (since_1970(stamp), now - last.ended.steady);
-        let counted = last.by_log + slowed(age);
-        let is_ahead = stamp.max(counted) > last.by_wall_clocks + age + FRESH_FOR;
-        let is_astray = is_ahead && stamp.abs_diff(counted) > FRESH_FOR;
+        let (Some(level), Some(last)) = (self.read_without_lead(), &mut self.last) else {
+            return false;
+        };
+        let age = now - last.began;
+        let counted = last.time + slowed(age);
+        let is_ahead = stamp.max(counted) > level.max(self.latest) + age + LEAD_NEGLIGIBLE;
+        let is_astray = is_ahead && (stamp - counted).max(counted - stamp) > LEAD_NEGLIGIBLE;
         if is_astray {
-            last.by_log = Duration::ZERO;
+            (last.time, last.lead) = (level, Duration::ZERO);
+            self.counts.clear();
         }
         is_astray
     }
@@ -132,48 +130,49 @@ impl Clock {
     pub fn follow_poll(
         &mut self,
         polled: Polled,
-        (began, now): (Instant, Local),
+        (began, now): (Instant, Instant),
         log_time: WallTime,
         is_alone: bool,
     ) {
-        let age = self.last.and_then(|last| last.age(now)).unwrap_or_default();
-        let is_sure = matches!(polled, Polled::Known(bounds) if bounds.is_sure());
-        let mut time = match (polled, self.last) {
-            (Polled::Known(bounds), Some(last)) if !is_sure => {
-                since_1970(bounds.earliest).max(last.by_wall_clocks + slowed(age))
+        let reached = self.read().unwrap_or_default().max(log_time);
+        let is_known = matches!(polled, Polled::Known { .. });
+        let (time, lead, is_sure) = match (polled, self.last) {
+            (Polled::Known { mut walls, voters }, _) => {
+                match &mut walls[..] {
+                    [(_, wall)] if is_alone => *wall = self.restrain(*wall, now),
+                    _ => self.last_alone = None,
+                }
+                let bounds = vote::count(walls.iter().map(|it| it.1), voters);
+                let counted = walls.iter().map(|&(node, shows)| {
+                    let counted = self.counts.get(&node).and_then(|it| it.at(shows, now));
+                    let time = counted.unwrap_or_default().max(shows);
+                    if time < reached {
+                        self.counts.insert(node, Count { reached, showed: shows, began });
+                    } else if time == shows {
+                        self.counts.remove(&node);
+                    }
+                    time.max(reached)
+                });
+                let Bounds { earliest: time, .. } = vote::count(counted, voters);
+                self.latest = bounds.latest;
+                (time, time - bounds.latest, bounds.is_sure())
             }
-            (Polled::Known(bounds), _) => since_1970(bounds.earliest),
-            (Polled::Unknown, Some(last)) => last.by_wall_clocks + slowed(age),
+            (Polled::Unknown, Some(last)) => (reached, last.lead, false),
             _ => return,
         };
-        if let Some((sure, then)) = self.last_sure.filter(|_| is_alone) {
-            let since = now.steady - then;
-            if time > sure + since + PARTING_MAX {
-                time = time.min(sure + since + (since / 10).min(LONE_STEP_MAX));
+        self.last = Some(LastPoll { began, ended: now, time, lead, is_known, is_sure });
+    }
+
+    fn restrain(&mut self, lone: WallTime, now: Instant) -> WallTime {
+        let mut time = since_1970(lone);
+        if let Some((last, then)) = self.last_alone {
+            let since = now - then;
+            if time > last + since + PARTING_MAX {
+                time = time.min(last + since + (since / 10).min(LONE_STEP_MAX));
             }
         }
-        // Either kind of clock may have jumped, so it counts only the time that both show.
-        let counted = self.last.map_or(Duration::ZERO, |last| {
-            let by_polls =
-                if last.is_sure { time.saturating_sub(last.by_wall_clocks) } else { age };
-            last.by_log + slowed(by_polls.min(now.steady - last.ended.steady).max(age))
-        });
-        let by_log = counted.max(since_1970(log_time));
-        self.last = Some(LastPoll {
-            began,
-            ended: now,
-            by_wall_clocks: time,
-            by_log,
-            is_known: polled != Polled::Unknown,
-            is_sure,
-            served: Duration::ZERO,
-        });
-        if let (Polled::Known(bounds), false) = (polled, is_alone) {
-            self.latest = bounds.latest;
-        }
-        if is_sure {
-            self.last_sure = Some((time, now.steady));
-        }
+        self.last_alone = Some((time, now));
+        WallTime(0) + time
     }
 }
 

@@ -21,10 +21,10 @@ use stratum_stack::{
 use stratum_types::wire;
 use tokio::sync::{Notify, watch};
 
-use self::clock::{Clock, FRESH_FOR, Local};
+use self::clock::{Clock, LEAD_NEGLIGIBLE};
 use self::poll::{ReadWallClock, SPREAD_NEGLIGIBLE};
 use self::queue::Queue;
-use self::vote::Polled;
+use self::vote::{DISAGREEMENT_MAX, Polled};
 
 const NOW: &[u8] = b"now";
 /// Followed by the asker and its key. The value is when the timer is due, and its command.
@@ -40,6 +40,7 @@ const LEADER_DELAY: Duration = Duration::from_millis(10);
 /// How late any other replica does, in case the leader has not.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const DISPUTED_PAUSE: Duration = Duration::from_millis(125);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
 /// A timer may be set for any time at all, and a sleep may not.
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
@@ -127,10 +128,17 @@ impl Time {
         let time = self.best_known();
         // Ahead of the wall clocks, or in doubt, each node has its own count. None may stamp an earlier time hereafter.
         let is_disputed = self.state.lock().clock.is_disputed();
-        if is_disputed || self.lead().is_some_and(|lead| lead > FRESH_FOR) {
+        if is_disputed || self.lead().is_some_and(|lead| lead > LEAD_NEGLIGIBLE) {
             self.context.propose(&Header::Tick(time)).await.ok()?;
         }
         Some(time)
+    }
+
+    /// Like a [stamp](Self::stamp), but it does not follow a log that is ahead of the wall clocks.
+    pub async fn wall_time(&self) -> Option<WallTime> {
+        self.refresh(TimeNeed::default()).await.ok()?;
+        let clock = &self.state.lock().clock;
+        clock.read_without_lead().filter(|_| clock.is_known())
     }
 
     /// How far the last [stamp](Self::stamp) was ahead of the wall clocks, if those agreed.
@@ -143,7 +151,7 @@ impl Time {
         let view = self.context.view()?;
         let spells = self.context.host().unblock(move || doubts::read(&view)).await?;
         // A clock that was far ahead leaves no doubt about what came after those entries.
-        let need = TimeNeed { since: Some(self.context.host().now()), starts_lifetime: true };
+        let need = TimeNeed { starts_lifetime: true, ..TimeNeed::default() };
         let is_bounded = !spells.is_empty() && self.refresh(need).await.is_ok();
         let latest = if is_bounded { self.state.lock().clock.latest() } else { WallTime(u64::MAX) };
         Ok(spells.iter().map(|it| (it.from..it.until.min(latest), it.position)).collect())
@@ -161,32 +169,26 @@ impl Time {
     }
 
     fn best_known(&self) -> WallTime {
-        let (state, now) = (self.state.lock(), Local::read(self.context.host()));
-        if state.clock.is_poll_due(now) {
-            self.poll_wanted.notify_one();
-        }
-        state.clock.read(now).unwrap_or_default().max(state.now)
+        let state = self.state.lock();
+        state.clock.read().unwrap_or_default().max(state.now)
     }
 
-    /// Polls, unless the last poll still serves. A command takes one that began after it was
-    /// made, since nothing else shows that this node was frozen with both of its clocks.
+    /// Waits for a poll that began after the commands were made, or else after this call. Nothing else
+    /// shows that this node's clocks have leapt or stood still.
     async fn refresh(&self, need: TimeNeed) -> Result<(), String> {
         let (is_fresh, begun) = {
-            let State { clock, polls_begun, .. } = &mut *self.state.lock();
-            let serves = clock.advance(Local::read(self.context.host()));
-            (serves && need.since.is_none_or(|it| clock.has_polled_since(it)), *polls_begun)
+            let (state, now) = (self.state.lock(), self.context.host().now());
+            (need.since.is_some_and(|made| state.clock.serves(made, now)), state.polls_begun)
         };
         let was_heard = is_fresh || {
             self.poll_wanted.notify_one();
             self.polled.subscribe().wait_for(|it| it.0 > begun).await.is_ok_and(|it| !it.1)
         };
-        let stamps_both_bounds = need.starts_lifetime && self.stamps_both_bounds();
         let clock = &self.state.lock().clock;
-        let is_known = match need.starts_lifetime {
-            true => clock.is_sure() || (clock.is_known() && stamps_both_bounds),
-            false => clock.is_set(),
-        };
-        if was_heard && is_known { Ok(()) } else { Err(NO_TIME.into()) }
+        let doubt = clock.latest() - clock.read().unwrap_or_default();
+        let is_known = if need.starts_lifetime { clock.is_known() } else { clock.is_set() };
+        let is_refused = need.refuses_doubt && doubt > DISAGREEMENT_MAX;
+        if was_heard && is_known && !is_refused { Ok(()) } else { Err(NO_TIME.into()) }
     }
 
     /// Each database has a turn, so none waits for another's timers. One that has a backlog also fires the
@@ -268,8 +270,9 @@ impl Time {
             while self.state.lock().is_in_doubt {
                 host.sleep(FALLBACK_DELAY * if self.leads() { 1 } else { 4 }).await;
                 let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
-                let need = TimeNeed { since: Some(host.now()), starts_lifetime: false };
-                if self.refresh(need).await.is_ok() && self.state.lock().clock.is_sure() {
+                if self.refresh(TimeNeed::default()).await.is_ok()
+                    && self.state.lock().clock.is_sure()
+                {
                     let _tried_again =
                         self.context.propose(&Header::Settle(self.best_known(), applied)).await;
                 }
@@ -309,6 +312,7 @@ impl Time {
 
     async fn keep_reading_wall_clocks(&self) {
         let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
+        let mut took = Duration::ZERO;
         loop {
             let (members, began) = (self.context.log().members(), host.now());
             let log_time = {
@@ -316,19 +320,21 @@ impl Time {
                 state.polls_begun += 1;
                 state.now
             };
-            let polled = poll::poll(self.context.peers(), &members).await;
+            let polled = poll::poll(self.context.peers(), &members, took).await;
+            took = host.now() - began;
+            let is_cut_off = matches!(polled, Polled::CutOff);
             let (number, is_set, is_disputed) = {
                 let state = &mut *self.state.lock();
                 let is_alone = members.replicas.len().max(members.servers.len()) == 1;
-                state.clock.follow_poll(polled, (began, Local::read(host)), log_time, is_alone);
+                state.clock.follow_poll(polled, (began, host.now()), log_time, is_alone);
                 let clock = &state.clock;
                 (state.polls_begun, clock.is_set(), clock.is_disputed())
             };
-            self.polled.send_replace((number, matches!(polled, Polled::CutOff)));
+            self.polled.send_replace((number, is_cut_off));
             self.rescheduled.notify_one();
             if is_disputed {
-                // Beside a slow clock, the time runs on only from one poll that still serves to the next.
-                let _ = host.timeout(FRESH_FOR / 4, self.poll_wanted.notified()).await;
+                // Timers that a slow clock has delayed are due as soon as it is outvoted.
+                let _ = host.timeout(DISPUTED_PAUSE, self.poll_wanted.notified()).await;
             } else if is_set {
                 self.poll_wanted.notified().await;
             } else {

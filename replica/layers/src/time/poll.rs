@@ -15,8 +15,6 @@ use super::vote::{self, Polled, VOTERS_MIN};
 /// Writes wait for a majority's answers, so those have to be in time on a busy machine too.
 const MAJORITY_WAIT: Duration = Duration::from_secs(1);
 const OTHERS_WAIT: Duration = Duration::from_millis(200);
-/// If a poll takes longer, this node was paused or its steady clock has leapt.
-const POLL_TIME_MAX: Duration = MAJORITY_WAIT.saturating_add(OTHERS_WAIT);
 /// A majority that is this close, beyond its round trips, spares the wait for the others.
 pub(super) const SPREAD_NEGLIGIBLE: Duration = Duration::from_millis(5);
 
@@ -35,45 +33,48 @@ impl Request for ReadWallClock {
 /// What a node's clock said, and when that was heard. It has moved on by up to the round trip.
 type Reading = (NodeId, WallTime, Instant);
 
-pub(super) async fn poll(peers: &Peers, members: &Members) -> Polled {
+/// It waits twice as long if the `last` one was slow or failed, since the servers may be far away.
+pub(super) async fn poll(peers: &Peers, members: &Members, last: Duration) -> Polled {
+    let patience = (last * 2).clamp(MAJORITY_WAIT, MAJORITY_WAIT * 2);
     // Most of the servers are up whenever the log works. That is not so of the replicas.
     let asks_servers = members.servers.len() >= VOTERS_MIN;
     let voters = if asks_servers { &members.servers } else { &members.replicas };
     let (host, majority) = (peers.host(), voters.len() / 2 + 1);
     let began = host.now();
     let readings = match asks_servers {
-        true => read_wall_clocks(&peers.about_node(), voters, &ReadNodeClock).await,
-        false => read_wall_clocks(peers, voters, &ReadWallClock).await,
+        true => read_wall_clocks(&peers.about_node(), voters, &ReadNodeClock, patience).await,
+        false => read_wall_clocks(peers, voters, &ReadWallClock, patience).await,
     };
     if readings.len() < majority {
         return if asks_servers { Polled::CutOff } else { Polled::Unknown };
     }
     let now = host.now();
-    if now - began > POLL_TIME_MAX {
+    // Then this node was paused, or its steady clock has leapt.
+    if now - began > patience + OTHERS_WAIT {
         return Polled::CutOff;
     }
-    let bounds = vote::count(&sorted(&readings, now), voters.len());
-    if !bounds.is_sure() {
+    if !vote::count(readings.iter().map(|it| it.1), voters.len()).is_sure() {
         host.mark("time.clocks_disagree");
     }
-    Polled::Known(bounds)
+    Polled::Known { walls: readings.iter().map(|it| (it.0, it.1)).collect(), voters: voters.len() }
 }
 
 async fn read_wall_clocks(
     peers: &Peers,
     voters: &[NodeId],
     request: &(impl Request<Reply = WallTime> + Sync),
+    patience: Duration,
 ) -> Vec<Reading> {
     let (host, began) = (peers.host(), peers.host().now());
     let read = |&node| async move {
-        let time = peers.call(node, request, MAJORITY_WAIT).await;
+        let time = peers.call(node, request, patience).await;
         // An answer that lay unread while this node was paused says too little.
-        Some((node, time.ok()?, host.now())).filter(|it| it.2 - began <= MAJORITY_WAIT)
+        Some((node, time.ok()?, host.now())).filter(|it| it.2 - began <= patience)
     };
     let mut answers = FuturesUnordered::from_iter(voters.iter().map(read));
     let mut readings = Vec::<Reading>::new();
     loop {
-        let mut wait = MAJORITY_WAIT;
+        let mut wait = patience;
         if readings.len() > voters.len() / 2 {
             let times = sorted(&readings, host.now());
             let spreads = times.windows(voters.len() / 2 + 1).map(|it| it[it.len() - 1] - it[0]);
@@ -94,6 +95,7 @@ async fn read_wall_clocks(
     }
 }
 
+/// As if all were heard `now`. That rests on this node's clock, so it only says how long to wait.
 fn sorted(readings: &[Reading], now: Instant) -> Vec<WallTime> {
     let mut times = Vec::from_iter(readings.iter().map(|&(_, time, heard)| time + (now - heard)));
     times.sort();

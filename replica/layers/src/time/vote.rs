@@ -6,15 +6,16 @@
 use std::time::Duration;
 
 use stratum_host::WallTime;
+use stratum_types::NodeId;
 
 /// Enough to outvote one wrong wall clock.
 pub(super) const VOTERS_MIN: usize = 3;
 /// Of two clocks that are further apart, one is wrong.
-const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
+pub(super) const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Polled {
-    Known(Bounds),
+    /// What the wall clocks of most of the `voters` showed, each at some moment of the poll.
+    Known { walls: Vec<(NodeId, WallTime)>, voters: usize },
     /// The log may work, and nothing tells the time.
     Unknown,
     /// This node was paused, or most of the log's servers are silent. A stamp could grow old before
@@ -22,7 +23,7 @@ pub(super) enum Polled {
     CutOff,
 }
 
-/// The true time is not outside these.
+/// The true time had reached the first when the poll ended, and had not passed the second when it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Bounds {
     pub earliest: WallTime,
@@ -35,8 +36,10 @@ impl Bounds {
     }
 }
 
-/// It takes the wall clocks of most of the `voters`, in order.
-pub(super) fn count(walls: &[WallTime], voters: usize) -> Bounds {
+/// It takes the wall clocks of most of the `voters`.
+pub(super) fn count(walls: impl IntoIterator<Item = WallTime>, voters: usize) -> Bounds {
+    let mut walls = Vec::from_iter(walls);
+    walls.sort();
     let majority = voters / 2 + 1;
     // A majority has reached the first, and a majority has not passed the second.
     let bounds = Bounds { earliest: walls[walls.len() - majority], latest: walls[majority - 1] };
@@ -67,7 +70,7 @@ mod tests {
                     continue;
                 }
                 if walls.len() >= majority {
-                    check(voters, &walls, count(&walls, voters));
+                    check(voters, &walls, count(walls.clone(), voters));
                 }
                 let longer = |kind| ([&walls[..], &kinds[kind..=kind]].concat(), kind);
                 open.extend((first_kind..kinds.len()).map(longer));

@@ -12,7 +12,7 @@ use super::Replica;
 use super::credit::{Class, Limit};
 use super::scheduler::{Batch, Step, Wait};
 use crate::proposal::lacks_layer;
-use crate::{Failure, FailureKind, Proposal, TimeNeed, Urgency};
+use crate::{Failure, FailureKind, Format, Proposal, TimeNeed, Urgency};
 
 /// How long commands wait for the layers of a replica that has just started, and how often they
 /// ask.
@@ -100,8 +100,8 @@ impl Replica {
         let host = self.shared.peers.host();
         let began = host.now();
         let since = commands.iter().map(|it| it.0.made).max();
-        let need = |starts_lifetime| TimeNeed { since, starts_lifetime };
-        while let Err(why) = self.levels.read_time(need(false)).await {
+        while let Err(why) = self.levels.read_time(TimeNeed { since, ..TimeNeed::default() }).await
+        {
             let late = (host.now() - began >= READY_WAIT_MAX)
                 .then(|| FailureKind::Unavailable.because(why));
             if let Some(why) = self.check_writable().err().or(late) {
@@ -110,12 +110,19 @@ impl Replica {
             }
             host.sleep(READY_CHECK).await;
         }
-        if commands.iter().any(Proposal::starts_lifetime)
-            && let Err(why) = self.levels.read_time(need(true)).await
-        {
-            let why = FailureKind::Unavailable.because(why);
-            let refused = commands.extract_if(.., |it| it.starts_lifetime());
-            refused.for_each(|it| it.into_reply_to().send(Err(why.clone())));
+        // Before format 5 an entry cannot tell of a doubt, so any could be restored before it was made.
+        let refuses_doubt = self.format() < Format::Fifth;
+        for starts_lifetime in [true, false] {
+            let is_meant =
+                |it: &Proposal| if starts_lifetime { it.starts_lifetime() } else { refuses_doubt };
+            let need = TimeNeed { since, starts_lifetime, refuses_doubt };
+            if commands.iter().any(is_meant)
+                && let Err(why) = self.levels.read_time(need).await
+            {
+                let why = FailureKind::Unavailable.because(why);
+                let refused = commands.extract_if(.., |it| is_meant(it));
+                refused.for_each(|it| it.into_reply_to().send(Err(why.clone())));
+            }
         }
     }
 

@@ -3,7 +3,8 @@
 one restarts with its wall clock an hour behind. A row is then overwritten. The clock is corrected, and the upgrade is finished.
 
 docs/backup.md: a moment is refused if clocks disagreed so that a later write may bear an earlier time. Before format 5 such writes are taken
-with the earliest time, and no doubt is noted. So `--at` a moment before the overwrite restores it. With CONTROL=1 the clock is right.
+with the earliest time, and no doubt is noted. So `--at` a moment before the overwrite restores it. It may be refused instead.
+With CONTROL=1 the clock is right.
 """
 import os
 import time
@@ -37,7 +38,8 @@ time.sleep(10)
 cluster.start(wrong)
 need(wait_for(lambda: not cluster.unhealthy(*living), 30), f"{wrong} is not healthy")
 later = time.monotonic() - then
-cluster.ok("PUT", row("a"), {"v": 2}, node=right)
+answer = cluster.http("PUT", row("a"), {"v": 2}, node=right, timeout=30)
+need(answer[0] == 200 or "wall clocks disagree" in str(answer), f"the overwrite gets {answer}")
 cluster.set_wall_clock(wrong, 0)
 cluster.start(*dead[:2])
 need(wait_for(lambda: not cluster.unhealthy(), 30), "health does not return")

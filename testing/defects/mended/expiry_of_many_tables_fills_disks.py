@@ -13,7 +13,7 @@ from lib.wire import field, pipeline, write
 
 DISK_MB, KEY_BYTES, ROWS_A_WRITE, FILL_SECONDS, STALL_MAX = 600, 2000, 150, 45, 3
 
-cluster = Cluster(nodes=3, shards=1, disk=("tmpfs", DISK_MB))
+cluster = Cluster(nodes=3, shards=int(os.environ.get("SHARDS", "1")), disk=("tmpfs", DISK_MB))
 TABLES = [f"t{i}" for i in range(1 if os.environ.get("CONTROL") else 200)]
 for table in TABLES:
     cluster.ok("PUT", f"/v1/tables/{table}")

@@ -1,0 +1,20 @@
+#!/usr/bin/env -S python3 -B
+"""A site tests its backup by restoring an instance under another name, and dropping the copy. After about 6,000 times that is refused.
+
+Each copy's token floor is a step above the last copy's, though it need only be above its source's. To save time the first copy
+gets the floor of the 6,000th. With CONTROL=1 it does not.
+"""
+from lib import Cluster, fail, succeed
+from lib.backups import start_backup
+from lib.instance_backups import OTHER_PORT, PORT, SMALL
+from lib.log_faults import CONTROL
+
+cluster = Cluster(nodes=1, tune=SMALL)
+cluster.must("instance", "create", "kv", "staging", "--port", PORT)
+folder = start_backup(cluster, "--ship-every", "300ms")
+for floor in [0 if CONTROL else 8 * 10**15] + [0] * 10:
+    code, said = cluster.cli("instance", "restore", "staging", folder, "--to", "copy", "--port", OTHER_PORT, "--floor", floor)
+    if code != 0:
+        fail(said.splitlines()[-1])
+    cluster.must("instance", "drop", "copy", "--yes")
+succeed("every restore is taken")

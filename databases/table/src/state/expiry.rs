@@ -26,8 +26,10 @@ const LEFT_ONE_IN: u64 = 64;
 /// An expiry adds its key to the store several times, and frees nothing until a compaction.
 const KEY_BYTES_PER_MS_ON_FULL_DISKS: usize = 128;
 const PAUSE_ON_FULL_DISKS: Duration = Duration::from_millis(250);
-/// What a table may earn in one turn while others are pausing.
-const SHARED_PAUSE_MIN: Duration = Duration::from_millis(15);
+/// A table's turn while others are pausing.
+const TURN_KEY_BYTES_MIN: usize = 2000;
+/// A table's shards divide its pace among them, up to as many as may share a disk.
+const SHARDS_ON_A_DISK_MAX: u64 = 16;
 /// [`Txn::doubt_ended`] says nothing of a doubt up to this.
 const DOUBT_UNNOTED_MAX: Duration = Duration::from_secs(1);
 const LOOK_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -106,15 +108,19 @@ pub(super) fn expire_some(
     let is_shared = is_paced && txn.format() >= Format::Sixth;
     let others_end = if is_shared { txn.get_value(EXPIRY_PACE)? } else { None };
     let pause_from = now.max(others_end.unwrap_or_default());
-    let pause_max = PAUSE_ON_FULL_DISKS.saturating_sub(pause_from - now).max(SHARED_PAUSE_MIN);
+    let pause_max = PAUSE_ON_FULL_DISKS.saturating_sub(pause_from - now);
+    let shards = u64::MAX / owned.end().saturating_sub(*owned.start()).max(1);
+    let weight = if is_shared { shards.min(SHARDS_ON_A_DISK_MAX) } else { 1 };
     let (from, until) = (entry(table, chores.expired_before, &[]), Space::Expiry.end(table));
     let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
     let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
     let (mut key_bytes, mut put_off) = (0, Vec::new());
     let pause_after =
-        |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64);
+        |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64 * weight);
     for (key, doubt) in rows {
-        if txn.is_step_over() || (is_paced && pause_after(key_bytes) >= pause_max) {
+        if txn.is_step_over()
+            || (is_paced && key_bytes >= TURN_KEY_BYTES_MIN && pause_after(key_bytes) >= pause_max)
+        {
             next = Some(key);
             break;
         }
@@ -140,7 +146,7 @@ pub(super) fn expire_some(
     chores.expired_before = next.map_or(now, |next| next.min(now));
     if is_paced {
         chores.expiry_paused_until = pause_from + pause_after(key_bytes);
-        if is_shared {
+        if is_shared && key_bytes > 0 {
             txn.put_value(EXPIRY_PACE, &chores.expiry_paused_until);
         }
         return Ok(next.map(|next| next.max(chores.expiry_paused_until)));

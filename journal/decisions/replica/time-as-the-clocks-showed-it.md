@@ -25,6 +25,10 @@ The proposer's steady clock says when to poll, and can hold a count back or end 
 | stop the time in doubt | One slow clock would stop expiry. |
 | outvote a clock that is behind the log's time | In a log that is ahead, that is the right one. |
 
+## A wrong guess
+At first a node always counted on from its own last poll. If most clocks were ahead in just that one, on an idle shard, it would have put their error in the log after they were corrected.
+It now forgets a poll that the next one's latest contradicts. No test had shown this, and `clocks_that_were_all_ahead_while_nothing_was_written_leave_no_trace` is new.
+
 ## Cost
 Ticks and layers' own entries now wait for a round trip, as commands did. Stamps are behind by up to a round trip, and timers late by that much.
 Where servers are over 5 ms apart, most entries bear both bounds. A log with under three servers, most of whose replicas are silent, expires nothing until they return.

@@ -135,6 +135,20 @@ fn no_write_is_stamped_before_a_time_that_a_backup_was_given_while_the_log_was_a
 }
 
 #[test]
+fn clocks_that_were_all_ahead_while_nothing_was_written_leave_no_trace() {
+    with_replicas(3, async |sim, shard| {
+        let time = shard.replica(1).layer::<Time>().unwrap();
+        (1..=3).for_each(|node| shard.machine(node).step_wall_clock(YEAR_MS));
+        for node in 1..=3 {
+            time.clone().stamp().await.unwrap();
+            shard.machine(node).step_wall_clock(-YEAR_MS);
+            sim.sleep(SECOND).await;
+        }
+        assert!(error(sim, &shard, 1).await < SECOND / 10);
+    });
+}
+
+#[test]
 fn time_runs_on_when_entries_are_less_than_a_millisecond_apart() {
     with_replicas(3, async |sim, shard| {
         send(&shard, 1, Cancel(0)).await;

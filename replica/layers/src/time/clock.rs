@@ -134,7 +134,7 @@ impl Clock {
         log_time: WallTime,
         is_alone: bool,
     ) {
-        let reached = self.read().unwrap_or_default().max(log_time);
+        let mut reached = self.read().unwrap_or_default().max(log_time);
         let is_known = matches!(polled, Polled::Known { .. });
         let (time, lead, is_sure) = match (polled, self.last) {
             (Polled::Known { mut walls, voters }, _) => {
@@ -143,6 +143,11 @@ impl Clock {
                     _ => self.last_alone = None,
                 }
                 let bounds = vote::count(walls.iter().map(|it| it.1), voters);
+                // Most clocks were ahead at the last poll. What the log has not got of that is forgotten.
+                if self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE) {
+                    reached = log_time;
+                    self.counts.clear();
+                }
                 let counted = walls.iter().map(|&(node, shows)| {
                     let counted = self.counts.get(&node).and_then(|it| it.at(shows, now));
                     let time = counted.unwrap_or_default().max(shows);

@@ -1,6 +1,7 @@
 //! `POST /v1/tree`: one node of the namespace and its children, from any node of the cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -21,6 +22,8 @@ use tokio::sync::oneshot;
 /// A look takes up to 2 MB between nodes, and six times that as JSON.
 const LOOKS_MAX: usize = 8;
 const LOOKS_PER_CLIENT_MAX: usize = 2;
+const CLEARING_WAIT: Duration = Duration::from_secs(10);
+const CLEARING_CHECK: Duration = Duration::from_millis(50);
 
 pub(super) fn routes(node: &Node) -> Router<Node> {
     let turns = Arc::new(Turns::new(LOOKS_MAX, LOOKS_PER_CLIENT_MAX));
@@ -41,7 +44,7 @@ async fn show(
     let (turn, host) = (turns.take(client).await, namespace.host().clone());
     // A replica goes on if the caller hangs up, so the turn must too.
     let looking = async move {
-        let seen = namespace.by(&account).read(look).await;
+        let seen = look_once_cleared(&namespace.by(&account), look).await;
         let _ =
             answer.send((namespace.host().isolate(move || describe(seen, &account)).await, turn));
     };
@@ -49,6 +52,21 @@ async fn show(
     match answered.await {
         Ok((response, _turn)) => response,
         Err(_) => refuse(StatusCode::SERVICE_UNAVAILABLE, "the node is stopping; try another"),
+    }
+}
+
+/// Waits while a session that has ended still has nodes there.
+async fn look_once_cleared(
+    namespace: &Served<Namespace>,
+    look: Look,
+) -> Result<Result<Sight, Code>, Failure> {
+    let deadline = namespace.host().now() + CLEARING_WAIT;
+    loop {
+        match namespace.read(look.clone()).await {
+            Ok(Err(Code::SessionExpired)) if namespace.host().now() < deadline => {}
+            seen => return seen,
+        }
+        namespace.host().sleep(CLEARING_CHECK).await;
     }
 }
 
@@ -73,6 +91,10 @@ fn describe(seen: Result<Result<Sight, Code>, Failure>, account: &Account) -> Re
         Ok(Err(Code::ConnectionLoss)) => {
             refuse(StatusCode::SERVICE_UNAVAILABLE, "an import is under way")
         }
+        Ok(Err(Code::SessionExpired)) => refuse(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "an ended session's nodes are being deleted; try again",
+        ),
         Ok(Err(_)) => refuse(StatusCode::BAD_REQUEST, "a path looks like /config/colour"),
         Err(why) => refuse(StatusCode::SERVICE_UNAVAILABLE, &why.message),
     }

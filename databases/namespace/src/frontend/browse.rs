@@ -8,7 +8,7 @@ use stratum_stack::{Abort, Fault, View};
 use crate::Namespace;
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::{Checked, Code, Data, Stat, path};
-use crate::tree::{Node, Totals, children};
+use crate::tree::{Node, Session, Totals, children, ephemerals};
 
 const CHILDREN_MAX: u32 = 1000;
 /// A page ends with the name that takes it past this.
@@ -51,10 +51,16 @@ impl Query for Look {
     }
 }
 
+/// It fails with [`Code::SessionExpired`] while it could show the nodes of a session that has ended.
 fn look(view: &View, path: &str, from: u32) -> Checked<Sight> {
     path::validate(path)?;
     if Totals::load(view)?.import.is_some() {
         return Err(Code::ConnectionLoss.into());
+    }
+    for session in Session::all_ending(view)? {
+        if ephemerals::any_at_or_below(view, session, path)? {
+            return Err(Code::SessionExpired.into());
+        }
     }
     let node = Node::open(view, path, &Credentials::of(None), READ)?;
     let end = from.saturating_add(CHILDREN_MAX).min(node.child_count());

@@ -3,9 +3,11 @@
 //! has just come back, deposes nobody.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::select_all;
+use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{DiskPace, Instant};
@@ -93,6 +95,15 @@ impl Candidacy {
     }
 }
 
+/// Calls wait on one `watch` of their peers' health, so a `FuturesUnordered` would send them in a random order.
+fn as_they_end<F: Future>(calls: impl Iterator<Item = F>) -> impl Stream<Item = F::Output> {
+    let next = |rest: Vec<_>| async move {
+        let (answer, _, rest) = select_all(Some(rest).filter(|it| !it.is_empty())?).await;
+        Some((answer, rest))
+    };
+    stream::unfold(calls.map(Box::pin).collect(), next).fuse()
+}
+
 impl Member {
     /// Stands for election if a pre-vote says that this member would win. `None` if it did not.
     pub(super) async fn campaign(&self, invited_by: Option<Ballot>) -> Option<()> {
@@ -104,7 +115,7 @@ impl Member {
         let ask =
             |id| async move { (id, self.call(id, pre_vote.clone(), PRE_VOTE_TIME_MAX).await) };
         let others = me.membership.voter_ids().filter(|&id| id != self.id);
-        let mut asking: FuturesUnordered<_> = others.map(ask).collect();
+        let mut asking = pin!(as_they_end(others.map(ask)));
         let (mut stamps, mut last_resort, began) = (BTreeMap::new(), Vec::new(), self.host().now());
         let (mut wait_ends, mut needs_doubtful_disk) = (None, false);
         while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {

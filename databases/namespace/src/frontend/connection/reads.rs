@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_access::SMALL_BYTES_MAX;
+use stratum_host::Instant;
 use stratum_stack::{Abort, BriefReader, FailureKind, HeldView, Slow, View};
 
 use super::exchange::if_ready;
@@ -249,9 +250,10 @@ impl Connection<'_> {
             next.iter().for_each(|path| drop(Node::load(view, path)));
         };
         let Moment { mut view, mut ending, .. } = cold;
+        let deadline = self.frontend.host().now() + READ_WAIT_MAX;
         if !ending.is_empty() {
             drop(view);
-            self.until_paths_are_cleared(query, &ending).await?;
+            self.until_paths_are_cleared(query, &ending, deadline).await?;
             view = self.frontend.handle.read_stale()?;
         }
         self.warm(view, warm).await?;
@@ -260,7 +262,7 @@ impl Connection<'_> {
                 (moment, Err(Slow::Cold)) => ending = moment.ending,
                 (moment, answer) => return Ok((moment, answer.ok())),
             }
-            self.until_paths_are_cleared(query, &ending).await?;
+            self.until_paths_are_cleared(query, &ending, deadline).await?;
         }
     }
 
@@ -269,6 +271,7 @@ impl Connection<'_> {
         &mut self,
         query: &Query<'static>,
         ending: &[SessionId],
+        deadline: Instant,
     ) -> Result<(), Hangup> {
         let pinned = self.pinned.clone();
         let clearing = async {
@@ -283,7 +286,8 @@ impl Connection<'_> {
             Ok(())
         };
         // The read has neither its moment nor its watch yet, so events need not wait for it.
-        let mut clearing = pin!(self.frontend.host().timeout(READ_WAIT_MAX, clearing));
+        let host = self.frontend.host();
+        let mut clearing = pin!(host.timeout(deadline - host.now(), clearing));
         let waiting = self.exchange_until(|this, context| {
             this.tell_news()?;
             Ok(if_ready(clearing.as_mut().poll(context)))

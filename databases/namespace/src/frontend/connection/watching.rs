@@ -69,7 +69,7 @@ impl Connection<'_> {
 
     async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
         let SetWatches { last_seen, data, absent, children, persistent, mut recursive } = watches;
-        let has_lasting = !(persistent.is_empty() && recursive.is_empty());
+        let lasting_count = persistent.len() + recursive.len();
         let mut fired = Vec::new();
         for (watched, paths) in
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
@@ -87,10 +87,11 @@ impl Connection<'_> {
         let mut lasting = Vec::from_iter(recursive.chain(persistent));
         lasting.retain(|(path, _)| !path::is_too_deep(path));
         let mut missed = self.restore_lasting(lasting, last_seen).await?;
+        let are_merged = lasting_count + usize::from(!fired.is_empty()) > 1;
         missed.append(&mut fired);
         // A client's library hands each event to every lasting watcher that covers its node.
-        if has_lasting {
-            missed.sort_by_key(|(zxid, ..)| *zxid);
+        if are_merged {
+            missed.sort_by_key(place_in_order);
         }
         self.tell_missed(missed)?;
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
@@ -141,7 +142,8 @@ impl Connection<'_> {
         since: Zxid,
     ) -> Result<Vec<Missed>, Hangup> {
         let (mut missed, mut seen) = (Vec::new(), HashSet::default());
-        let (count, mut bytes, mut turn) = (watches.len(), 0, None);
+        let (count, mut bytes) = (watches.len(), 0);
+        let mut turn = self.take_turn_if_needed(&watches, since).await?;
         for (number, (path, mode)) in (1..).zip(watches) {
             self.yield_if_turn_is_over().await?;
             if path::validate(&path).is_err() {
@@ -150,7 +152,7 @@ impl Connection<'_> {
                 hub.at_moment(|_, clients| add_lasting(clients, mailbox, &path, mode))?;
                 continue;
             }
-            let restored = self.set_again(path, mode, since, &mut turn).await?;
+            let restored = self.set_again(path, mode, since, &mut turn, false).await?;
             let mut more = loop {
                 let is_free = turn.is_some() || number == count;
                 let room = if is_free { usize::MAX } else { OUT_OF_TURN_BYTES_MAX - bytes };
@@ -163,12 +165,11 @@ impl Connection<'_> {
                 .for_each(|_| self.frontend.host().mark("namespace.missed_by_lasting_watch"));
             more.retain(|it| seen.insert(it.clone()));
             bytes += bytes_of(&more);
-            turn.take_if(|_| bytes <= OUT_OF_TURN_BYTES_MAX);
             self.serving_bytes += 2 * bytes_of(&more);
             self.charge();
             missed.append(&mut more);
             if bytes > SORTED_BYTES_MAX {
-                missed.sort_by_key(|(zxid, ..)| *zxid);
+                missed.sort_by_key(place_in_order);
                 self.tell_missed(std::mem::take(&mut missed))?;
                 self.serving_bytes -= 2 * std::mem::take(&mut bytes);
                 seen.clear();
@@ -187,6 +188,29 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Finds that out before any watch is set, since their events would pile up during the wait.
+    async fn take_turn_if_needed(
+        &mut self,
+        watches: &[(String, AddMode)],
+        since: Zxid,
+    ) -> Result<Option<Turn>, Hangup> {
+        let (mut room, mut turn) = (OUT_OF_TURN_BYTES_MAX, None);
+        for (path, mode) in
+            watches.iter().filter(|it| watches.len() > 1 && path::validate(&it.0).is_ok())
+        {
+            self.yield_if_turn_is_over().await?;
+            let trial = self.set_again(path.clone(), *mode, since, &mut turn, true).await?;
+            if turn.is_some() {
+                break;
+            }
+            let missed = self.compare(&trial, room).await?;
+            drop(trial);
+            let Some(missed) = missed else { return self.take_turn().await.map(Some) };
+            room -= bytes_of(&missed);
+        }
+        Ok(turn)
+    }
+
     async fn take_turn(&mut self) -> Result<Turn, Hangup> {
         let pinned = self.pinned.clone();
         Ok(Box::new(self.meanwhile(pinned.take_turn()).await?))
@@ -198,6 +222,7 @@ impl Connection<'_> {
         mode: AddMode,
         since: Zxid,
         turn: &mut Option<Turn>,
+        is_trial: bool,
     ) -> Result<Restored, Hangup> {
         let (frontend, who) = (self.frontend, self.credentials.clone());
         self.meanwhile(frontend.hub.recall_deletions(frontend.host(), since)).await??;
@@ -208,7 +233,9 @@ impl Connection<'_> {
                 if turn.is_none() && all.are_many(since, &path, is_recursive) {
                     return Ok(None);
                 }
-                add_lasting(clients, &self.mailbox, &path, mode)?;
+                if !is_trial {
+                    add_lasting(clients, &self.mailbox, &path, mode)?;
+                }
                 Ok(Some((all.after(since, &path, is_recursive), all.has_all_after(since))))
             })?;
             if let Some((deletions, has_all)) = found {
@@ -237,6 +264,16 @@ impl Connection<'_> {
         });
         let missed = comparing.await?.unwrap_or(Ok(in_short));
         Ok(missed.map_err(|fault| self.frontend.handle.report(fault))?)
+    }
+}
+
+/// Within one multi, a child is deleted before its parent, and made after it.
+fn place_in_order((zxid, change, path): &Missed) -> (Zxid, isize) {
+    let depth = path.matches('/').count() as isize;
+    match change {
+        Change::Deleted => (*zxid, -depth),
+        Change::Children => (*zxid, isize::MAX),
+        _ => (*zxid, depth),
     }
 }
 

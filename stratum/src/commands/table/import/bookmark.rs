@@ -1,5 +1,7 @@
 //! How far an import has come. Writing a row twice does no harm, so it need not be synced, and one
 //! that cannot be read means starting over.
+//!
+//! A write of a run that has stopped may still be on its way. So each run fences off those before it.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -7,6 +9,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
+use stratum_client::Table;
+use stratum_table_api::limits::KEY_BYTES_MAX;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Destination;
@@ -36,6 +40,11 @@ struct Place {
     /// Of those lines. What comes after them may change, as when a bad line is mended.
     digest: u64,
     samples: Samples,
+    /// It is named before the first write.
+    lock: Option<String>,
+    /// Counts the runs, and is the token for that lock.
+    #[serde(default)]
+    run: u64,
 }
 
 impl Bookmark {
@@ -50,13 +59,16 @@ impl Bookmark {
     ) -> anyhow::Result<Self> {
         let mut bookmark = Self { path: Some(path.clone()), ..Self::default() };
         match fs::read(&path) {
-            Ok(saved) if !restart => {
-                bookmark.place = serde_json::from_slice(&saved).unwrap_or_default()
-            }
+            Ok(saved) => bookmark.place = serde_json::from_slice(&saved).unwrap_or_default(),
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 return Err(error).with_context(|| format!("cannot read {}", path.display()));
             }
             _ => {}
+        }
+        bookmark.place.run += 1;
+        if restart {
+            let Place { lock, run, .. } = bookmark.place;
+            bookmark.place = Place { lock, run, ..Place::default() };
         }
         if bookmark.offset() == 0 {
             (bookmark.place.table, bookmark.place.table_id) =
@@ -98,6 +110,16 @@ impl Bookmark {
         }
         let are_there = place.samples.are_in(&destination.lanes[0]).await?;
         Ok((!are_there).then(|| "the table lacks rows that it counts as imported".into()))
+    }
+
+    /// The `lanes` for this run's writes, of which one is for `partition`.
+    pub fn fence(&mut self, lanes: &[Table], partition: &[u8]) -> anyhow::Result<Vec<Table>> {
+        if self.place.lock.is_none() && self.path.is_some() {
+            self.place.lock = Some(new_lock(partition));
+            self.save()?;
+        }
+        let Some(lock) = &self.place.lock else { return Ok(lanes.to_vec()) };
+        Ok(lanes.iter().map(|table| table.fenced(lock, self.place.run)).collect())
     }
 
     pub fn offset(&self) -> u64 {
@@ -148,4 +170,11 @@ impl Bookmark {
             .and_then(|()| fs::rename(&draft, path))
             .with_context(|| format!("cannot write {}; use --bookmark", path.display()))
     }
+}
+
+/// It begins as the `partition` does, since a client may have the right to write only under some prefix.
+fn new_lock(partition: &[u8]) -> String {
+    let text = partition.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let suffix = format!("/import-{:016x}", rand::random::<u64>());
+    format!("{}{suffix}", &text[..text.floor_char_boundary(KEY_BYTES_MAX - suffix.len())])
 }

@@ -102,7 +102,11 @@ impl Import {
             let Parsed { chunk, writes, rows, malformed } = parsed?;
             let added = seen.as_mut().map_or(Ok(()), |seen| seen.add(&rows));
             added.map_err(|repeat| stop_at(repeat, &bookmark))?;
-            let written = write_in_lanes(&destination.lanes, writes).await;
+            let lanes = match writes.first() {
+                Some(first) => bookmark.fence(&destination.lanes, &first.partition)?,
+                None => destination.lanes.clone(),
+            };
+            let written = write_in_lanes(&lanes, writes).await;
             // Writes go by name. IDs are never used twice, so if this one stands they all went to
             // it.
             let described = destination.lanes[0].describe().await.map(|table| table.id);

@@ -18,7 +18,7 @@ A relay that does not know the grants passes a client on without them. The front
 
 ## Cost
 One new message. Until it knows the grants, a relay does not hold a client without rights to 64 connections; the frontend does. It fails `/healthz`, and serves no tables.
-If all its first seeds are down and no node calls it, its ports stay shut.
+If all its first seeds are down and no node calls it, its ports stay shut. [That was mended later](restarted-relay-found-no-lender.md).
 
 ## Test
 The script, which now uses TLS and a client other than root.

@@ -9,11 +9,11 @@ The relay gave a frontend 750 ms to close, counted from the client's last reques
 The time counts from when the node begins to stop.
 
 ## Cost
-An idle client that neither answers the ping after GOAWAY nor closes now holds the stop up for 750 ms. So does any client of a replica that does not drain.
+An idle client that neither answers the ping after GOAWAY nor closes now holds the stop up for 850 ms. So does any client of a replica that does not drain.
 
 ## What was left
-A replica of e48733ea or earlier cannot drain, so during an upgrade a stopping relay cuts what is in flight after 750 ms. That cannot be mended in the relay, which does not
-know its clients' protocols. To stop reading and guess when the answers have come was the bug before.
+A replica of e48733ea or earlier cannot drain, so during an upgrade a stopping relay gives its clients no notice. That cannot be mended in the relay, which does not
+know their protocols. [What it passes on is answered](stopping-relay-dropped-quiet-clients-answers.md), and later requests have no effect.
 
 ## Test
 `stopping_relay_swallows_requests`, which now has 29 idle clients too.

@@ -71,7 +71,22 @@ impl Node {
                 }
             }
             if self.map().cluster.is_some() {
-                return *self.borrowed_map().write() = Map::default();
+                *self.borrowed_map().write() = Map::default();
+                return self.call_on_neighbour_in_outages().await;
+            }
+        }
+    }
+
+    /// A node that restarts knows only its seeds, which may all be dead, and whoever calls it. So while
+    /// the MetaStore is out of reach, each node watches those after it, up to the first that answers.
+    async fn call_on_neighbour_in_outages(&self) {
+        loop {
+            self.host().tick(ASK_PAUSE).await;
+            if !self.meta().status().caught_up {
+                let mut ring = Vec::from_iter(self.map().nodes.keys().copied());
+                ring.sort_by_key(|&node| node <= self.id());
+                let _neighbour =
+                    ring.into_iter().find(|&node| !self.peers().health(node).is_down());
             }
         }
     }

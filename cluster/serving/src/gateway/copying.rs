@@ -16,6 +16,10 @@ const BUFFER_BYTES_MIN: usize = 2 << 10;
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// The most that a request that has been passed on gets for its answer, once the connection is to end.
 const ANSWER_WAIT: Duration = Duration::from_millis(750);
+/// Once this node is leaving: how long requests are still passed on, for a client that has not heeded
+/// its frontend, and how long the last of them then have for their answers.
+const DRAIN_WAIT: Duration = Duration::from_millis(250);
+const LAST_ANSWER_WAIT: Duration = Duration::from_millis(600);
 /// How long a client gets to close its side. To drop a socket with input unread resets it, and loses
 /// what the kernel has yet to deliver.
 const LINGER: Duration = Duration::from_millis(100);
@@ -36,13 +40,19 @@ pub(super) async fn copy_both_ways(
     {
         let requests = pin!(async {
             let note_request = || *last_request.lock() = host.now();
-            match copy(&mut from_client, to_frontend, account, note_request).await {
-                Ok(()) => std::future::pending().await,
-                Err(_) => await_answers().await,
+            let copying = async {
+                if copy(&mut from_client, to_frontend, account, note_request).await.is_ok() {
+                    std::future::pending().await
+                }
+            };
+            tokio::select! {
+                biased;
+                () = leaving.then(|()| host.sleep(DRAIN_WAIT)) => host.sleep(LAST_ANSWER_WAIT).await,
+                () = copying => await_answers().await,
             }
         });
         let answers = pin!(copy(from_frontend, &mut to_client, account, || ()));
-        select(answers, select(requests, pin!(leaving.then(|()| host.sleep(ANSWER_WAIT))))).await;
+        select(answers, requests).await;
     }
     let closing = async {
         to_client.shutdown().await?;

@@ -159,6 +159,7 @@ impl Node {
             self.follow_map(),
             self.keep_saving_map(),
             self.borrow_map_until_heard(),
+            self.call_on_neighbour_in_outages(),
             self.follow_grants(),
             self.stamp_folder(),
             self.register(),

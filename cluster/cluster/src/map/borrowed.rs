@@ -71,15 +71,14 @@ impl Node {
                 }
             }
             if self.map().cluster.is_some() {
-                *self.borrowed_map().write() = Map::default();
-                return self.call_on_neighbour_in_outages().await;
+                return *self.borrowed_map().write() = Map::default();
             }
         }
     }
 
     /// A node that restarts knows only its seeds, which may all be dead, and whoever calls it. So while
     /// the MetaStore is out of reach, each node watches those after it, up to the first that answers.
-    async fn call_on_neighbour_in_outages(&self) {
+    pub(crate) async fn call_on_neighbour_in_outages(&self) {
         loop {
             self.host().tick(ASK_PAUSE).await;
             if !self.meta().status().caught_up {

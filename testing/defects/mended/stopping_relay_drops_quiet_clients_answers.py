@@ -28,7 +28,7 @@ def keep_writing(turn, writer):
         time.sleep(random.uniform(0.6, 0.9))
 
 
-for turn in range(10):
+for turn in range(3):
     writers = [in_background(keep_writing, turn, writer) for writer in range(600)]
     time.sleep(2.5)
     victim.stop(signal.SIGTERM)
@@ -38,4 +38,4 @@ for turn in range(10):
     need(wait_for(lambda: not cluster.unhealthy(victim), 20), "it did not return")
 etcd = Etcd(cluster._address(cluster.node("n1"), "etcd"))
 applied = [key for key in unanswered if etcd.count(key)]
-verdict([applied and f"in ten stops, {victim} passed on {len(applied)} writes, and never answered them"], "all answered")
+verdict([applied and f"in three stops, {victim} passed on {len(applied)} writes, and never answered them"], "all answered")

@@ -64,7 +64,7 @@ type nodes struct {
 func newNodes(life context.Context, seeds []string, config *tls.Config) (*nodes, error) {
 	all := &nodes{life: life, credentials: insecure.NewCredentials(), byAddress: map[string]*node{}}
 	if config != nil {
-		all.credentials = credentials.NewTLS(config)
+		all.credentials = newCredentials(config)
 	}
 	for _, index := range rand.Perm(len(seeds)) {
 		if _, err := all.at(seeds[index]); err != nil {

@@ -1,28 +1,37 @@
 package stratum
 
 import (
-	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
+	"net"
 	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"google.golang.org/grpc/credentials"
 )
 
+// origins has an *origin for the RootCAs of each result of LoadTLS. A tls.Config has no hook by which
+// a client's authorities could change, short of switching its own checks off.
+var origins sync.Map
+
+// An origin is the folder that a config was loaded from, and the authorities that it had then.
+type origin struct {
+	*trustFolder
+	first *x509.CertPool
+}
+
 // LoadTLS reads ca.pem, NAME.pem and NAME.key, as `stratum certs client NAME` leaves them in a
-// folder. Each new connection takes the files' latest certificate, and refuses a node that is on a
-// revocation list in ca.crl or ca.pem.
+// folder. The files may be replaced while a [Client] runs. It refuses a node that is on a revocation
+// list in ca.crl or ca.pem, and within a second stops using a connection to one.
 func LoadTLS(folder, name string) (*tls.Config, error) {
-	authorities, err := os.ReadFile(filepath.Join(folder, "ca.pem"))
+	trusted := newTrustFolder(folder)
+	first, err := trusted.read()
 	if err != nil {
 		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
-		return nil, fmt.Errorf("ca.pem in %s has no certificate", folder)
 	}
 	own := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		pair, err := tls.LoadX509KeyPair(filepath.Join(folder, name+".pem"), filepath.Join(folder, name+".key"))
@@ -31,52 +40,99 @@ func LoadTLS(folder, name string) (*tls.Config, error) {
 	if _, err := own(nil); err != nil {
 		return nil, err
 	}
-	if err := checkRevocations(folder, nil); err != nil {
-		return nil, err
+	verify := func(state tls.ConnectionState) error {
+		latest, err := trusted.read()
+		if err != nil {
+			return err
+		}
+		return latest.checkRevocations(state.VerifiedChains)
 	}
-	verify := func(state tls.ConnectionState) error { return checkRevocations(folder, state.VerifiedChains) }
+	roots := first.roots.Clone()
+	origins.Store(weak.Make(roots), &origin{trusted, first.roots})
+	runtime.AddCleanup(roots, origins.Delete, any(weak.Make(roots)))
 	return &tls.Config{RootCAs: roots, GetClientCertificate: own, VerifyConnection: verify}, nil
 }
 
-func checkRevocations(folder string, chains [][]*x509.Certificate) error {
-	for _, file := range []string{"ca.crl", "ca.pem"} {
-		path := filepath.Join(folder, file)
-		text, err := os.ReadFile(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		block, rest := pem.Decode(text)
-		if block == nil {
-			return fmt.Errorf("%s is empty, or is not PEM", path)
-		}
-		for ; block != nil; block, rest = pem.Decode(rest) {
-			if block.Type != "X509 CRL" {
-				continue
-			}
-			list, err := x509.ParseRevocationList(block.Bytes)
-			if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-			if isOn(list, chains) {
-				return fmt.Errorf("the node's certificate is revoked by %s", path)
-			}
-		}
+func newCredentials(config *tls.Config) credentials.TransportCredentials {
+	fixed := credentials.NewTLS(config)
+	if found, isLoaded := origins.Load(weak.Make(config.RootCAs)); isLoaded {
+		return liveCredentials{fixed, config.Clone(), found.(*origin)}
 	}
-	return nil
+	return fixed
 }
 
-// isOn checks no signature, since the list is from a file that is trusted as ca.pem is.
-func isOn(list *x509.RevocationList, chains [][]*x509.Certificate) bool {
-	for _, chain := range chains {
-		for _, certificate := range chain {
-			for _, revoked := range list.RevokedCertificateEntries {
-				if bytes.Equal(certificate.RawIssuer, list.RawIssuer) && certificate.SerialNumber.Cmp(revoked.SerialNumber) == 0 {
-					return true
-				}
-			}
-		}
+// liveCredentials trust what their folder does at the time.
+type liveCredentials struct {
+	credentials.TransportCredentials
+	config *tls.Config
+	origin *origin
+}
+
+func (l liveCredentials) Clone() credentials.TransportCredentials {
+	return l
+}
+
+// roots are the config's own, to which its user may have added, until ca.pem changes.
+func (l liveCredentials) roots(latest *trust) *x509.CertPool {
+	if latest.roots == l.origin.first {
+		return l.config.RootCAs
 	}
-	return false
+	return latest.roots
+}
+
+func (l liveCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	latest, config := l.origin.recent(), l.config.Clone()
+	config.RootCAs = l.roots(latest)
+	secured, info, err := credentials.NewTLS(config).ClientHandshake(ctx, authority, raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	checked := &checkedConn{Conn: secured, credentials: l, shown: info.(credentials.TLSInfo).State.PeerCertificates}
+	checked.acceptedBy.Store(latest)
+	return checked, info, nil
+}
+
+// A checkedConn closes once its node's certificate has expired, been revoked or lost its authority.
+type checkedConn struct {
+	net.Conn
+	credentials liveCredentials
+	shown       []*x509.Certificate
+	acceptedBy  atomic.Pointer[trust]
+}
+
+// Read checks afterwards, since it may have waited for long.
+func (c *checkedConn) Read(into []byte) (int, error) {
+	count, err := c.Conn.Read(into)
+	if err := c.check(); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
+func (c *checkedConn) Write(data []byte) (int, error) {
+	if err := c.check(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *checkedConn) check() error {
+	latest := c.credentials.origin.recent()
+	if latest.version == c.acceptedBy.Load().version && !latest.readAt.After(c.shown[0].NotAfter) {
+		return nil
+	}
+	options := x509.VerifyOptions{Roots: c.credentials.roots(latest), Intermediates: x509.NewCertPool()}
+	for _, intermediate := range c.shown[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := c.shown[0].Verify(options)
+	if err == nil {
+		err = latest.checkRevocations(chains)
+	}
+	if err != nil {
+		_ = c.Close()
+		return err
+	}
+	c.acceptedBy.Store(latest)
+	return nil
 }

@@ -5,8 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::thread;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
 use rustls::{ClientConnection, StreamOwned};
@@ -34,6 +37,8 @@ struct Shared {
     /// Where a node is reached.
     host: Option<ServerName<'static>>,
     trust: ArcSwap<Trust>,
+    /// Or a slow reload could put older files in the place of newer ones.
+    reloading: Mutex<()>,
     /// Counts the changes to `trust`, so that a stream sees cheaply that there was none.
     generation: AtomicU64,
     /// The time of the last reload, which is clock enough to see that a certificate has expired.
@@ -58,6 +63,7 @@ impl Credentials {
             files,
             host,
             trust: ArcSwap::from_pointee(trust),
+            reloading: Mutex::default(),
             generation: AtomicU64::new(0),
             unix_seconds: AtomicI64::new(unix_seconds()),
         });
@@ -75,6 +81,7 @@ impl Credentials {
     /// Open streams whose other end is no longer trusted fail when next used. Whatever has been
     /// revoked stays so.
     pub fn reload(&self) -> io::Result<bool> {
+        let _reloading = self.shared.reloading.lock();
         self.shared.unix_seconds.store(unix_seconds(), Relaxed);
         let (lists, old) = (self.shared.files.read_lists(), self.pems());
         let crl = lists.as_ref().unwrap_or(&old.crl).clone();
@@ -86,6 +93,18 @@ impl Credentials {
         lists
             .map_err(|why| invalid(format!("{why}. Until then only root and nodes can connect")))?;
         adopted
+    }
+
+    /// Reloads every second, until the last clone is dropped.
+    pub(crate) fn reload_in_background(&self) -> io::Result<()> {
+        let (shared, needs_certificates) = (Arc::downgrade(&self.shared), self.needs_certificates);
+        let follow = move || {
+            while let Some(shared) = shared.upgrade() {
+                let _ = Self { shared, needs_certificates }.reload();
+                thread::sleep(Duration::from_secs(1));
+            }
+        };
+        thread::Builder::new().name("certificates".into()).spawn(follow).map(drop)
     }
 
     fn adopt(&self, pems: Pems, is_list_readable: bool) -> io::Result<bool> {

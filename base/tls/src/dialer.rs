@@ -16,9 +16,12 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct Dialer(Option<Credentials>);
 
 impl Dialer {
-    /// Speaks TLS. Each new connection reads the files afresh, so they may be replaced at any time.
+    /// Speaks TLS. The files are read every second and for each new connection, so they may be
+    /// replaced at any time. A connection to a node that they no longer trust carries nothing more.
     pub fn with_tls(files: Files) -> io::Result<Self> {
-        Credentials::load(files).map(|credentials| Self(Some(credentials)))
+        let credentials = Credentials::load(files)?;
+        credentials.reload_in_background()?;
+        Ok(Self(Some(credentials)))
     }
 
     pub fn credentials(&self) -> Option<&Credentials> {

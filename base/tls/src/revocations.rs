@@ -123,7 +123,11 @@ impl Revocations {
             Some(key) => has_issued(key, certificate),
             None => name == certificate.issuer().as_raw(),
         };
-        self.by_serial.get(certificate.raw_serial()).into_iter().flatten().any(is_its_issuer)
+        self.by_serial
+            .get(&unsigned(certificate.raw_serial()))
+            .into_iter()
+            .flatten()
+            .any(is_its_issuer)
             || self.revoked_keys.iter().any(|key| has_issued(key, certificate))
     }
 
@@ -135,10 +139,20 @@ impl Revocations {
 
     /// Says whether it is new.
     fn add(&mut self, serial: &[u8], issuer: &Issuer) -> bool {
-        self.by_serial.entry(serial.into()).or_default().insert(issuer.clone())
+        self.by_serial.entry(unsigned(serial)).or_default().insert(issuer.clone())
     }
 
     fn entries(&self) -> impl Iterator<Item = (&Vec<u8>, &Issuer)> {
         self.by_serial.iter().flat_map(|(serial, all)| all.iter().map(move |it| (serial, it)))
     }
+}
+
+/// A serial number's bytes, read as a positive number, in DER. Certificates with negative or padded
+/// ones pass a handshake, and `certs revoke` can list them only so.
+fn unsigned(serial: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::from_iter(serial.iter().copied().skip_while(|byte| *byte == 0));
+    if bytes.first().is_none_or(|first| *first >= 0x80) {
+        bytes.insert(0, 0);
+    }
+    bytes
 }

@@ -9,16 +9,65 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use x509_parser::certificate::X509Certificate;
+use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::x509::X509Version;
 
 use crate::lists::{has_issued, key_of, parse_certificate};
 
-/// Takes those that one of the `authorities` has signed itself, and leaves all others to `webpki`.
+/// As many as webpki allows in a path.
+const INTERMEDIATES_MAX: usize = 6;
+
+/// Takes those that one of the `authorities` vouches for, and leaves all others to `webpki`.
 #[derive(Debug)]
 pub(crate) struct WithVersion1 {
     pub webpki: Arc<dyn ClientCertVerifier>,
     pub authorities: Vec<CertificateDer<'static>>,
     pub algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl WithVersion1 {
+    /// Whether a path leads from `own` to an authority. The intermediates may be in any order.
+    fn is_vouched_for(&self, own: &X509Certificate, shown: &[CertificateDer], now: i64) -> bool {
+        let trusted = Vec::from_iter(self.authorities.iter().flat_map(|it| parse_certificate(it)));
+        let shown = shown.iter().take(INTERMEDIATES_MAX);
+        let shown = Vec::from_iter(shown.flat_map(|it| parse_certificate(it)));
+        let mut last = own;
+        for below in 0..=shown.len() {
+            if trusted.iter().any(|it| is_issuer(it, last)) {
+                return true;
+            }
+            match shown.iter().find(|it| may_issue(it, below, now) && is_issuer(it, last)) {
+                Some(issuer) => last = issuer,
+                None => break,
+            }
+        }
+        false
+    }
+}
+
+/// An authority with limits on names does not count, since only webpki can judge those.
+fn is_issuer(authority: &X509Certificate, of: &X509Certificate) -> bool {
+    authority.subject().as_raw() == of.issuer().as_raw()
+        && matches!(authority.name_constraints(), Ok(None))
+        && has_issued(key_of(authority), of)
+}
+
+/// What RFC 5280 (6.1.3 and 6.1.4) asks of an intermediate that has so many others `below` it.
+/// If it names purposes, they must include clients.
+fn may_issue(intermediate: &X509Certificate, below: usize, now: i64) -> bool {
+    let allows = |extension: &X509Extension| match extension.parsed_extension() {
+        ParsedExtension::BasicConstraints(it) => {
+            it.path_len_constraint.is_none_or(|most| below <= most as usize)
+        }
+        ParsedExtension::KeyUsage(it) => it.key_cert_sign(),
+        ParsedExtension::ExtendedKeyUsage(it) => it.client_auth,
+        ParsedExtension::ParseError { .. } => false,
+        _ => !extension.critical,
+    };
+    let valid = intermediate.validity();
+    intermediate.is_ca()
+        && (valid.not_before.timestamp()..=valid.not_after.timestamp()).contains(&now)
+        && intermediate.extensions().iter().all(allows)
 }
 
 impl ClientCertVerifier for WithVersion1 {
@@ -31,14 +80,8 @@ impl ClientCertVerifier for WithVersion1 {
         let Some(own) = parse_version_1(own) else {
             return self.webpki.verify_client_cert(own, intermediates, now);
         };
-        // Only webpki can judge an authority's limits on names.
-        let is_issuer = |authority: X509Certificate| {
-            authority.subject().as_raw() == own.issuer().as_raw()
-                && matches!(authority.name_constraints(), Ok(None))
-                && has_issued(key_of(&authority), &own)
-        };
         let now = now.as_secs().cast_signed();
-        if !self.authorities.iter().flat_map(|it| parse_certificate(it)).any(is_issuer) {
+        if !self.is_vouched_for(&own, intermediates, now) {
             Err(CertificateError::UnknownIssuer.into())
         } else if now < own.validity().not_before.timestamp() {
             Err(CertificateError::NotValidYet.into())

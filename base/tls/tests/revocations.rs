@@ -203,3 +203,43 @@ async fn a_certificate_of_version_1_counts_unless_it_is_expired_forged_or_revoke
     callers[4].reload().unwrap();
     assert_eq!(site.admitted(callers.each_ref()).await, [true, false, false, false, false]);
 }
+
+#[tokio::test]
+async fn a_certificate_of_version_1_counts_through_intermediates_that_may_issue_it() {
+    const CA: &str = "basicConstraints=critical,CA:true";
+    let site = Site::new();
+    site.authority("own", "-subj /CN=Example");
+    site.shell(&format!(
+        "openssl req -x509 {NEW_KEY} -keyout forger.key -out forger.pem -subj /CN=Example"
+    ));
+    // The arguments describe the upper of two intermediates, which only the client shows.
+    let issue = |who: &str, by: &str, days: u32, extensions: &str| {
+        site.shell(&format!(
+            "sign() {{
+                 openssl req -new {NEW_KEY} -keyout $1.key -out $1.csr -subj /CN=$1
+                 openssl x509 -req -in $1.csr -CA $2.pem -CAkey $2.key -days $3 -out $1.pem $4
+             }}
+             echo '{extensions}' > upper; sign {who}-upper {by} {days} '-extfile upper'
+             echo '{CA}' > lower; sign {who}-lower {who}-upper 1 '-extfile lower'
+             sign {who} {who}-lower 1
+             cat {who}-lower.pem {who}-upper.pem >> {who}.pem"
+        ));
+        Credentials::load(Files::in_folder(site.folder.path(), who)).unwrap()
+    };
+    let good = issue("good", "own", 1, &format!("{CA},pathlen:1\nkeyUsage=critical,keyCertSign"));
+    let bad = [
+        issue("revoked", "own", 1, CA),
+        issue("forged", "forger", 1, CA),
+        issue("expired", "own", 0, CA),
+        issue("leaf", "own", 1, "basicConstraints=CA:false"),
+        issue("deep", "own", 1, &format!("{CA},pathlen:0")),
+        issue("lists", "own", 1, &format!("{CA}\nkeyUsage=cRLSign")),
+        issue("servers", "own", 1, &format!("{CA}\nextendedKeyUsage=serverAuth")),
+        issue("named", "own", 1, &format!("{CA}\nnameConstraints=permitted;DNS:example")),
+        issue("unknown", "own", 1, &format!("{CA}\n1.2.3.4=critical,ASN1:NULL")),
+    ];
+    site.revoke("own", "revoked-upper");
+    site.shell("cp own.crl ca.crl; sleep 1.1");
+    assert_eq!(site.admitted([&good]).await, [true]);
+    assert_eq!(site.admitted(bad.each_ref()).await, [false; 9]);
+}

@@ -4,10 +4,13 @@ use std::fs;
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use stratum_tls::{Authority, Credentials, HandshakeLimits, Handshakes, Secured, Source, Validity};
+use stratum_tls::{
+    Authority, Credentials, Dialer, HandshakeLimits, Handshakes, Secured, Source, Validity,
+};
 use stratum_types::{NodeId, Principal};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::net::{TcpListener, TcpStream};
 
 const ADDRESS: &str = "n1.example:7000";
 
@@ -77,6 +80,26 @@ async fn an_open_stream_ends_when_its_certificate_is_revoked() {
     parties.authority.revoke(&client.files().cert).unwrap();
     assert!(parties.node.reload().unwrap());
     assert!(far.read_u8().await.is_err() && far.write_u8(0).await.is_err());
+}
+
+#[tokio::test]
+async fn a_clients_open_stream_ends_when_its_node_is_revoked() {
+    let parties = Parties::new();
+    let dialer = Dialer::with_tls(parties.client(Authority::days(1)).files().clone()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let far = listener.accept().await.unwrap().0;
+    let (mut near, _far) =
+        tokio::try_join!(dialer.adopt(near, ADDRESS), parties.node.accept(far)).unwrap();
+    near.write_u8(0).await.unwrap();
+    parties.authority.revoke(&parties.node.files().cert).unwrap();
+    for _ in 0..600 {
+        if let Err(why) = near.write_u8(0).await {
+            return assert!(why.to_string().contains("Revoked"), "{why}");
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the client still writes to the revoked node");
 }
 
 #[test]

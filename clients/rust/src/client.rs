@@ -12,7 +12,7 @@ use stratum_tls::Dialer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-use crate::nodes::Nodes;
+use crate::nodes::{Node, Nodes, first_usable};
 use crate::retry::{Effect, Retry};
 use crate::routes::Routes;
 use crate::session::{Session, Unsettled};
@@ -58,6 +58,9 @@ struct Shared {
     session: Mutex<Option<Arc<Session>>>,
     /// Held while a session is opened, so that all waiting writes get the same one.
     opening: tokio::sync::Mutex<()>,
+    /// The last node to refuse a session. One that is cut off opens sessions that are too old for
+    /// the tables that it has not heard of.
+    opener: Mutex<Option<Arc<Node>>>,
     backing_off: Arc<Semaphore>,
 }
 
@@ -95,6 +98,7 @@ impl Client {
             routes: Mutex::default(),
             session: Mutex::default(),
             opening: tokio::sync::Mutex::default(),
+            opener: Mutex::default(),
             backing_off: Arc::new(Semaphore::new(
                 settings.backing_off_max.min(Semaphore::MAX_PERMITS),
             )),
@@ -142,6 +146,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn open_next_session_at(&self, node: Arc<Node>) {
+        *self.0.opener.lock() = Some(node);
+    }
+
     fn live_session(&self) -> Option<Arc<Session>> {
         self.0.session.lock().clone().filter(|session| session.is_live())
     }
@@ -152,7 +160,8 @@ impl Client {
         if let Some(session) = self.live_session() {
             return Ok(session);
         }
-        let retry = Retry::until(deadline, Effect::Reads);
+        let mut retry = Retry::until(deadline, Effect::Reads);
+        retry.preferred = self.0.opener.lock().take();
         let answer = self.ask(retry, self.settings().patience, |mut stub| async move {
             stub.open_session(pb::OpenSessionRequest {}).await
         });
@@ -172,7 +181,8 @@ impl Client {
     {
         let retry = retry.borrow_mut();
         loop {
-            let node = self.nodes().any(&retry.tried);
+            let node = first_usable(retry.preferred.as_slice(), 0, &retry.tried)
+                .unwrap_or_else(|| self.nodes().any(&retry.tried));
             let asking = timeout_at(retry.attempt_deadline(patience), ask(node.stub.clone()));
             let failure = match asking.await {
                 Ok(Ok(answer)) => return Ok(answer.into_inner()),

@@ -29,6 +29,8 @@ pub(crate) struct Retry {
     pub deadline: Instant,
     /// The nodes that failed most lately.
     pub tried: Vec<Arc<Node>>,
+    /// Where a unary call goes first.
+    pub preferred: Option<Arc<Node>>,
     effect: Effect,
     failures: u32,
     /// How many attempts got no answer.
@@ -43,7 +45,15 @@ impl Retry {
     }
 
     pub fn until(deadline: Instant, effect: Effect) -> Self {
-        Self { deadline, tried: Vec::new(), effect, failures: 0, unanswered: 0, backing_off: None }
+        Self {
+            deadline,
+            tried: Vec::new(),
+            preferred: None,
+            effect,
+            failures: 0,
+            unanswered: 0,
+            backing_off: None,
+        }
     }
 
     /// When to give up on an attempt that starts now. Each gets longer than the last, so that a

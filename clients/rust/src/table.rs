@@ -235,6 +235,7 @@ impl Table {
             }
             let has_expired = failure.code() == Code::SessionExpired;
             if has_expired {
+                self.client.open_next_session_at(node.clone());
                 number.expire_session();
             }
             retry.after(&self.client, node, failure).await?;

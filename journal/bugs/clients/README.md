@@ -26,6 +26,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`ns lock --wait` hung for as long as the cluster stalled](lock-overstayed-its-wait.md)
 - [Calls that changed nothing kept a real change of a table out](idle-changes-starved-a-real-one.md)
 - [Any revocation stopped some sound Python clients](python-tunnel-stopped-sound-clients.md)
+- [The Python client's tunnel failed where gRPC had connected](python-tunnel-could-not-connect.md)
+- [Python and Rust clients opened every session at a node that was cut off](sessions-from-a-cut-off-seed.md)
 - [A distant client never got a large reply](distant-client-never-got-a-page.md)
 - [A Go client opened every session at a node that was cut off](go-sessions-from-a-cut-off-node.md)
 - [A different write under a used request ID takes effect on another shard (open)](request-id-reused-on-another-shard.md)

@@ -32,6 +32,9 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A token's age went by one node's wall clock](tokens-by-one-wall-clock.md)
 - [A client's certificate of version 1 was refused](version-1-client-refused.md)
 - [A full server let a live client's session expire](full-server-expired-a-password-client.md)
+- [A certificate with a negative serial number could not be revoked](negative-serial-not-revoked.md)
+- [Running clients went by the files that they had started with](clients-kept-their-first-files.md)
+- [A certificate of version 1 from an intermediate was refused](version-1-from-an-intermediate.md)
 - [A reader learnt who holds a hidden node, and from where](reader-saw-past-acls.md)
 - [A backup's reader can log in by SASL](backup-reader-logs-in-by-sasl.md)
 - [A full server hung up during a login, and kazoo gave up](full-server-ended-a-login.md)

@@ -1,17 +1,15 @@
 """The nodes that a client knows, and the choice of one."""
 
-import contextlib
 import random
 import threading
 import time
 import weakref
 from collections.abc import Callable, Collection, Iterable
-from pathlib import Path
 
 import grpc
 
-from ._errors import Invalid
-from ._tls import Revocations, Revoked, Tls
+from ._errors import Invalid, Unavailable
+from ._tls import Credentials, Tls, Trust
 from ._tunnel import Tunnel
 
 SERVICE = "/stratum.table.v1.TableStore/"
@@ -21,7 +19,7 @@ _AVOID_SECONDS = 5.0
 _CONTACTS_MAX = 4
 # At most one contact is replaced in this time.
 _REPLACEMENT_SECONDS = 0.5
-_LISTS_SECONDS = 1.0
+_RELOAD_SECONDS = 1.0
 _OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.enable_http_proxy", 0),
@@ -39,20 +37,20 @@ _OPTIONS = [
 
 
 class Node:
-    def __init__(self, address: str, tls: Tls | None, revoked: Revoked) -> None:
+    def __init__(self, address: str, trust: Trust | None) -> None:
         self.address = address
         self._avoided_until = 0.0
         self.tunnel: Tunnel | None = None
-        if tls is None:
+        if trust is None:
             self.channel = grpc.insecure_channel(address, _OPTIONS)
-        elif revoked:
-            self.tunnel = Tunnel(address, tls, revoked)
+        elif trust.revoked:
+            self.tunnel = Tunnel(address, trust)
             options = [*_OPTIONS, ("grpc.default_authority", address)]
             self.channel = grpc.insecure_channel(self.tunnel.target, options)
-            weakref.finalize(self, self.tunnel.close)
+            # An exit handler may still make calls.
+            weakref.finalize(self, self.tunnel.close).atexit = False
         else:
-            pems = (Path(file).read_bytes() for file in [tls.ca, tls.key, tls.cert])
-            credentials = grpc.ssl_channel_credentials(*pems)
+            credentials = grpc.ssl_channel_credentials(*trust.pems)
             self.channel = grpc.secure_channel(address, credentials, _OPTIONS)
 
     def avoid(self) -> None:
@@ -74,13 +72,12 @@ class Nodes:
         self._seeds = list(seeds)
         if not self._seeds or not all(it.rpartition(":")[2].isdigit() for it in self._seeds):
             raise Invalid(f"give one or more nodes, each as host:port, instead of {self._seeds}")
-        self._tls = tls
         self._lock = threading.Lock()
         self._is_closed = False
-        self._revocations = Revocations(tls) if tls else None
-        self._revoked = self._revocations.read() if self._revocations else frozenset()
-        self._next_reading = time.monotonic() + _LISTS_SECONDS
-        self._known: dict[str, Node | None] = {it: Node(it, tls, self._revoked) for it in self._seeds}
+        self._credentials = Credentials(tls) if tls else None
+        self._trust = self._credentials.trust if self._credentials else None
+        self._next_reload = time.monotonic() + _RELOAD_SECONDS
+        self._known: dict[str, Node | None] = {it: Node(it, self._trust) for it in self._seeds}
         self._contacts = random.sample(list(self._known), min(len(self._known), _CONTACTS_MAX))
         self._next_replacement = 0.0
 
@@ -90,7 +87,7 @@ class Nodes:
 
     def pick(self, tried: Collection[str], hinted: Iterable[str] = ()) -> Node:
         """The first good one of `hinted`, or else a contact, since any node serves any call."""
-        self.heed_revocations()
+        self.reload_credentials()
         with self._lock:
             if self._is_closed:
                 raise Invalid("the client is closed; make a new one")
@@ -108,20 +105,24 @@ class Nodes:
                     or [it for it in hinted + self._contacts if it not in tried]
                     or self._contacts
                 )
-            node = self._known.get(address) or Node(address, self._tls, self._revoked)
-            self._known[address] = node
+            try:
+                node = self._known[address] = self._known.get(address) or Node(address, self._trust)
+            except RuntimeError as error:
+                # A tunnel needs a thread, which Python 3.12 does not start for an exit handler.
+                if not (made := list(filter(None, self._known.values()))):
+                    raise Unavailable(str(error)) from None
+                return random.choice(made)
             return node
 
-    def heed_revocations(self) -> None:
-        """A new one ends every connection, since nobody knows which certificates gRPC has accepted."""
+    def reload_credentials(self) -> None:
+        """A change ends every connection, since nobody knows which certificates gRPC has accepted."""
         with self._lock:
-            if self._revocations is None or time.monotonic() < self._next_reading:
+            if self._credentials is None or time.monotonic() < self._next_reload:
                 return
-            self._next_reading, before = time.monotonic() + _LISTS_SECONDS, len(self._revoked)
-            # The file may be half copied.
-            with contextlib.suppress(OSError, Invalid):
-                self._revoked = self._revocations.read()
-            if len(self._revoked) > before:
+            self._next_reload = time.monotonic() + _RELOAD_SECONDS
+            self._credentials.reload()
+            if self._trust is not self._credentials.trust:
+                self._trust = self._credentials.trust
                 for node in filter(None, self._known.values()):
                     node.close()
                 self._known = dict.fromkeys(self._known)

@@ -36,6 +36,10 @@ _FINAL: dict[StatusCode, type[errors.Error]] = {
 class SessionExpired(Exception):
     """This attempt changed nothing, and the session can no longer say what earlier ones did."""
 
+    def __init__(self, why: str, address: str) -> None:
+        super().__init__(why)
+        self.address = address
+
 
 class Retry:
     def __init__(
@@ -91,7 +95,7 @@ class Retry:
             # A cluster that was restored from a backup does not know the old one's sessions.
             is_foreign = code == StatusCode.INVALID_ARGUMENT and "issue that session" in why
             if code == StatusCode.FAILED_PRECONDITION or is_foreign:
-                raise SessionExpired(why)
+                raise SessionExpired(why, node.address)
             self.after(node, code, why)
 
     def after(self, node: Node, code: StatusCode, why: str) -> None:

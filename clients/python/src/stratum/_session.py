@@ -41,6 +41,9 @@ class Writer:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._session: _Session | None = None
+        # The last node to refuse a session. One that is cut off opens sessions that are too old for
+        # the tables that it has not heard of.
+        self._opener: list[str] = []
 
     def write(
         self, request: pb.WriteRequest, timeout: float, hinted: Callable[[], Iterable[str]]
@@ -53,6 +56,7 @@ class Writer:
                 request.id.CopyFrom(write_id)
                 return retry.call(self._nodes, "Write", request, pb.WriteResponse, hinted)
             except SessionExpired as expired:
+                self._opener = [expired.address]
                 session.is_expired = True
                 if retry.is_in_doubt:
                     raise OutcomeUnknown(str(expired)) from None
@@ -66,8 +70,8 @@ class Writer:
         session = self._session
         if session and session.is_usable():
             return session
-        request = pb.OpenSessionRequest()
-        opened = Retry(timeout).call(self._nodes, "OpenSession", request, pb.OpenSessionResponse)
+        request, retry = pb.OpenSessionRequest(), Retry(timeout)
+        opened = retry.call(self._nodes, "OpenSession", request, pb.OpenSessionResponse, lambda: self._opener)
         session = self._session
         if not (session and session.is_usable()):
             session = self._session = _Session(opened.session)

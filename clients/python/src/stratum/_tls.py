@@ -1,7 +1,9 @@
 """A client's certificates, and the certificates that it must not trust."""
 
+import contextlib
 import re
-from dataclasses import dataclass
+import ssl
+from dataclasses import dataclass, replace
 from os import PathLike
 from pathlib import Path
 
@@ -17,9 +19,9 @@ _LIST = re.compile(rb"-----BEGIN X509 CRL-----.*?-----END X509 CRL-----", re.DOT
 
 @dataclass(frozen=True)
 class Tls:
-    """The paths of PEM files. They are read whenever a node is first called.
+    """The paths of PEM files. A client in use reads them every second, so they may be replaced at any time.
 
-    Revocation lists may be in `ca` or in `crl`, which need not exist. A client in use reads them every second.
+    Revocation lists may be in `ca` or in `crl`, which need not exist.
     """
 
     ca: str | PathLike[str]
@@ -34,30 +36,74 @@ class Tls:
         return Tls(*(Path(folder, file) for file in files))
 
 
-class Revocations:
-    """All that the lists have ever held, since an older list must not make a stolen key work again.
+@dataclass(frozen=True)
+class Trust:
+    """What the files held at one time."""
 
-    No signature is checked: the files are trusted as the authority's own is.
+    pems: list[bytes]
+    """The authorities, the key and the certificate."""
+    context: ssl.SSLContext
+    revoked: Revoked
+
+    def is_revoked(self, certificate: x509.Certificate) -> bool:
+        return (certificate.issuer, _unsigned(certificate.serial_number)) in self.revoked
+
+
+class Credentials:
+    """Follows the files. `trust` becomes another object whenever they change.
+
+    It has all that the lists have ever held, since an older list must not make a stolen key work again.
+    No list's signature is checked: the files are trusted as the authority's own is.
     """
 
     def __init__(self, tls: Tls) -> None:
         self._tls = tls
         self._lists: list[bytes] = []
-        self._revoked: Revoked = frozenset()
+        revoked = self._read_new_lists()
+        self.trust = Trust(self._read_pems(), self._load_context(), revoked)
 
-    def read(self) -> Revoked:
+    def reload(self) -> None:
+        """Files that make no sense may be half copied, so the old ones of their kind stay in use."""
+        with contextlib.suppress(OSError, Invalid):
+            if added := self._read_new_lists() - self.trust.revoked:
+                self.trust = replace(self.trust, revoked=self.trust.revoked | added)
+        with contextlib.suppress(OSError, Invalid):
+            if (pems := self._read_pems()) != self.trust.pems:
+                self.trust = replace(self.trust, pems=pems, context=self._load_context())
+
+    def _read_pems(self) -> list[bytes]:
+        return [Path(file).read_bytes() for file in [self._tls.ca, self._tls.key, self._tls.cert]]
+
+    def _load_context(self) -> ssl.SSLContext:
+        tls, context = self._tls, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        context.set_alpn_protocols(["h2"])
+        try:
+            context.load_verify_locations(tls.ca)
+            context.load_cert_chain(tls.cert, tls.key, password="")
+        except ssl.SSLError as error:
+            raise Invalid(f"cannot use {tls.ca}, {tls.cert} and {tls.key}: {error}") from None
+        return context
+
+    def _read_new_lists(self) -> Revoked:
         ca, crl = self._tls.ca, self._tls.crl
+        revoked: Revoked = frozenset()
         try:
             lists = _lists_in(ca, at_least=0)
             if crl is not None and Path(crl).exists():
                 lists += _lists_in(crl, at_least=1)
             for parsed in (x509.load_pem_x509_crl(it) for it in lists if it not in self._lists):
                 issuer = parsed.issuer
-                self._revoked |= {(issuer, it.serial_number) for it in parsed}
+                revoked |= {(issuer, _unsigned(it.serial_number)) for it in parsed}
         except (ValueError, x509.InvalidVersion) as error:
             raise Invalid(f"cannot use the revocation lists in {ca} and {crl}: {error}") from None
         self._lists = lists
-        return self._revoked
+        return revoked
+
+
+def _unsigned(serial: int) -> int:
+    """`stratum certs revoke` lists a negative number as the positive one with the same bytes."""
+    return serial if serial >= 0 else serial + (256 << (~serial).bit_length() // 8 * 8)
 
 
 def _lists_in(file: str | PathLike[str], at_least: int) -> list[bytes]:

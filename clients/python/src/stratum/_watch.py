@@ -83,7 +83,7 @@ class Watch:
         raise StopIteration
 
     def _receive(self, retry: Retry) -> Batch | None:
-        self._nodes.heed_revocations()
+        self._nodes.reload_credentials()
         hinted = self._routes.anywhere()
         if self._open is None:
             node = self._nodes.pick(retry.tried, hinted)

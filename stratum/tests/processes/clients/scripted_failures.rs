@@ -25,6 +25,7 @@ super::for_every_client!(
     never_says_that_a_write_in_doubt_changed_nothing,
     names_the_failure_of_a_write_that_changed_nothing,
     replaces_a_session_that_has_expired,
+    opens_the_next_session_where_the_last_was_refused,
     is_refused_if_no_node_listens,
 );
 
@@ -114,6 +115,19 @@ fn replaces_a_session_that_has_expired(language: Language) {
         assert_eq!(outcome, "ok", "after {step:?}");
         assert_ne!(attempts[0].session, attempts.last().unwrap().session);
     }
+}
+
+/// The seed may be cut off, and open only sessions that are too old for the table.
+fn opens_the_next_session_where_the_last_was_refused(language: Language) {
+    let (Scene { client, node: seed }, replica) = (Scene::new(language), ScriptedNode::start());
+    seed.route_to(&replica);
+    // Writes go to the seed until the client has the routes.
+    assert!(comes_true(|| {
+        let partition = replica.script(&[Fail(Code::SessionExpired), Apply]);
+        seed.script_for(&partition, &[Apply]);
+        client.call(Order::new("add", &partition));
+        replica.attempts().iter().any(|id| replica.has_opened(&id.session))
+    }));
 }
 
 fn is_refused_if_no_node_listens(language: Language) {

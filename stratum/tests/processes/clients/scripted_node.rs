@@ -1,4 +1,4 @@
-//! A node that opens sessions, knows no routes, and treats each attempt at a write as a script says.
+//! A node that opens sessions, and treats each attempt at a write as a script says.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -49,7 +49,9 @@ struct State {
     /// Those of other partitions are late attempts from an earlier script.
     partition: String,
     attempts: Vec<pb::WriteId>,
+    address: String,
     sessions: u64,
+    routes: Vec<pb::Route>,
 }
 
 /// The script, and the two ways to end the connection that a call came on.
@@ -77,7 +79,8 @@ impl ScriptedNode {
     pub fn start() -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-        let (address, state) = (listener.local_addr().unwrap().to_string(), Arc::default());
+        let address = listener.local_addr().unwrap().to_string();
+        let state = Arc::new(Mutex::new(State { address: address.clone(), ..State::default() }));
         let shared = Arc::clone(&state);
         runtime.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
@@ -89,12 +92,28 @@ impl ScriptedNode {
         Self { address, state, _runtime: runtime }
     }
 
+    /// Until then it knows no routes.
+    pub fn route_to(&self, replica: &Self) {
+        let (readers, writers) = (vec![replica.address.clone()], vec![replica.address.clone()]);
+        self.state.lock().routes =
+            vec![pb::Route { first_hash: 0, last_hash: u64::MAX, readers, writers }];
+    }
+
+    pub fn has_opened(&self, session: &[u8]) -> bool {
+        session.starts_with(format!("{}/", self.address).as_bytes())
+    }
+
     /// Returns the partition whose writes are to meet these steps.
     pub fn script(&self, steps: &[Step]) -> String {
+        let partition = rand::random::<u64>().to_string();
+        self.script_for(&partition, steps);
+        partition
+    }
+
+    pub fn script_for(&self, partition: &str, steps: &[Step]) {
         let mut state = self.state.lock();
         (state.steps, state.attempts) = (steps.iter().copied().collect(), Vec::new());
-        state.partition = rand::random::<u64>().to_string();
-        state.partition.clone()
+        state.partition = partition.into();
     }
 
     /// Those that have come since the script was set.
@@ -124,16 +143,17 @@ impl Connection {
                 let open = service_fn(|_: Request<pb::OpenSessionRequest>| {
                     let mut state = self.state.lock();
                     state.sessions += 1;
-                    let session = state.sessions.to_string().into();
+                    let session = format!("{}/{}", state.address, state.sessions).into();
                     ready(Ok(Response::new(pb::OpenSessionResponse { session })))
                 });
                 Grpc::new(ProstCodec::default()).unary(open, request).await
             }
             Some("Routes") => {
-                let none = |_: Request<pb::RoutesRequest>| {
-                    ready(Ok(Response::new(pb::RoutesResponse::default())))
+                let routes = |_: Request<pb::RoutesRequest>| {
+                    let routes = self.state.lock().routes.clone();
+                    ready(Ok(Response::new(pb::RoutesResponse { routes, ..Default::default() })))
                 };
-                Grpc::new(ProstCodec::default()).unary(service_fn(none), request).await
+                Grpc::new(ProstCodec::default()).unary(service_fn(routes), request).await
             }
             Some("Write") => {
                 let write = service_fn(|request: Request<pb::WriteRequest>| {

@@ -1,0 +1,139 @@
+package stratum
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A client in use reads its folder this often.
+const rereadGap = time.Second
+
+// A trustFolder follows ca.pem and ca.crl.
+type trustFolder struct {
+	path    string
+	reading sync.Mutex
+	latest  atomic.Pointer[trust]
+}
+
+// A trust is one reading of the folder. What could not be read stays as it was before.
+type trust struct {
+	readAt time.Time
+	// version grows when a file changes.
+	version            int
+	authorities, lists []byte
+	roots              *x509.CertPool
+	// revoked has all that was ever listed, since an older list must not make a stolen key work again.
+	revoked map[certificateID]bool
+}
+
+type certificateID struct{ issuer, serial string }
+
+func newTrustFolder(path string) *trustFolder {
+	folder := &trustFolder{path: path}
+	folder.latest.Store(&trust{revoked: map[certificateID]bool{}})
+	return folder
+}
+
+func (f *trustFolder) read() (*trust, error) {
+	f.reading.Lock()
+	defer f.reading.Unlock()
+	return f.readLocked()
+}
+
+// recent is for open connections, which go on while a file is half copied.
+func (f *trustFolder) recent() *trust {
+	if time.Since(f.latest.Load().readAt) >= rereadGap {
+		f.reading.Lock()
+		defer f.reading.Unlock()
+		if time.Since(f.latest.Load().readAt) >= rereadGap {
+			_, _ = f.readLocked()
+		}
+	}
+	return f.latest.Load()
+}
+
+func (f *trustFolder) readLocked() (*trust, error) {
+	next := *f.latest.Load()
+	err := errors.Join(next.readAuthorities(filepath.Join(f.path, "ca.pem")), next.readLists(filepath.Join(f.path, "ca.crl")))
+	next.readAt = time.Now()
+	f.latest.Store(&next)
+	return &next, err
+}
+
+func (t *trust) readAuthorities(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil || (len(text) > 0 && bytes.Equal(text, t.authorities)) {
+		return err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return fmt.Errorf("%s has no certificate", path)
+	}
+	if err := t.revoke(text, 0); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	t.authorities, t.roots = text, roots
+	return nil
+}
+
+func (t *trust) readLists(path string) error {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || (len(text) > 0 && bytes.Equal(text, t.lists)) {
+		return err
+	}
+	if err := t.revoke(text, 1); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	t.lists = text
+	return nil
+}
+
+// revoke takes the lists in a changed file. It checks no signature: the file is trusted as ca.pem is.
+func (t *trust) revoke(text []byte, listsMin int) error {
+	revoked, lists := maps.Clone(t.revoked), 0
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "X509 CRL" {
+			continue
+		}
+		list, err := x509.ParseRevocationList(block.Bytes)
+		if err != nil {
+			return err
+		}
+		lists++
+		for _, entry := range list.RevokedCertificateEntries {
+			revoked[certificateID{string(list.RawIssuer), entry.SerialNumber.String()}] = true
+		}
+	}
+	// pem.Decode passes over a block that it cannot read.
+	if lists < listsMin || bytes.Count(text, []byte("X509 CRL-----")) != 2*lists {
+		return errors.New("a revocation list is missing, is not whole, or has something else on its first line, such as a byte order mark")
+	}
+	t.revoked = revoked
+	t.version++
+	return nil
+}
+
+func (t *trust) checkRevocations(chains [][]*x509.Certificate) error {
+	for _, chain := range chains {
+		for index, link := range chain {
+			// A root cannot revoke itself, and may have the serial number of something that it issued.
+			isRoot := index > 0 && index == len(chain)-1 && bytes.Equal(link.RawIssuer, link.RawSubject)
+			if !isRoot && t.revoked[certificateID{string(link.RawIssuer), link.SerialNumber.String()}] {
+				return errors.New("the node's certificate is revoked")
+			}
+		}
+	}
+	return nil
+}

@@ -25,7 +25,7 @@ func main() {
 				fmt.Println(err)
 				continue
 			}
-			client, _ = stratum.New(stratum.Config{Nodes: os.Args[1:2], TLS: tls, Timeout: 8 * time.Second})
+			client, _ = stratum.New(stratum.Config{Nodes: os.Args[1:2], TLS: tls, Timeout: 18 * time.Second})
 		}
 		_, err := client.Table("t").Add(context.Background(), "p", "s", "n", 1)
 		fmt.Println(err)

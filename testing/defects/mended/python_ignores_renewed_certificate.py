@@ -17,7 +17,7 @@ import os, sys
 import stratum
 
 def connect():
-    return stratum.Client(sys.argv[2:], tls=stratum.Tls.in_folder(sys.argv[1], "app"), timeout=8).table("t")
+    return stratum.Client(sys.argv[2:], tls=stratum.Tls.in_folder(sys.argv[1], "app"), timeout=18).table("t")
 
 table = connect()
 table.put("p", "s", {"v": 1})

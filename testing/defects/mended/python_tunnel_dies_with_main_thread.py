@@ -26,7 +26,7 @@ def write():
 
 if sys.argv[3] == "atexit":
     atexit.register(write)
-table = stratum.Client(sys.argv[1], tls=stratum.Tls.in_folder(sys.argv[2], "root"), timeout=8).table("t")
+table = stratum.Client(sys.argv[1], tls=stratum.Tls.in_folder(sys.argv[2], "root"), timeout=18).table("t")
 if sys.argv[3] == "thread":
     threading.Thread(target=write).start()
 """

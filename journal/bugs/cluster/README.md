@@ -40,3 +40,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A replica that woke from a pause threw clients off their new connections](woken-replica-took-sessions.md)
 - [A command that its operator had given up on undid a later one](abandoned-commands-undid-later-ones.md)
 - [`shard split s8` said that s8 had half of s8](shard-had-half-of-itself.md)
+- [A repeated `instance drop` hid a node that had not heard](repeated-drop-hid-a-node.md)
+- [A restarted relay found nobody to borrow a map from](restarted-relay-found-no-lender.md)
+- [A node that restarts while the MetaStore is down forwards no table calls](restarted-relay-serves-no-tables.md)
+- [A shard was given to a node whose build lacked its database](shard-given-to-a-build-without-its-database.md)
+- [A stopping relay cut idle etcd clients off with no GOAWAY](stopping-relay-cut-idle-clients.md)
+- [A stopping relay passed on writes just before it hung up](stopping-relay-dropped-quiet-clients-answers.md)
+- [Status called a cluster healthy whose import had been cut short](unfinished-import-looked-healthy.md)

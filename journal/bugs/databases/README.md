@@ -65,3 +65,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A read that waited for a session's end cost a watcher its connection](waiting-read-dropped-a-watcher.md)
 - [A recursive watch's cold reads hold up a node's other ZooKeeper clients](cold-ancestors-delay-others.md)
 - [Three fixes to the namespace dropped clients who had no part in them](namespace-fixes-dropped-bystanders.md)
+- [Rows that expired together in many tables filled the disks](expiry-of-many-tables-filled-disks.md)
+- [An election's observer ended when its watch was cancelled](observer-ended-with-its-watch.md)

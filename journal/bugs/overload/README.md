@@ -34,3 +34,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Lists through etcd's JSON gateway outgrew a client's budget](json-lists-outgrew-the-budget.md)
 - [A flood of large rows outlasts its cause](large-rows-outlast-their-flood.md)
 - [One client delayed all expiry](one-client-delayed-all-expiry.md)
+- [On a saturated shard, snapshots might never close the gap](snapshots-never-closed-the-gap.md)

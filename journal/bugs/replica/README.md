@@ -51,3 +51,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A paused trimmer relied on stores that had been replaced since](paused-trimmer.md)
 - [A node that started with a slow wall clock backdated its writes](slow-clock-backdated-writes.md)
 - [Forwarded renewals were credited to the forwarder](forwarded-renewals-had-the-wrong-reporter.md)
+- [One node whose clocks ran fast expired everybody's rows early](fast-clocks-dragged-the-time.md)
+- [A store that took over an hour to copy was fetched for ever](long-transfer-was-in-vain.md)
+- [With over a second of round trip, no write was taken](poll-refused-far-servers.md)
+- [The expiry of a suspended session was proposed without pause](suspended-watch-spun-the-log.md)

@@ -39,3 +39,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A backup's reader can log in by SASL](backup-reader-logs-in-by-sasl.md)
 - [A full server hung up during a login, and kazoo gave up](full-server-ended-a-login.md)
 - [Any client could take over an imported session](imported-session-taken-over.md)
+- [The lease that `Lock` granted had no owner](locks-lease-had-no-owner.md)
+- [In doubt, tokens went by one node's wall clock](token-by-own-clock-in-doubt.md)

@@ -12,7 +12,7 @@ from lib import Cluster, in_background, say, verdict, wire
 from lib.compat_clients import PING, Session
 from lib.import_sources import attempt
 
-WORKERS, PATIENCE = 1 if os.environ.get("CONTROL") else int(os.environ.get("WORKERS", 16)), int(os.environ.get("PATIENCE", 50))
+WORKERS, PATIENCE = 1 if os.environ.get("CONTROL") else int(os.environ.get("WORKERS", "16")), int(os.environ.get("PATIENCE", "50"))
 cluster = Cluster(nodes=3, shards=1)
 here, there = (cluster._address(node, "zookeeper") for node in cluster.nodes[:2])
 reader, closes, is_running = Session(there, timeout=90), [], True

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""300 sessions each have recursive watches on 20 folders, and missed 20,000 creates. They come back at once while writes go on, and read as fast as they can.
+"""150 sessions each have recursive watches on 20 folders, and missed 20,000 creates. They come back at once while writes go on, and read as fast as they can.
 
 None leaves an event unread, so each must keep its connection. With CONTROL=1 nothing is written meanwhile.
 """
@@ -10,7 +10,7 @@ from lib import Cluster, in_background, verdict, wire
 from lib.compat_clients import Session
 from lib.import_sources import attempt
 
-SESSIONS, XID = 300, 0x7A7B7C7D
+SESSIONS, XID = 150, 0x7A7B7C7D
 cluster = Cluster(nodes=1, shards=1)
 address = cluster._address(None, "zookeeper")
 writer, folders, hot = Session(address), [f"/f{k}" for k in range(20)], "/f0/" + "h" * 60

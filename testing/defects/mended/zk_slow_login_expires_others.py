@@ -12,7 +12,7 @@ from lib.security_logins import CONTROL, PASSWORDS, Session, add_user
 from lib.wire import CREATE, EPHEMERAL, create
 
 ROOM, TIMEOUT, PATIENCE = 100, 4, 30
-DELAY, OTHERS = 0 if CONTROL else float(os.environ.get("DELAY", 2)), int(os.environ.get("OTHERS", 20))
+DELAY, OTHERS = 0 if CONTROL else float(os.environ.get("DELAY", "2")), int(os.environ.get("OTHERS", "20"))
 
 cluster = Cluster(nodes=3, tls=True, tune={**PASSWORDS, "zookeeper_connections_max": ROOM})
 first, full, other = (cluster._address(node, "zookeeper") for node in cluster.nodes)

@@ -91,7 +91,7 @@ impl Connection<'_> {
         missed.append(&mut fired);
         // A client's library hands each event to every lasting watcher that covers its node.
         if are_merged {
-            missed.sort_by_key(place_in_order);
+            missed.sort_by_cached_key(place_in_order);
         }
         self.tell_missed(missed)?;
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
@@ -143,6 +143,7 @@ impl Connection<'_> {
     ) -> Result<Vec<Missed>, Hangup> {
         let (mut missed, mut seen) = (Vec::new(), HashSet::default());
         let (count, mut bytes) = (watches.len(), 0);
+        let _kept_for_the_crowd = self.frontend.outlines.join(&self.frontend.handle);
         let mut turn = self.take_turn_if_needed(&watches, since).await?;
         for (number, (path, mode)) in (1..).zip(watches) {
             self.yield_if_turn_is_over().await?;
@@ -169,7 +170,7 @@ impl Connection<'_> {
             self.charge();
             missed.append(&mut more);
             if bytes > SORTED_BYTES_MAX {
-                missed.sort_by_key(place_in_order);
+                missed.sort_by_cached_key(place_in_order);
                 self.tell_missed(std::mem::take(&mut missed))?;
                 self.serving_bytes -= 2 * std::mem::take(&mut bytes);
                 seen.clear();

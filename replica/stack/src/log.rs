@@ -45,6 +45,11 @@ pub trait Log: Send + Sync {
     /// Whether an operator's recovery has yet to choose the store that the shard goes on from.
     fn is_recovering(&self) -> bool;
 
+    /// Says why no snapshot may replace this node's store just now, if none may.
+    async fn check_store_may_go(&self) -> Result<(), String> {
+        Ok(())
+    }
+
     /// How far this node knows the log to be committed.
     fn committed(&self) -> Position;
 

@@ -169,6 +169,11 @@ impl Ownership {
         splits.map(|split| (split[0].1, split.iter().map(|&(slice, _)| slice).collect())).collect()
     }
 
+    /// The child that it has yet to release.
+    pub fn dependant(&self) -> Option<LogId> {
+        self.ceded.last().filter(|_| self.has_dependant).map(|&(_, child)| child)
+    }
+
     pub fn has_child(&self, shard: LogId) -> bool {
         self.ceded.iter().any(|&(_, child)| child == shard)
     }

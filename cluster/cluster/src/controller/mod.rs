@@ -243,6 +243,9 @@ impl Controller {
     fn survey(&self, broken: &[(LogId, NodeId)]) -> (Layout, Vec<Shard>) {
         let map = self.node.map();
         let datasets = map.dataset_counts();
+        // A recovery may copy from an old store of any ancestor.
+        let recovering = map.shards.iter().filter(|(_, record)| record.is_recovering);
+        let needed = BTreeSet::from_iter(recovering.flat_map(|(&id, _)| map.ancestors(id)));
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
             placement: record.placement(),
@@ -258,7 +261,7 @@ impl Controller {
             is_sweeping: self.tally.is_sweeping(id),
             is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),
-            is_busy: record.is_recovering || is_confined(&map, record),
+            is_busy: record.is_recovering || needed.contains(&id) || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),

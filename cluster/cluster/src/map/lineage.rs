@@ -4,8 +4,8 @@ use std::iter::{once, successors};
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::Fork;
-use stratum_stack::{Dataset, Slice};
-use stratum_types::LogId;
+use stratum_stack::{Dataset, Slice, StoredState};
+use stratum_types::{LogId, Position};
 
 use super::Map;
 use crate::placement::Bulk;
@@ -33,6 +33,14 @@ impl Map {
     /// A shard's parent, then that one's parent, and so on.
     pub fn ancestors(&self, shard: LogId) -> impl Iterator<Item = LogId> {
         successors(Some(shard), |shard| self.shards.get(shard)?.lineage.parent).skip(1)
+    }
+
+    /// Whether `store`, which is of `ancestor`, still owns all that `descendant` has of it.
+    pub fn can_stand_in(&self, ancestor: LogId, store: &StoredState, descendant: LogId) -> bool {
+        let slices = self.inheritance_from(ancestor, descendant);
+        store.position > Position::ZERO
+            && !slices.is_empty()
+            && slices.iter().all(|&slice| store.ownership.can_cede(slice))
     }
 
     /// What a finished split gave to `child`.

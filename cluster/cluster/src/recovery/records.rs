@@ -22,12 +22,18 @@ impl Node {
         shard: LogId,
         plan: &ShardPlan,
     ) -> Result<(), AdminError> {
+        let widen = |record: &mut ShardRecord, more: &[NodeId]| {
+            record.servers = record.placement().servers;
+            record.replicas = union(&record.replicas, more);
+        };
         let begin = |record: &mut ShardRecord| {
             record.is_recovering = true;
-            record.servers = record.placement().servers;
-            record.replicas = union(&record.replicas, &plan.replicas);
+            widen(record, &plan.replicas);
         };
         self.edit_shard(shard, begin).await?;
+        for &(ancestor, node) in &plan.old_stores {
+            self.edit_shard(ancestor, |record| widen(record, &[node])).await?;
+        }
         let link = |now: Option<Chain>| {
             let now = now?;
             // It may have been sealed or trimmed since the survey.

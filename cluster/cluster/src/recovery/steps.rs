@@ -43,6 +43,7 @@ impl Node {
         match step {
             RecoveryStep::PlayOut => {
                 log.barrier().await.map_err(unavailable)?;
+                self.check_no_fork_is_due(&replica).await?;
                 if self.play_across_forks(&replica).await?
                     && let Ok(view) = replica.stored_view().await
                 {
@@ -71,6 +72,23 @@ impl Node {
         Ok(Done::Plainly)
     }
 
+    /// A parent that serves is not told to play out, so its child has to wait for it.
+    async fn check_no_fork_is_due(&self, child: &Replica) -> Result<(), AdminError> {
+        let parent = self.map().ancestors(child.shard()).next();
+        let due = parent.and_then(|it| self.replica(it)?.layer::<Split>()?.child_due());
+        let serves = parent.is_some_and(|it| !self.map().is_recovering(it));
+        if serves
+            && due == Some(child.shard())
+            && child.stored_position().await.is_ok_and(|it| it == Position::ZERO)
+        {
+            return Err(unavailable(format!(
+                "{} has yet to split it off its parent's store. Repeat this command, or stop that                  node to go on without those rows",
+                self.id()
+            )));
+        }
+        Ok(())
+    }
+
     /// Plays out, and makes every fork on the way. It stops early at a fork whose child is not on the
     /// map, which the next survey then finds in the store. Returns whether the replica could play.
     async fn play_across_forks(&self, replica: &Replica) -> Result<bool, AdminError> {
@@ -91,6 +109,9 @@ impl Node {
                 let child = split.until_forking().await.0.child;
                 if !self.map().shards.contains_key(&child) {
                     return Ok(true);
+                }
+                if !self.replicas_of(child).await?.contains(&self.id()) {
+                    self.check_has_store(child).await.map_err(unavailable)?;
                 }
                 if self.must_keep_unusable_store(child).await {
                     return Err(unavailable(format!(

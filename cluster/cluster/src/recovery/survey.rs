@@ -1,5 +1,5 @@
-//! Asks every running node what its disk has of the shards that are down, and of shards that the map
-//! has lost. A survey changes nothing.
+//! Asks every running node what its disk has of the shards that are down, of their ancestors, and of
+//! shards that the map has lost. A survey changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -142,7 +142,7 @@ impl Node {
         Ok(disk)
     }
 
-    async fn read_own_store(&self, shard: LogId) -> Result<Option<StoredState>, Fault> {
+    pub(crate) async fn read_own_store(&self, shard: LogId) -> Result<Option<StoredState>, Fault> {
         if let Some(replica) = self.replica(shard) {
             return Ok(replica.stored_state().await.ok());
         }
@@ -156,7 +156,9 @@ impl Node {
         down: &BTreeSet<LogId>,
     ) -> Result<Survey, AdminError> {
         let mapped = self.map().shards.keys().copied().collect();
-        let request = SurveyDisk { down: down.clone(), mapped };
+        let mut asked = down.clone();
+        down.iter().for_each(|&shard| asked.extend(self.map().ancestors(shard)));
+        let request = SurveyDisk { down: asked, mapped };
         let ask = async |&node| {
             (node, self.retry_for(SERVE_WAIT, || self.survey_disk(node, &request)).await)
         };
@@ -173,6 +175,13 @@ impl Node {
              down ({why}). Mend them, or stop them to go on without, and give this command again",
             list_nodes(&nodes)
         )))
+    }
+
+    /// `None` if `node` has no store of `shard` that it can use, or does not say.
+    pub(crate) async fn stored_state_on(&self, node: NodeId, shard: LogId) -> Option<StoredState> {
+        let mapped = self.map().shards.keys().copied().collect();
+        let request = SurveyDisk { down: [shard].into(), mapped };
+        self.peers().call(node, &request, CALL_WAIT).await.ok()?.ok()?.stores.remove(&shard)?
     }
 
     /// `None` if the node does not run.

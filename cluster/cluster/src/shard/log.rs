@@ -75,6 +75,15 @@ impl Log for ShardLog {
         self.node.is_recovering(self.shard, &self.log.chain())
     }
 
+    async fn check_store_may_go(&self) -> Result<(), String> {
+        if self.node.map().shards.get(&self.shard).is_none_or(|it| it.lineage.children.is_empty()) {
+            return Ok(());
+        }
+        let replica = self.node.replica(self.shard).ok_or("the replica is starting or leaving")?;
+        let Ok(store) = replica.stored_state().await else { return Ok(()) };
+        self.node.check_descendants_have_stores(self.shard, &store).await
+    }
+
     fn committed(&self) -> Position {
         self.log.committed()
     }

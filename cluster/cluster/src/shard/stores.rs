@@ -76,6 +76,15 @@ impl Node {
         if record.replicas.iter().any(|&node| self.peers().health(node).is_down()) {
             return None;
         }
+        if !record.lineage.children.is_empty() {
+            // A replica that is finishing its transfers still holds the store open.
+            if self.started().borrow().contains(&shard) {
+                return None;
+            }
+            if let Ok(Some(store)) = self.read_own_store(shard).await {
+                self.check_descendants_have_stores(shard, &store).await.ok()?;
+            }
+        }
         let settle = |&node| self.settle(shard, node, true, SegmentNumber::ZERO);
         let answers = join_all(record.replicas.iter().map(settle)).await;
         if answers.iter().any(Result::is_err) || self.record_if_gone(shard)? != record {

@@ -53,7 +53,12 @@ impl Node {
         if !replicas.contains(&self.id()) {
             // Until then the child shard is wherever the parent is, so this node's map must be
             // behind.
-            return has_its_own_stores(&self.map(), fork.child);
+            let is_finished = has_its_own_stores(&self.map(), fork.child);
+            if is_finished && self.check_has_store(fork.child).await.is_err() {
+                self.host().sleep(TRY_MAX).await;
+                return false;
+            }
+            return is_finished;
         }
         let Some(child) = self.replica(fork.child) else { return false };
         if self.host().timeout(TRY_MAX, child.until_needs_snapshot_or_at(fork.start)).await.is_err()

@@ -10,6 +10,7 @@
 //! ```
 
 mod handover;
+mod old_stores;
 mod on_replicas;
 mod plan;
 mod stand_ins;

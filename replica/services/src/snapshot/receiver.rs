@@ -140,6 +140,8 @@ impl Snapshot {
     async fn fetch_from_any(&self, reason: Reason, at_least: Position) -> Result<(), NoSnapshot> {
         let (log, mut refusals, mut has_donor) = (self.context.log(), Vec::new(), false);
         let mut lacks_room = false;
+        let kept = |why| NoSnapshot { why, may_have_donor: true, lacks_room: false };
+        log.check_store_may_go().await.map_err(kept)?;
         let mut awaited = log.members().replicas;
         let replicas = awaited.len();
         awaited.retain(|&node| node != self.context.me() && !log.is_given_up(node));

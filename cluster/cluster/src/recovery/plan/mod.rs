@@ -66,6 +66,8 @@ pub(super) struct ShardPlan {
     pub awaits: Vec<LogId>,
     /// The stores that a stand-in can be copied from, furthest first.
     pub sources: Vec<Source>,
+    /// The stores of ancestors that serve, which have its rows. Each must have a replica meanwhile.
+    pub old_stores: Vec<(LogId, NodeId)>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +91,7 @@ impl Plan {
         let token_floor = stores.map(|it| it.token_floor).max().unwrap_or_default();
         let mut plan = Self { token_floor, ..Self::default() };
         plan.caveats.extend(unsurveyed_nodes(map, survey, down));
-        let mut finder = splits::Finder::new(map, survey, salt);
+        let mut finder = splits::Finder::new(map, survey, down, salt);
         for &shard in down {
             let planned =
                 ShardPlan::new(map, survey, down, shard, &mut plan.caveats).and_then(|own| {
@@ -152,7 +154,8 @@ impl ShardPlan {
         let ancestors = Vec::from_iter(map.ancestors(shard).filter(|it| down.contains(it)));
         let has_unusable =
             survey.values().any(|disk| matches!(disk.stores.get(&shard), Some(None)));
-        let mut sources = sources_for(map, survey, shard, &ancestors);
+        let searched = map.ancestors(shard).filter(|it| down.contains(it) || stores.is_empty());
+        let mut sources = sources_for(map, survey, shard, &Vec::from_iter(searched));
         let is_storeless = has_unusable && stores.is_empty()
             || furthest <= sources.first().map(|it| it.position).unwrap_or_default();
         // Its own store may be the only one, and be lost before it is copied. The sources must outlast that.
@@ -165,6 +168,14 @@ impl ShardPlan {
         }
         // A fork needs a replica of both shards on one node.
         replicas = union(&replicas, &Vec::from_iter(sources.iter().map(|it| it.node)));
+        let mut old_stores = Vec::from_iter(sources.iter().map(|it| (it.ancestor, it.node)));
+        if let Some(parent) = record.lineage.parent.filter(|_| stores.is_empty()) {
+            let mut at_fork = eligible_stores(map, survey, parent);
+            at_fork.retain(|(_, store)| store.ownership.dependant() == Some(shard));
+            old_stores.extend(at_fork.iter().map(|&(node, _)| (parent, node)));
+        }
+        old_stores.retain(|(ancestor, _)| !down.contains(ancestor));
+        replicas = union(&replicas, &Vec::from_iter(old_stores.iter().map(|it| it.1)));
         if let Some(&parent) = awaits.first().filter(|_| is_storeless) {
             replicas = union(
                 &union(&replicas, &map.shards[&parent].replicas),
@@ -192,6 +203,7 @@ impl ShardPlan {
             passed_over: given_up.iter().map(|it| it.0).collect(),
             awaits,
             sources,
+            old_stores,
         })
     }
 }
@@ -254,11 +266,10 @@ fn holders_of(survey: &Survey, shard: LogId) -> Vec<NodeId> {
 /// The stores that still own the range of `shard`, of the nearest of `ancestors` that has any.
 fn sources_for(map: &Map, survey: &Survey, shard: LogId, ancestors: &[LogId]) -> Vec<Source> {
     for &ancestor in ancestors {
-        let slices = map.inheritance_from(ancestor, shard);
         let mut stores = eligible_stores(map, survey, ancestor);
-        stores.retain(|(_, store)| slices.iter().all(|&slice| store.ownership.can_cede(slice)));
+        stores.retain(|(_, store)| map.can_stand_in(ancestor, store, shard));
         stores.sort_by_key(|(_, store)| Reverse(store.position));
-        if !stores.is_empty() && !slices.is_empty() {
+        if !stores.is_empty() {
             return stores
                 .iter()
                 .map(|&(node, it)| Source { ancestor, node, position: it.position })

@@ -4,6 +4,8 @@
 //! gave away, and the child's store, which says what it was given. A child that only its own store
 //! tells of is an *orphan*.
 
+use std::collections::BTreeSet;
+
 use stratum_layers::split::Fork;
 use stratum_log::{Chain, Salt};
 use stratum_loglets::native;
@@ -25,15 +27,16 @@ pub(in crate::recovery) struct FoundSplit {
 pub(super) struct Finder<'a> {
     map: &'a Map,
     survey: &'a Survey,
+    down: &'a BTreeSet<LogId>,
     salt: Salt,
     /// No shard that any map or disk knows of has a higher ID.
     last_id: u32,
 }
 
 impl<'a> Finder<'a> {
-    pub fn new(map: &'a Map, survey: &'a Survey, salt: Salt) -> Self {
+    pub fn new(map: &'a Map, survey: &'a Survey, down: &'a BTreeSet<LogId>, salt: Salt) -> Self {
         let held = survey.values().flat_map(|disk| disk.stores.keys().chain(disk.logs.keys()));
-        Self { map, survey, salt, last_id: held.map(|id| id.0).fold(map.last_shard_id(), Ord::max) }
+        Self { map, survey, down, salt, last_id: held.map(|id| id.0).fold(map.last_shard_id(), Ord::max) }
     }
 
     /// The splits of `parent` to record next, oldest first. Orphans wait until its replicas have
@@ -73,7 +76,7 @@ impl<'a> Finder<'a> {
     /// A shard gives away the top of its range first. So if it still has hashes above the orphan's, it
     /// gave those to an elder child of which nothing is left. A new child then takes them.
     fn eldest_orphan(&mut self, parent: LogId) -> Vec<Fork> {
-        let mut line = [parent].into_iter().chain(self.map.ancestors(parent));
+        let mut line = [parent].into_iter().chain(self.map.ancestors(parent)).filter(|it| self.down.contains(it));
         let own = line.find_map(|shard| self.furthest_store(shard));
         let stores = self.survey.values().flat_map(|disk| &disk.stores);
         let orphans = stores.filter(|(child, _)| !self.map.shards.contains_key(child));

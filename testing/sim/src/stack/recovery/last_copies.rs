@@ -46,17 +46,42 @@ pub fn recover_plays_what_a_running_server_kept_of_a_trimmed_log(sim: &Sim) -> R
 pub fn recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store(
     sim: &Sim,
 ) -> Result<(), String> {
-    Scene::play(sim, 15, async |scene| {
+    after_losing_a_child(sim, async |scene| scene.flush_and_trim_all().await)
+}
+
+/// The same, but the parent has left the survivor, which would delete that store.
+pub fn recover_takes_a_lost_childs_rows_from_a_former_replica_of_a_serving_parent(
+    sim: &Sim,
+) -> Result<(), String> {
+    after_losing_a_child(sim, async |scene| {
+        scene.flush_and_trim_all().await;
+        let moved = scene.node(MEMBERS[0]).move_shard(SHARD, MEMBERS.into()).await;
+        moved.expect("a majority runs");
+    })
+}
+
+/// The same, but the survivor can play on to the fork, after which it would sweep those rows out.
+pub fn recover_takes_a_lost_childs_rows_from_a_serving_parents_replica_at_the_fork(
+    sim: &Sim,
+) -> Result<(), String> {
+    after_losing_a_child(sim, async |_| {})
+}
+
+fn after_losing_a_child(sim: &Sim, meanwhile: impl AsyncFnOnce(&Scene)) -> Result<(), String> {
+    let story = async |scene: Scene| {
         let child = scene.split_without_the_survivor().await;
+        meanwhile(&scene).await;
         let moved = scene.node(MEMBERS[0]).move_shard(child, THIRD_FIVE.into()).await;
         moved.expect("a majority runs");
         // Until its former replicas have deleted their stores.
         sim.sleep(ms(15_000)).await;
         THIRD_FIVE.iter().for_each(|&it| scene.cluster.machine(it).wipe());
         scene.cluster.release_all();
-        scene.recover().await;
+        sim.sleep(ms(*sim.pick(&[0, 30_000]))).await;
+        assert!(!scene.recover().await.shards.contains_key(&SHARD), "it serves");
         scene.assert_rows().await;
-    })
+    };
+    Scene::play_with(sim, 15, |it| it.trim.flush_every = ms(3_600_000), story)
 }
 
 /// The chain has forgotten the survivor's segment. So its replica asks for a snapshot when it starts,
@@ -125,6 +150,7 @@ pub fn recover_keeps_a_parents_old_store_until_the_childs_is_copied(
 ) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         let child = scene.split_without_the_survivor().await;
+        scene.flush_and_trim_all().await;
         scene.lose_the_chosen_store_of(child, 2).await;
         scene.recover().await;
         scene.assert_rows().await;
@@ -227,9 +253,7 @@ impl Scene {
         self.replica(SURVIVOR).catch_up().await.expect("all is well");
         self.replica(SURVIVOR).flush().await.expect("its disk is sound");
         self.kill(SURVIVOR);
-        let child = self.node(MEMBERS[0]).split_shard(SHARD).await.expect("a majority runs");
-        self.flush_and_trim_all().await;
-        child
+        self.node(MEMBERS[0]).split_shard(SHARD).await.expect("a majority runs")
     }
 
     /// Three disks are lost, and `down` shards with them. The store of `shard` on the fourth is chosen,

@@ -6,9 +6,37 @@ Each was looked at again, for a rule that would mend it. A test in the last colu
 | --- | --- | --- |
 | The first node of a grown cluster goes back with its whole machine, and serves alone. | [The argument](../bugs/meta-store/a2-grown-first-node.md) holds. The node could wait for `resume` after every reboot, but so would every cluster of one, for good. | `grown_first_node_serves_alone` |
 | A majority that `recover` left out is resumed, after one of its disks went back unseen. | Those three disks are exactly what they were before the recovery, when that `resume` was right. Only the silent nodes know better. | `a_core_that_an_operator_went_on_without_is_not_resumed_after_an_unseen_rollback` |
-| A serving parent's old store is replaced, though it has the last rows of a lost child. | Its replica would have to ask about every descendant before each snapshot, and stay behind while one is down. `recover` would have to copy from a shard that serves. That was not built. | `recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store` |
-| Tokens fall after a recovery that missed two recent ones. | A smaller [step](../decisions/cluster/token-floors.md) would shorten the 12 days, but the step is what covers a clock that is behind. | `tokens_rise_after_a_recovery_that_missed_two_recent_ones` |
-| `recover` fails if no member of the MetaStore has its disk. | One member's disk of seven nodes' is enough, and now has a test. With none, the store would have to be founded anew from the saved maps. That was not built. | `recover_ends_though_no_members_disk_is_left` |
-| A member [drops a seed](../decisions/cluster/quick-for-the-dead.md#why-a-seed-may-be-dropped) with a write's last copy, and raises no alarm. | A seed does not say how much of it was committed. The member would have to keep that from before, and see the leader's snapshot first. That was not built. | none |
 | An outdated node stays controller. | It runs the older build, which no change to this one reaches. The others would have to depose it. That was not tried. | none |
 | `recover` cannot place some segments of a142a9c6, an unsalted store of a lost history plays on, and an upgrade from that release waits beside two dead nodes. | That release did not store what would tell: headers, salts, and whether a member may have forgotten. | `upgrade_beside_two_dead`, for the last |
+
+Four more were on this list, and were then mended: [a lost child's rows](../bugs/recovery/serving-parent-destroyed-a-childs-last-rows.md), [falling tokens](../bugs/recovery/tokens-fell-after-two-missed-recoveries.md),
+[no member's disk](../bugs/recovery/no-members-disk-left.md) and [a dropped seed](../bugs/meta-store/seed-dropped-with-a-last-copy.md).
+
+## Why three have no fix
+Each proof gives two runs in which the running nodes read the same bytes, hear the same messages and get the same commands. A program acts alike in both.
+No clock helps, since the outage may last equally long in both.
+
+### The grown first node
+- *Run A.* A cluster of one loses power at time t, and starts at time u. It must serve.
+- *Run B.* Its machine is copied at t. It grows, all five stop, and the copy starts at u. It must not serve.
+
+All that the growth wrote is on a silent node or was undone, so no change to growth matters. That leaves giving up one of the runs:
+
+| rule | what it gives up |
+| --- | --- |
+| A lone node waits for `resume` at each start. | No cluster of one restarts by itself. |
+| A cluster must say at its founding that it may grow, and only such a one waits. | No cluster of one that exists today can grow. |
+| A lone node asks a witness on another machine. | It is no cluster of one. That is what `seeds` already does. |
+
+### A majority that a recovery left out
+- *Run A.* The store serves on a, b and c. They lose power, d and e stay silent, and the operator gives `resume` without d and e. It must go on: that is the command's only purpose.
+- *Run B.* After that loss of power, a, d and e are recovered and serve. They stop, a goes back with its machine, and the same `resume` is given.
+
+The recovery wrote only on a, d and e. A larger quorum for `recover` looks like a way out, since four of five meet any three in two nodes. But `recover` must count empty nodes,
+or it could not follow a loss of disks. The fourth may be an empty stand-in for b, and the old b then returns as before. A larger quorum for `resume` forbids run A.
+
+### An upgrade from a142a9c6 beside two dead nodes
+- *Run A.* Three members were only restarted. They should serve.
+- *Run B.* One of them went back unseen under a142a9c6, and kept its ID, as [that release's rule sometimes allowed](../decisions/log/a-voter-is-one-life.md). A write is left only on the two that are dead.
+
+That release's file does not tell these apart. So the store waits, and `resume` ends the wait. To trust the file would turn this wait into a lost write.

@@ -44,3 +44,6 @@ So the leap is immediate, and [the check changed](../../replaced-checks/tokens-a
 ## What is left
 Only a clock can order events that no survivor saw. Tokens can fall after wrong clocks, or if a recovery misses two or more recent ones: each one beyond the first puts the floor 12 days ahead of the clock.
 An attempt that was cut short counts as one. `--floor` is for those cases.
+
+## Since
+The step is now [taken only when the clock cannot do](../../bugs/recovery/tokens-fell-after-two-missed-recoveries.md), so missed recoveries no longer matter.

@@ -2,7 +2,7 @@
 //! reply to a client.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use stratum_net::Peers;
@@ -76,17 +76,30 @@ pub struct Directory {
     peers: Peers,
     view: watch::Sender<View>,
     growth: Arc<Growth>,
+    /// The view as it was when this node, which was empty, became a member.
+    before_joining: Arc<OnceLock<View>>,
 }
 
 impl Directory {
     pub fn new(peers: Peers, growth: Arc<Growth>) -> Self {
         let view =
             View { cluster: peers.owner().cluster(), history: peers.history(), ..View::default() };
-        Self { peers, view: watch::Sender::new(view), growth }
+        Self { peers, view: watch::Sender::new(view), growth, before_joining: Arc::default() }
     }
 
     pub fn growth(&self) -> &Arc<Growth> {
         &self.growth
+    }
+
+    pub fn note_joining(&self) {
+        self.before_joining.get_or_init(|| self.view());
+    }
+
+    /// Whether this node had heard of these voters before its member existed. They cannot have removed
+    /// it then, whatever their index, which may be of a log that was put back since.
+    pub fn predates_member(&self, view: &View) -> bool {
+        let before = self.before_joining.get();
+        before.is_some_and(|it| (it.voters_since, &it.voters) == (view.voters_since, &view.voters))
     }
 
     /// Has a blank node join `cluster`. Returns whether this node is now in that one.

@@ -798,9 +798,20 @@ fn a_lost_store_does_not_join_a_backup_while_the_checksum_layer_is_off() {
 
 #[test]
 fn a_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off() {
+    let_a_lost_store_lead(Salted);
+}
+
+/// See `journal/bugs/recovery/unsalted-store-of-a-lost-history.md`.
+#[test]
+#[should_panic = "rows of the lost history"] // known issue
+fn an_unsalted_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off() {
+    let_a_lost_store_lead(LogKind::Unsalted);
+}
+
+fn let_a_lost_store_lead(log: LogKind) {
     let sim = Sim::new(1);
     sim.clone().run(async move {
-        let mut rig = returned_with_no_digests(&sim, Salted, 3, false).await;
+        let mut rig = returned_with_no_digests(&sim, log, 3, false).await;
         let first = rig.rung[0];
         rig.restore(rig.rung[rig.rung.len() - 20]).await;
         assert_eq!(rings(&rig.shard, 3, 0)[0], first, "the snapshot has rows of the lost history");

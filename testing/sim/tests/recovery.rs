@@ -150,6 +150,8 @@ stories!(
     recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store,
     recover_takes_a_lost_childs_rows_from_a_former_replica_of_a_serving_parent,
     recover_takes_a_lost_childs_rows_from_a_serving_parents_replica_at_the_fork,
+    tokens_rise_after_a_recovery_that_missed_two_recent_ones,
+    recover_ends_though_no_members_disk_is_left,
     recover_forks_over_no_store_that_will_not_open,
     recover_keeps_trimmed_entries_until_the_chosen_store_is_copied,
     recover_plays_trimmed_entries_that_a_replica_had_given_up_on,
@@ -199,21 +201,5 @@ fn recover_passes_over_a_store_that_the_others_outvote() {
 fn recover_keeps_the_writes_that_were_acknowledged_as_a_split_was_cut_off() {
     use stratum_sim::stack::recovery::recover_keeps_the_writes_that_were_acknowledged_as_a_split_was_cut_off as story;
     let report = runner::run(story, 0..20, 2, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-#[test]
-#[should_panic = "a token has fallen"] // known issue
-fn tokens_rise_after_a_recovery_that_missed_two_recent_ones() {
-    use stratum_sim::stack::recovery::tokens_rise_after_a_recovery_that_missed_two_recent_ones as story;
-    let report = runner::run(story, 0..1, 1, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
-#[test]
-#[should_panic = "no member could reach a leader"] // known issue
-fn recover_ends_though_no_members_disk_is_left() {
-    use stratum_sim::stack::recovery::recover_ends_though_no_members_disk_is_left as story;
-    let report = runner::run(story, 0..1, 1, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use stratum_meta::RecoverySurvey;
 use stratum_types::LogId;
 
-use super::START_WAIT;
 use super::consent::GivenUp;
 use super::plan::{affected_shards, full_gap};
+use super::{START_WAIT, list_nodes};
 use crate::admin::unavailable;
 use crate::map::{
     DATASET_IDS_SKIPPED, Key, Map, SHARD_IDS_SKIPPED, ShardRecord, from_json, to_json,
@@ -61,7 +61,15 @@ impl Node {
         self.check_seeds(&map).map_err(unavailable)?;
         check_no_restore(&map)?;
         let nodes = map.nodes.keys().copied().chain(recovery_survey.members());
-        given_up.note_survey(nodes.filter(|&node| !recovery_survey.has_answered(node)));
+        let absent = Vec::from_iter(nodes.filter(|&node| !recovery_survey.has_answered(node)));
+        if recovery_survey.has_no_log() && !absent.is_empty() {
+            return Err(unavailable(format!(
+                "no running node has the MetaStore's log, so it may be at work on the others; start \
+                 {}, if only empty",
+                list_nodes(&absent)
+            )));
+        }
+        given_up.note_survey(absent);
         for shard in affected_shards(&map, down.clone()) {
             let (record, mut chain) = (map.shards[&shard].clone(), map.chains[&shard].clone());
             chain.doubt(full_gap(&record));

@@ -3,6 +3,8 @@
 //! One node cannot tell that from a fault of its own link, or from overload. So one whose records are
 //! not taken has every server try its own way there. Only a connection that then takes nothing at all
 //! for seconds counts, and the sequencer gives way only if most of the servers that are up say so.
+//!
+//! A sequencer that has stalled tries the other direction by itself, with a small and a large message.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,27 +17,37 @@ use stratum_net::{Handler, Peers};
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
-use super::messages::{Blocked, Padding, TryWay};
+use super::messages::{Blocked, Echo, Padding, TryWay};
 
 /// More than a jumbo frame.
 const PADDING: &[u8] = &[0; 16 << 10];
 /// A connection that takes nothing is given up well within this.
 const TRY_TIME_MAX: Duration = Duration::from_secs(20);
+/// A large message is taken for lost after this, plus so many times what a small one just took.
+const ECHO_WAIT: Duration = Duration::from_secs(1);
+const ECHO_WAIT_ROUND_TRIPS: u32 = 20;
 const COMPLAINT_MEMORY: Duration = Duration::from_secs(30);
 
 pub(super) struct Blockage {
     peers: Peers,
     trying: Mutex<BTreeSet<NodeId>>,
+    /// When each node last answered a small message from here, and then no large one.
+    large_lost_at: Mutex<BTreeMap<NodeId, Instant>>,
     /// When each node last said that its way here is blocked.
     pub complaints: watch::Sender<BTreeMap<NodeId, Instant>>,
 }
 
 impl Blockage {
     pub fn new(peers: Peers) -> Arc<Self> {
-        Arc::new(Self { peers, trying: Mutex::default(), complaints: watch::Sender::default() })
+        Arc::new(Self {
+            peers,
+            trying: Mutex::default(),
+            large_lost_at: Mutex::default(),
+            complaints: watch::Sender::default(),
+        })
     }
 
-    pub fn serve(self: &Arc<Self>) -> [Handler; 3] {
+    pub fn serve(self: &Arc<Self>) -> [Handler; 4] {
         let (trying, noting) = (self.clone(), self.clone());
         [
             self.peers.on(move |_, TryWay(node)| {
@@ -44,6 +56,7 @@ impl Blockage {
                 }
             }),
             self.peers.serve(|_, Padding(_), responder| responder.reply(&())),
+            self.peers.serve(|_, Echo(_), responder| responder.reply(&())),
             self.peers.on(move |node, Blocked| {
                 let now = noting.peers.host().now();
                 noting.complaints.send_modify(|all| _ = all.insert(node, now));
@@ -58,6 +71,29 @@ impl Blockage {
             self.peers.send(node, &Blocked);
         }
         self.trying.lock().remove(&node);
+    }
+
+    /// Finds out, sooner than a connection times out, whether only large packets to `node` are lost.
+    pub async fn compare_sizes_to(&self, node: NodeId) {
+        let (host, began) = (self.peers.host(), self.peers.host().now());
+        let echo =
+            async |bytes, wait| self.peers.call(node, &Echo(Bytes::from_static(bytes)), wait).await;
+        if echo(&[], ECHO_WAIT).await.is_ok() {
+            let wait =
+                ECHO_WAIT * self.peers.slowdown() + (host.now() - began) * ECHO_WAIT_ROUND_TRIPS;
+            match echo(PADDING, wait).await {
+                Ok(()) => _ = self.large_lost_at.lock().remove(&node),
+                Err(_) if self.peers.health(node).is_down() => {}
+                Err(_) => _ = self.large_lost_at.lock().insert(node, host.now()),
+            }
+        }
+    }
+
+    /// Whether this node's large packets have lately not got to `node`, though its pings have.
+    pub fn is_blocked(&self, node: NodeId) -> bool {
+        let lost_at = self.large_lost_at.lock().get(&node).copied();
+        self.peers.is_blocked(node)
+            || lost_at.is_some_and(|at| self.peers.host().now() - at < COMPLAINT_MEMORY)
     }
 
     /// Whether most of those `servers` that are up cannot get large packets to this node.

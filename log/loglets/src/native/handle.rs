@@ -80,7 +80,8 @@ pub(crate) fn open(
         tasks.push(native.until_ended(|it| async move {
             futures::join!(
                 it.watch_for_deaths(patience, for_two),
-                it.watch_for_deafness(&blockage)
+                it.watch_for_deafness(&blockage),
+                it.watch_for_lost_packets(&blockage)
             );
         }));
     }

@@ -35,6 +35,7 @@ message!(Seal, "native.seal", Control, replied with (Witness, Progress));
 message!(Repair, "native.repair", Data, replied with ());
 message!(TryWay, "native.try_way", Control);
 message!(Padding, "native.padding", Data, replied with ());
+message!(Echo, "native.echo", Bulk, replied with ());
 message!(Blocked, "native.blocked", Control);
 
 /// Records on their way to the sequencer.
@@ -159,6 +160,10 @@ pub(super) struct Padding(pub Bytes);
 /// Tells that node that they do not.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Blocked;
+
+/// Like [`Padding`], on a connection that no record has blocked.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Echo(pub Bytes);
 
 /// Is in force when it arrives, and answered when it is durable.
 #[derive(Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use stratum_log::{Condition, Unavailable};
 use stratum_types::NodeId;
 
@@ -101,6 +102,14 @@ impl Native {
                 true => self.host().sleep(STALL_TICK).await,
                 false => _ = complaints.changed().await,
             }
+        }
+    }
+
+    pub async fn watch_for_lost_packets(&self, blockage: &Blockage) {
+        let mut symptoms = self.symptoms.subscribe();
+        while symptoms.wait_for(|it| it.stalled).await.is_ok() {
+            join_all(self.membership.nodes().map(|node| blockage.compare_sizes_to(node))).await;
+            self.host().sleep(STALL_TICK * TICKS_TO_STALL).await;
         }
     }
 

@@ -161,7 +161,7 @@ impl Service {
             let reached = nodes.into_iter().filter(|node| !self.peers().health(*node).is_down());
             // Nobody else can see this, since the pings pass.
             let (blocked, clear): (Vec<_>, Vec<_>) =
-                reached.clone().partition(|node| self.peers().is_blocked(*node));
+                reached.clone().partition(|node| self.blockage.is_blocked(*node));
             let cannot_commit = !blocked.is_empty() && clear.len() < needed;
             let bad_disks =
                 reached.clone().filter(|node| self.peers().has_bad_disk(*node)).collect();

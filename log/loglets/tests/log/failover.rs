@@ -231,7 +231,7 @@ fn a_sequencer_that_loses_its_large_packets_is_replaced() {
         cluster.machine(1).lose_large_packets();
         let began = cluster.sim.elapsed();
         cluster.append_paced(2, 3, 4000, ms(1)).await;
-        assert!(cluster.sim.elapsed() - began < ms(15_000), "{:?}", cluster.sim.elapsed() - began);
+        assert!(cluster.sim.elapsed() - began < ms(5000), "{:?}", cluster.sim.elapsed() - began);
         cluster.check(&[2, 3, 4, 5]).await;
     });
 }

@@ -18,6 +18,8 @@ pub struct Gate {
     snapshot: Mutex<Arriving>,
     /// A leader whose log lacks what this member has applied.
     contradicted_by: watch::Sender<Option<Ballot>>,
+    /// A leader whose snapshot does not come from this member's seed, but has all that it had committed.
+    seed_outdated_by: Mutex<Option<Ballot>>,
 }
 
 #[derive(Default)]
@@ -28,8 +30,8 @@ struct Arriving {
 }
 
 impl Gate {
-    pub fn contradicted_by(&self) -> Option<Ballot> {
-        *self.contradicted_by.borrow()
+    pub fn seed_outdated_by(&self) -> Option<Ballot> {
+        *self.seed_outdated_by.lock()
     }
 
     /// Says why this member must stop, if ever it meets a leader of another history.
@@ -53,12 +55,12 @@ impl Member {
 
     /// Raft takes for granted that a leader has all that was committed before it. If one has not,
     /// Raft acknowledges entries that it does not store, joins the two histories, or panics.
-    fn check_history(&self, leader: Ballot, ids: impl IntoIterator<Item = LogId>) -> Option<()> {
+    fn is_contradicted_by(&self, ids: impl IntoIterator<Item = LogId>) -> bool {
         let applied = self.raft.data_metrics().borrow_watched().last_applied;
         // In one log, IDs are in the order of their indexes.
         let contradicts =
             |id: LogId| applied.is_some_and(|own| id.cmp(&own) != id.index.cmp(&own.index));
-        self.stop_if(leader, ids.into_iter().any(contradicts))
+        ids.into_iter().any(contradicts)
     }
 
     /// The same for the `registers` of a snapshot or a seed, which replace entries uncompared.
@@ -75,12 +77,19 @@ impl Member {
 
     /// Returns whether this member may go on. A leader that is deposed need not have all.
     fn stop_if(&self, leader: Ballot, is_contradicted: bool) -> Option<()> {
-        let is_deposed = Some(leader) < self.storage.read(|it| it.ballot());
-        if is_contradicted && !is_deposed {
+        if is_contradicted && !self.is_deposed(leader) {
             self.host().mark("meta.other_history");
             self.gate.contradicted_by.send_replace(Some(leader));
         }
-        self.gate.contradicted_by().is_none().then_some(())
+        self.gate.contradicted_by.borrow().is_none().then_some(())
+    }
+
+    fn is_deposed(&self, leader: Ballot) -> bool {
+        Some(leader) < self.storage.read(|it| it.ballot())
+    }
+
+    fn may_drop_seed_for(&self, leader: Ballot) -> bool {
+        self.storage.read(|it| it.holds_only_a_seed()) && !self.is_deposed(leader)
     }
 
     pub(super) async fn append(
@@ -90,7 +99,15 @@ impl Member {
         self.check_may_follow()?;
         let ids = request.entries.iter().map(|entry| entry.log_id);
         let ids = ids.chain(request.prev_log_id).chain(request.leader_commit);
-        self.check_history(request.vote.leader_id, ids)?;
+        let (leader, is_contradicted) = (request.vote.leader_id, self.is_contradicted_by(ids));
+        if let Some(previous) = request.prev_log_id
+            && is_contradicted
+            && self.may_drop_seed_for(leader)
+        {
+            // The leader goes back to its snapshot. Only that shows whether the seed may go.
+            return Some(Err(AppendRefusal::Conflict(previous)));
+        }
+        self.stop_if(leader, is_contradicted)?;
         Some(self.raft.append_entries(request).await.ok()?.map_err(|error| match error {
             AppendError::Conflict { log_id, .. } => AppendRefusal::Conflict(log_id),
             AppendError::HigherVote(vote) => AppendRefusal::HigherVote(vote),
@@ -120,7 +137,10 @@ impl Member {
 
     pub(super) async fn receive_snapshot(&self, piece: SnapshotPiece) -> Option<Vote> {
         self.check_may_follow()?;
-        self.check_history(piece.vote.leader_id, piece.meta.last_log_id)?;
+        let leader = piece.vote.leader_id;
+        let is_contradicted = self.is_contradicted_by(piece.meta.last_log_id);
+        let is_seed_outdated = is_contradicted && self.may_drop_seed_for(leader);
+        self.stop_if(leader, is_contradicted && !is_seed_outdated)?;
         let whole = {
             let Arriving { source, bytes } = &mut *self.gate.snapshot.lock();
             let sent_by = Some((piece.vote, piece.meta.last_log_id));
@@ -137,7 +157,9 @@ impl Member {
             Snapshot { meta: piece.meta, snapshot: std::mem::take(bytes).freeze() }
         };
         self.host().mark("meta.snapshot_received");
-        self.check_snapshot(piece.vote.leader_id, whole.snapshot.clone()).await?;
+        self.check_snapshot(leader, whole.snapshot.clone()).await?;
+        *self.gate.seed_outdated_by.lock() = is_seed_outdated.then_some(leader);
+        self.stop_if(leader, is_seed_outdated)?;
         Some(self.raft.install_full_snapshot(piece.vote, whole).await.ok()?.vote)
     }
 }

@@ -48,9 +48,9 @@ impl Edit {
                 contents.vote = Some(Pledged { id: contents.me, ballot: *ballot }.vote());
             }
             Edit::Install(install, registers, _) => {
-                contents
-                    .install(Snapshot { meta: install.meta.clone(), registers: registers.clone() });
-                (contents.me, contents.history) = (install.id, install.history.clone());
+                let seed = Snapshot { meta: install.meta.clone(), registers: registers.clone() };
+                contents.install(seed, install.history.clone());
+                contents.me = install.id;
             }
             Edit::SetAside(history) => contents.set_aside(history.clone(), random),
             Edit::DropSeed(_) => {

@@ -208,6 +208,9 @@ impl MemberSlot {
     /// The ID of this node's member, which is a new one if the slot was empty. `None` if this node is
     /// in another cluster.
     pub(super) fn take_if_empty(self: &Arc<Self>, founding: Founding) -> Option<MemberId> {
+        if self.read(|_| ()).is_none() {
+            self.node.directory.note_joining();
+        }
         let blank = Contents::blank(founding, self.fresh, self.peers().history());
         Some(self.take(blank)?.storage.read(|it| it.me))
     }
@@ -295,7 +298,7 @@ impl MemberSlot {
             let edit = tokio::select! {
                 biased;
                 why = member.run() => {
-                    member.gate.contradicted_by().map(Edit::DropSeed).filter(is_allowed).ok_or(why)?
+                    member.gate.seed_outdated_by().map(Edit::DropSeed).filter(is_allowed).ok_or(why)?
                 }
                 edit = next_edit => edit,
             };

@@ -91,7 +91,9 @@ impl Member {
         let vitals = |node| (peers.health(node), peers.incarnation(node), peers.has_bad_disk(node));
         let is_removed = view.history == self.history
             && view.voters_since >= newest.log_id().map(|id| id.index)
-            && !view.nodes().contains(&self.id.node);
+            && !view.nodes().contains(&self.id.node)
+            && !(newest.voter_ids().any(|id| id == self.id)
+                && self.node.directory.predates_member(&view));
         Circumstances {
             vote: server.vote,
             is_leader: server.state == ServerState::Leader,

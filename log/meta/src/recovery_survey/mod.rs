@@ -3,6 +3,7 @@
 //! [`rebuild`] on them.
 
 mod digests;
+mod no_log;
 mod rebuild;
 mod surviving_state;
 
@@ -73,6 +74,7 @@ pub struct RecoverySurvey {
     term: u64,
     /// `None` for a node that did not answer.
     replies: BTreeMap<NodeId, Option<ProbeReply>>,
+    has_no_log: bool,
 }
 
 impl RecoverySurvey {
@@ -80,8 +82,13 @@ impl RecoverySurvey {
         let peers = &client.peers;
         let survey = Survey::for_recovery(peers.clone(), client.directory.growth().clone());
         let term = client.directory.view().winner.map_or(0, |ballot| ballot.term);
-        let mut recovery_survey =
-            Self { peers: peers.clone(), survey, term, replies: BTreeMap::new() };
+        let mut recovery_survey = Self {
+            peers: peers.clone(),
+            survey,
+            term,
+            replies: BTreeMap::new(),
+            has_no_log: false,
+        };
         let mut nodes = client.directory.view().nodes();
         nodes.extend(client.seeds.iter().chain(others).copied().chain([peers.me()]));
         let mut values = Values::new();
@@ -110,6 +117,11 @@ impl RecoverySurvey {
             }
         }
         recovery_survey.survey_members(&client.seeds, wait).await;
+        let mut members = client.directory.view().nodes();
+        if members.is_empty() {
+            members.extend(client.seeds.iter().take(MEMBERS_MAX));
+        }
+        recovery_survey.has_no_log = recovery_survey.presume_empty_log(&members).is_some();
         recovery_survey
     }
 

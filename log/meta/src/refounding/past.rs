@@ -58,17 +58,20 @@ impl Refoundings {
         self.0.iter().find(|it| it.number == number)
     }
 
-    /// Whether a later state with these refoundings must lack `committed`, which followed `own`.
+    /// Whether a later state with these refoundings must lack `committed`, an entry of a state with `own`.
     pub fn leave_out(&self, own: &Self, committed: LogId) -> bool {
-        if let Some(last) = own.0.last() {
-            // A seed is not committed until a leader's entry after it is.
+        // A seed is not committed until a leader's entry after it is.
+        let settled = own.0.iter().filter(|it| it.ballot <= committed.leader_id).count();
+        let count = own.count() - (own.0.len() - settled) as u64;
+        if let Some(last) = own.0[..settled].last() {
+            // Earlier releases stored a seed's end as committed.
             if committed.leader_id == last.ballot {
                 return false;
             }
-            if self.count() < own.count() || self.get(last.number).is_some_and(|it| it != last) {
+            if self.count() < count || self.get(last.number).is_some_and(|it| it != last) {
                 return true;
             }
         }
-        self.get(own.count()).is_some_and(|next| next.best_log < committed)
+        self.get(count).is_some_and(|next| next.best_log < committed)
     }
 }

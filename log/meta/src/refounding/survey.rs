@@ -12,7 +12,9 @@ use stratum_types::{History, NodeId};
 use super::{MemberState, ReadState, WasPutBack};
 use crate::growth::Growth;
 use crate::member::{Enquire, Occupancy, majority};
+use crate::raft::{LogId, Membership};
 use crate::reach::Reach;
+use crate::storage::Founding;
 
 pub const SURVEY_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -57,6 +59,8 @@ pub struct Survey {
     pub history: History,
     /// Whether a tentative seed may be the best log.
     is_for_recovery: bool,
+    /// Stands for the log of each empty node, in a recovery that has found none.
+    presumed: Option<MemberState>,
 }
 
 impl Survey {
@@ -76,6 +80,7 @@ impl Survey {
             put_back,
             history,
             is_for_recovery,
+            presumed: None,
         }
     }
 
@@ -91,6 +96,7 @@ impl Survey {
             is_for_recovery,
             were_living,
             put_back: self.put_back.clone(),
+            presumed: self.presumed.clone(),
             ..Self::new(self.peers.clone(), self.growth.clone())
         }
     }
@@ -129,7 +135,14 @@ impl Survey {
         }
     }
 
-    pub(super) fn add(&mut self, node: NodeId, state: MemberState) {
+    /// Takes every empty node to have a log that ends at `last_log`, with only `membership` in it.
+    pub fn presume(&mut self, founding: Founding, last_log: LogId, membership: Membership) {
+        let (founding, last_log) = (Some(founding), Some(last_log));
+        self.presumed = Some(MemberState { founding, last_log, membership, ..Default::default() });
+        std::mem::take(&mut self.states).into_iter().for_each(|(node, it)| self.add(node, it));
+    }
+
+    pub(super) fn add(&mut self, node: NodeId, mut state: MemberState) {
         // A blank node may be hearing from a cluster that it will never join.
         if self.peers.owner().cluster().is_some() {
             self.growth.note(&state.membership);
@@ -137,6 +150,11 @@ impl Survey {
         state.membership.nodes().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
         if state.adopted.includes(&self.history) {
             self.history = state.adopted.clone();
+        }
+        if let Some(MemberState { founding, last_log, membership, .. }) = self.presumed.clone()
+            && state.last_log.is_none()
+        {
+            state = MemberState { founding, last_log, membership, ..state };
         }
         self.states.insert(node, state);
     }

@@ -109,15 +109,17 @@ impl Contents {
 
     /// Whether the log is a refounding's seed, with no leader's entry after it.
     pub fn holds_only_a_seed(&self) -> bool {
-        let Some(SnapshotMeta { last_log_id: Some(end), last_membership: members }) =
-            self.snapshot.as_ref().map(|it| &it.meta)
-        else {
-            return false;
-        };
+        self.seed().is_some() && self.end() == self.seed()
+    }
+
+    /// The end of the snapshot, if that is a seed.
+    fn seed(&self) -> Option<LogId> {
+        let SnapshotMeta { last_log_id, last_membership: members } = &self.snapshot.as_ref()?.meta;
+        let end = last_log_id.as_ref()?;
         // A seed's ballot is no member's.
         let is_seed =
             *members.log_id() == Some(*end) && members.get_node(&end.leader_id.node_id).is_none();
-        is_seed && self.end() == Some(*end)
+        is_seed.then_some(*end)
     }
 
     /// Takes a new ID. The log and the vote stay: dropping either could lose a write.
@@ -144,15 +146,16 @@ impl Contents {
         self.last_log_id().max(self.snapshot_end())
     }
 
-    /// The last entry that is known to be committed, or the seed if none after that is.
+    /// The last entry that is known to be committed. No seed is, until an entry after it is.
     pub fn committed(&self) -> Option<LogId> {
-        self.committed.max(self.snapshot_end())
+        self.committed.max(self.snapshot_end().filter(|_| self.seed().is_none()))
     }
 
-    /// Replaces the log.
-    pub fn install(&mut self, seed: Snapshot) {
+    /// Replaces the log. What was committed must stay in every later state of the same history.
+    pub fn install(&mut self, seed: Snapshot, history: History) {
+        self.committed = self.committed().filter(|_| history == self.history);
         self.entries.clear();
-        (self.purged, self.snapshot, self.committed) = (seed.meta.last_log_id, Some(seed), None);
+        (self.purged, self.snapshot, self.history) = (seed.meta.last_log_id, Some(seed), history);
     }
 
     pub fn snapshot_end(&self) -> Option<LogId> {
@@ -217,6 +220,7 @@ impl Contents {
                 self.entries = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);
             }
+            Change::Commit(last) if Some(last) == self.seed() => {}
             Change::Commit(last) => self.committed = self.committed.max(Some(last)),
             Change::ResetTokens(_) | Change::Issue(..) | Change::Collect(_) => {}
         }

@@ -341,11 +341,9 @@ fn former_members_that_ran_while_a_history_was_given_up_vote_after_a_restart() {
     move_to_nodes_that_outlasted_a_history(true);
 }
 
-/// An open bug: see `journal/bugs/meta-store/former-members-elected-an-old-log.md`.
 #[test]
-#[should_panic = "the store has no leader"] // known issue
 fn nodes_that_ran_while_a_history_was_given_up_lead_without_a_restart() {
-    for_seeds(0..1, 7, async |cluster| {
+    for_seeds(0..10, 7, async |cluster| {
         cluster.found(3).await;
         let stamp = give_a_history_up(&cluster).await;
         restart(&cluster, 1..=3, stamp).await;

@@ -238,6 +238,45 @@ fn a_member_of_a_lost_history_stops_however_long_either_log_is() {
     }
 }
 
+/// Only n5 installs the seed of a refounding. The store is then resumed without it.
+#[test]
+fn a_member_drops_its_seed_only_if_the_leader_has_its_committed_writes() {
+    for is_last_copy in [true, false] {
+        for_seeds(0..10, 5, async |cluster| {
+            cluster.found(5).await;
+            let old = [1, 2, 3, 4].map(|node| (node, cluster.machine(node).copy_disk()));
+            for _ in 0..3 {
+                cluster.put(1, "k", "acknowledged").await.unwrap();
+                cluster.sim.sleep(millis(20)).await;
+            }
+            (1..=5).for_each(|node| cluster.machine(node).lose_power());
+            (1..=4).for_each(|node| cluster.machine(node).set_disk_latency(millis(50)..millis(60)));
+            for node in 1..=5 {
+                cluster.boot(node).await;
+            }
+            cluster.sim.next_mark("meta.seed_installed").await;
+            (1..=5).for_each(|node| cluster.machine(node).lose_power());
+            for (node, copy) in &old {
+                if is_last_copy {
+                    cluster.machine(*node).restore_disk(copy);
+                }
+                cluster.boot(*node).await;
+            }
+            cluster.resume(1, &[5]).await.unwrap();
+            cluster.until_caught_up(1..=4).await;
+            // Until the term is past that of the seed.
+            for to in ids([2, 3]).into_iter().cycle().take(8) {
+                cluster.on(1, async move |meta| meta.hand_over_leadership(to).await).await.unwrap();
+            }
+            cluster.boot(5).await;
+            let is_dropped = || cluster.sim.marked("meta.seed_dropped") > 0;
+            let has_decided = || is_dropped() || has_stopped_for_two_histories(&cluster, 5);
+            cluster.until("n5 decides", has_decided).await;
+            assert_eq!(is_dropped(), !is_last_copy, "whether the seed was dropped");
+        });
+    }
+}
+
 /// All five reboot together, and the lost history's log has the higher term.
 #[test]
 fn a_refounding_on_a_lost_history_does_not_replace_the_resumed_one() {

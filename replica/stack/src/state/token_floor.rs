@@ -19,13 +19,17 @@ impl TokenFloor {
 
     /// The floor that follows this one, unless it would exceed [`VALUE_MAX`](Self::VALUE_MAX).
     ///
-    /// Only the clock can put it above a floor of which no trace is left. So it is at least the time
-    /// in microseconds, and of two floors that follow the same one, the later is always the higher.
-    /// The second rule counts time at half speed, so that the clock catches up with the steps.
+    /// Only the clock can put it above a floor of which no trace is left. So it is the time in
+    /// microseconds, which passes faster than a shard gives out tokens.
+    ///
+    /// It takes a step too if the clock has gone back, or this floor was ahead of it. Time then counts at
+    /// half speed: the clock catches up, and of two floors that follow this one the later is the higher.
     pub fn next(self, now: WallTime, requested: u64) -> Option<Self> {
         let microseconds = |milliseconds: u64| milliseconds.saturating_mul(1000);
         let elapsed = microseconds(now.0.saturating_sub(self.raised_at.0));
-        let stepped = self.value.saturating_add(Self::STEP + elapsed / 2);
+        let follows_clock = elapsed > 0 && self.value == microseconds(self.raised_at.0);
+        let step = if follows_clock { 0 } else { Self::STEP + elapsed / 2 };
+        let stepped = self.value.saturating_add(step);
         let value = stepped.max(microseconds(now.0)).max(requested);
         (value <= Self::VALUE_MAX).then_some(Self { value, raised_at: now })
     }
@@ -46,7 +50,7 @@ mod tests {
     }
 
     #[test]
-    fn a_floor_is_a_step_above_the_last_whatever_the_clock_says() {
+    fn a_floor_is_a_step_above_the_last_if_the_clock_has_gone_back() {
         assert_eq!(first().value, NOW.0 * 1000);
         assert_eq!(first().next(WallTime(0), 0).unwrap().value, first().value + TokenFloor::STEP);
     }
@@ -58,6 +62,13 @@ mod tests {
             let [earlier, later] = [1, 2].map(|n| last.next(NOW + n * MINUTE, 0).unwrap().value);
             assert!(later >= earlier + 60 * 500_000, "{last:?}");
         }
+    }
+
+    #[test]
+    fn with_right_clocks_a_floor_is_above_any_number_that_it_knows_nothing_of() {
+        let missed = (1..100).fold(first(), |last, n| last.next(NOW + n * MINUTE, 0).unwrap());
+        let blind = TokenFloor::default().next(NOW + 100 * MINUTE, 0).unwrap();
+        assert_eq!(blind.value, missed.value + 60_000_000);
     }
 
     #[test]

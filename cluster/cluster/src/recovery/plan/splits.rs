@@ -36,7 +36,13 @@ pub(super) struct Finder<'a> {
 impl<'a> Finder<'a> {
     pub fn new(map: &'a Map, survey: &'a Survey, down: &'a BTreeSet<LogId>, salt: Salt) -> Self {
         let held = survey.values().flat_map(|disk| disk.stores.keys().chain(disk.logs.keys()));
-        Self { map, survey, down, salt, last_id: held.map(|id| id.0).fold(map.last_shard_id(), Ord::max) }
+        Self {
+            map,
+            survey,
+            down,
+            salt,
+            last_id: held.map(|id| id.0).fold(map.last_shard_id(), Ord::max),
+        }
     }
 
     /// The splits of `parent` to record next, oldest first. Orphans wait until its replicas have
@@ -76,7 +82,10 @@ impl<'a> Finder<'a> {
     /// A shard gives away the top of its range first. So if it still has hashes above the orphan's, it
     /// gave those to an elder child of which nothing is left. A new child then takes them.
     fn eldest_orphan(&mut self, parent: LogId) -> Vec<Fork> {
-        let mut line = [parent].into_iter().chain(self.map.ancestors(parent)).filter(|it| self.down.contains(it));
+        let mut line = [parent]
+            .into_iter()
+            .chain(self.map.ancestors(parent))
+            .filter(|it| self.down.contains(it));
         let own = line.find_map(|shard| self.furthest_store(shard));
         let stores = self.survey.values().flat_map(|disk| &disk.stores);
         let orphans = stores.filter(|(child, _)| !self.map.shards.contains_key(child));

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """The sequencer loses the packets over 1,400 bytes that it sends to its peers, as with a wrong MTU. One row of 4 KB is then written.
 
-Its pings still pass, so it is replaced only once its connections have timed out. The other four are healthy: they must take
+Its pings still pass. The other four are healthy: they must take
 writes again within 5 s. With CONTROL=1 it loses all its packets to them.
 """
 import time

@@ -29,3 +29,4 @@ Muting such a replica was not built. It would hide this one write, and not the o
 ## Test
 `a_sequencer_that_wakes_during_a_recovery_acknowledges_no_lost_write` lost the write on 9 of 16 seeds without the fix. Earlier versions
 of it passed with no fix: the sequencer stayed up, and the write survived. It is now killed as soon as it has answered.
+Two changes of timing later kept it from appending at all. So every seed must now also get the answer of an entry that was played before the gap.

@@ -332,9 +332,6 @@ impl Replica {
         }
         self.shared.pass_barriers();
         let is_in_doubt = !outcomes.is_empty() && self.shared.log.is_before_gap(view.position());
-        if is_in_doubt {
-            self.shared.peers.host().mark("stack.answered_in_doubt");
-        }
         let in_doubt = || FailureKind::OutcomeUnknown.because("the shard was recovered meanwhile");
         let is_behind = !outcomes.is_empty() && self.shared.log.committed() > view.position();
         for (ticket, outcome) in outcomes {

@@ -48,14 +48,12 @@ pub fn a_sequencer_that_wakes_during_a_recovery_acknowledges_no_lost_write(
         let node = scene.node(survivor);
         let (written, recovered) = futures::join!(writing, node.recover());
         recovered.expect("four run");
-        eprintln!(
-            "DBG {} {} {:?}",
-            sim.seed(),
-            sim.marked("stack.answered_in_doubt"),
-            written.as_ref().map(|it| it.as_ref().err())
-        );
         let served = stage.served::<Table>(survivor).expect("it is up");
         let found = served.read(Receipts(partition.into())).await.expect("it is recovered");
         assert!(found == [1] || !matches!(written, Ok(Ok(_))), "an acknowledged write is lost");
+        // Only an entry that was appended, and then played before the gap, gets this answer.
+        let was_played =
+            matches!(&written, Ok(Err(why)) if why.message.contains("recovered meanwhile"));
+        assert!(was_played, "the sequencer did not append and play the write as it woke");
     })
 }

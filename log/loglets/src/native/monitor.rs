@@ -105,11 +105,15 @@ impl Native {
         }
     }
 
+    /// Begins halfway to a stall, so that the finding is there when a failover is planned.
     pub async fn watch_for_lost_packets(&self, blockage: &Blockage) {
-        let mut symptoms = self.symptoms.subscribe();
-        while symptoms.wait_for(|it| it.stalled).await.is_ok() {
-            join_all(self.membership.nodes().map(|node| blockage.compare_sizes_to(node))).await;
-            self.host().sleep(STALL_TICK * TICKS_TO_STALL).await;
+        loop {
+            self.copy.until_uncommitted().await;
+            let committed = self.copy.committed();
+            self.host().sleep(STALL_TICK * TICKS_TO_STALL / 2).await;
+            if self.copy.committed() == committed {
+                join_all(self.membership.nodes().map(|node| blockage.compare_sizes_to(node))).await;
+            }
         }
     }
 

@@ -82,7 +82,8 @@ impl Node {
             && child.stored_position().await.is_ok_and(|it| it == Position::ZERO)
         {
             return Err(unavailable(format!(
-                "{} has yet to split it off its parent's store. Repeat this command, or stop that                  node to go on without those rows",
+                "{} has yet to split it off its parent's store. Repeat this command, or stop that \
+                 node to go on without those rows",
                 self.id()
             )));
         }

@@ -246,6 +246,7 @@ impl Controller {
         // A recovery may copy from an old store of any ancestor.
         let recovering = map.shards.iter().filter(|(_, record)| record.is_recovering);
         let needed = BTreeSet::from_iter(recovering.flat_map(|(&id, _)| map.ancestors(id)));
+        let missing = map.missing_databases();
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
             placement: record.placement(),
@@ -264,6 +265,7 @@ impl Controller {
             is_busy: record.is_recovering || needed.contains(&id) || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
             is_down: self.tally.down_shards.contains(&id),
+            barred: missing.barred_from(record).into_keys().collect(),
             broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),
         };
         let mut layout =

@@ -38,6 +38,11 @@ pub enum Command {
         path: String,
         modified: Zxid,
     },
+    /// From format 6: resumes an imported session, which is this client's alone from then on.
+    Adopt {
+        connect: Connect,
+        client: String,
+    },
 }
 
 /// The limits are a node's settings, so they come with the command.
@@ -111,6 +116,12 @@ pub enum Event {
     /// Any earlier connection of the session is void.
     Connected(ConnectionEpoch),
     Ended(SessionId, Zxid),
+    /// One of several steps that delete the nodes of a session that has ended.
+    Cleared {
+        zxid: Zxid,
+        session: SessionId,
+        has_more: bool,
+    },
     /// No watch fires for it, but it decides who hears of changes below the node.
     AclReplaced {
         zxid: Zxid,
@@ -146,7 +157,10 @@ impl Event {
         match self {
             Self::Node(notice, _) => notice.zxid,
             Self::Connected(epoch) => epoch.since,
-            Self::Ended(_, zxid) | Self::AclReplaced { zxid, .. } | Self::Quiet(zxid) => *zxid,
+            Self::Ended(_, zxid)
+            | Self::Cleared { zxid, .. }
+            | Self::AclReplaced { zxid, .. }
+            | Self::Quiet(zxid) => *zxid,
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
 
-use super::{Key, key};
+use super::{Key, damaged, key, text};
 use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +31,12 @@ impl Session {
         Ok(store.get(&ending_key(id))?.is_some())
     }
 
+    pub fn all_ending(store: &impl Read) -> Result<Vec<SessionId>, Fault> {
+        let id_in = |key: &[u8]| key.last_chunk().map(|id| SessionId(i64::from_be_bytes(*id)));
+        let rows = store.with_prefix(b"x");
+        rows.map(|row| id_in(&row?.0).ok_or_else(|| damaged("a session has no ID"))).collect()
+    }
+
     pub fn set_ending(txn: &mut Txn, id: SessionId, is_ending: bool) {
         match is_ending {
             true => txn.put(&ending_key(id), bytes::Bytes::new()),
@@ -50,6 +56,19 @@ impl Session {
         Ok(Self::load(store, id)?.filter(matches))
     }
 
+    /// The client that first resumed this imported session.
+    pub fn adopter(store: &impl Read, id: SessionId) -> Result<Option<String>, Fault> {
+        store.get(&adopter_key(id))?.map(text).transpose()
+    }
+
+    pub fn set_adopter(txn: &mut Txn, id: SessionId, client: &str) {
+        txn.put(&adopter_key(id), client.to_owned());
+    }
+
+    pub fn erase_adopter(txn: &mut Txn, id: SessionId) {
+        txn.delete(&adopter_key(id));
+    }
+
     /// Passes if the connection still holds its session.
     pub fn check(store: &impl Read, epoch: ConnectionEpoch) -> Checked {
         let session = Self::load(store, epoch.session)?.ok_or(Code::SessionExpired)?;
@@ -61,6 +80,10 @@ fn session_key(id: SessionId) -> Key {
     key(&[b"s", &id.0.to_be_bytes()])
 }
 
+fn adopter_key(id: SessionId) -> Key {
+    key(&[b"a", &id.0.to_be_bytes()])
+}
+
 fn ending_key(id: SessionId) -> Key {
     key(&[b"x", &id.0.to_be_bytes()])
 }
@@ -69,7 +92,7 @@ fn ending_key(id: SessionId) -> Key {
 pub mod ephemerals {
     use stratum_stack::{Fault, Read, Txn};
 
-    use crate::model::SessionId;
+    use crate::model::{SessionId, path};
     use crate::tree::{Key, key, text};
 
     pub fn add(txn: &mut Txn, owner: SessionId, path: &str) {
@@ -84,6 +107,11 @@ pub mod ephemerals {
         let path_start = ephemeral_key(owner, "").len();
         let rows = store.with_prefix(&ephemeral_key(owner, prefix));
         rows.map(|row| text(row?.0.slice(path_start..))).collect()
+    }
+
+    pub fn any_at_or_below(store: &impl Read, owner: SessionId, top: &str) -> Result<bool, Fault> {
+        let below = store.with_prefix(&ephemeral_key(owner, &path::join(top, ""))).next();
+        Ok(below.transpose()?.is_some() || store.get(&ephemeral_key(owner, top))?.is_some())
     }
 
     /// In order, from the path `first` on.

@@ -78,7 +78,7 @@ fn a_persistent_watch_hears_of_its_node_and_that_its_children_changed() {
 
         let watched = ["/set", "/parent", "/deleted", "/created", "/quiet", "/never"];
         let missed =
-            [(Data, "/set"), (Children, "/parent"), (Deleted, "/deleted"), (Created, "/created")];
+            [(Data, "/set"), (Deleted, "/deleted"), (Children, "/parent"), (Created, "/created")];
         assert_told(&mut resume(cluster, 2, &old, [&watched, &[]]).await, &missed).await;
     });
 }
@@ -96,7 +96,7 @@ fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deleti
         cluster.assert_ran("snapshot.installed");
 
         let mut client = resume(cluster, 3, &old, [&["/deleted", "/quiet/never"], &["/a"]]).await;
-        assert_told(&mut client, &[(Deleted, "/deleted"), (Data, "/a/set")]).await;
+        assert_told(&mut client, &[(Data, "/a/set"), (Deleted, "/deleted")]).await;
     });
 }
 
@@ -110,6 +110,8 @@ fn a_frontend_remembers_only_so_many_deletions() {
 
         let mut client = resume(cluster, 2, &old, [&[], &["/a"]]).await;
         assert_told(&mut client, &[(Deleted, "/a/last"), (Children, "/a")]).await;
+        let mut client = resume(cluster, 2, &old, [&[], &["/a/first"]]).await;
+        assert_told(&mut client, &[(Children, "/a/first")]).await;
         let mut client = resume(cluster, 2, &old, [&["/a/first"], &[]]).await;
         assert_told(&mut client, &[(Deleted, "/a/first")]).await;
     });
@@ -143,9 +145,13 @@ fn a_deletion_is_told_of_though_a_node_that_the_client_may_not_read_has_taken_it
         change(cluster, [delete("/a/x"), call(CREATE, ("/a/x", "", unreadable, PERSISTENT))]).await;
         assert_told(&mut resume(cluster, 2, &old, [&[], &["/a"]]).await, &[(Deleted, "/a/x")])
             .await;
+        assert_told(&mut resume(cluster, 2, &old, [&["/a/x"], &[]]).await, &[(Deleted, "/a/x")])
+            .await;
 
         let long = format!("/churn/{}", "x".repeat(32_000));
         change(cluster, vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320]).await;
+        let mut client = resume(cluster, 2, &old, [&[], &["/a/x"]]).await;
+        assert_told(&mut client, &[(Children, "/a/x")]).await;
         let mut client = resume(cluster, 2, &old, [&["/a/x"], &[]]).await;
         assert_told(&mut client, &[(Deleted, "/a/x")]).await;
     });
@@ -368,6 +374,18 @@ fn the_store_keeps_the_latest_deletions_in_order_and_knows_how_far_they_reach() 
         change(cluster, come_and_go(&long)).await;
         let kept = paths[66_000 - 65_534..].iter().chain([&long]);
         assert!(recall().await.endings.iter().map(|(_, it)| &it.path).eq(kept));
+    });
+}
+
+#[test]
+fn past_the_horizon_no_deletion_is_guessed_where_there_is_another_answer() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a", "/grown"]).await;
+        let long = format!("/a/{}", "x".repeat(32_000));
+        change(cluster, [create("/grown/other", PERSISTENT)]).await;
+        change(cluster, vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320]).await;
+        let mut client = resume(cluster, 2, &old, [&["/grown/never"], &["/a/never"]]).await;
+        assert_told(&mut client, &[(Children, "/a/never")]).await;
     });
 }
 

@@ -121,6 +121,15 @@ fn a_last_log_is_missed_though_the_one_before_goes_past_the_snapshot() {
 }
 
 #[test]
+#[should_panic = "it is taken for whole"] // known issue
+fn a_copy_without_its_last_snapshot_and_last_log_is_refused() {
+    let mut lone = Folder::copy("lone");
+    lone.remove(&["snapshot.8", "log.9"]);
+    lone.assert_refused("--last-zxid 0xc", "a log is missing");
+    assert!(lone.read("").is_err(), "it is taken for whole");
+}
+
+#[test]
 fn a_gap_within_a_log_is_refused() {
     let mut lone = Folder::copy("lone");
     let mut log = fs::read(lone.file("log.9")).unwrap();

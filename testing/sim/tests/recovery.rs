@@ -152,6 +152,7 @@ stories!(
     recover_takes_a_lost_childs_rows_from_a_serving_parents_replica_at_the_fork,
     tokens_rise_after_a_recovery_that_missed_two_recent_ones,
     recover_ends_though_no_members_disk_is_left,
+    a_paused_recovery_does_not_make_the_map_forget_a_later_ones_era,
     recover_forks_over_no_store_that_will_not_open,
     recover_keeps_trimmed_entries_until_the_chosen_store_is_copied,
     recover_plays_trimmed_entries_that_a_replica_had_given_up_on,

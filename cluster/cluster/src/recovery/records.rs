@@ -64,8 +64,20 @@ impl Node {
         plan: &ShardPlan,
     ) -> Result<Eras, AdminError> {
         let eras = Eras::after(&plan.eras, self.host().random());
-        self.edit_shard(shard, |it| it.eras = eras.clone()).await?;
-        Ok(eras)
+        // An attempt that was paused may come here before it hears that another has begun an era.
+        let may_follow = |it: &ShardRecord| eras.knows(it.eras.current);
+        let record = |it: &mut ShardRecord| {
+            if may_follow(it) {
+                it.eras = eras.clone();
+            }
+        };
+        self.edit_shard(shard, record).await?;
+        match self.read_shard(shard).await.map_err(unavailable)? {
+            Some(now) if !may_follow(&now) => Err(unavailable(
+                "another `stratum recover` has been at work on it; repeat this command",
+            )),
+            _ => Ok(eras),
+        }
     }
 
     pub(super) async fn record_end(&self, shard: LogId) -> Result<(), AdminError> {

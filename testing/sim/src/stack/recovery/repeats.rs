@@ -121,3 +121,27 @@ pub fn tokens_rise_after_a_recovery_that_missed_two_recent_ones(sim: &Sim) -> Re
         assert!(floors.is_sorted(), "a token has fallen: {floors:?}");
     })
 }
+
+/// The first attempt is paused with its store chosen, and goes on after a second has ended.
+pub fn a_paused_recovery_does_not_make_the_map_forget_a_later_ones_era(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 6, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        sim.sleep(ms(5000)).await;
+        MEMBERS[2..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        let (paused, node) = (NodeId(6), scene.node(NodeId(6)));
+        let _first = node.host().clone().spawn(async move { _ = node.recover().await });
+        sim.next_mark("recover.store_chosen").await;
+        scene.cluster.machine(paused).freeze();
+        sim.sleep(ms(5000)).await;
+        scene.node(MEMBERS[0]).recover().await.expect("five run");
+        scene.cluster.machine(paused).resume();
+        sim.sleep(ms(10_000)).await;
+        scene.system.digests.lock().clear();
+        MEMBERS[2..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.recover().await;
+        scene.assert_rows().await;
+    })
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use stratum_log::{Condition, Unavailable};
 use stratum_types::NodeId;
 
@@ -100,6 +101,18 @@ impl Native {
             match deaf {
                 true => self.host().sleep(STALL_TICK).await,
                 false => _ = complaints.changed().await,
+            }
+        }
+    }
+
+    /// Begins halfway to a stall, so that the finding is there when a failover is planned.
+    pub async fn watch_for_lost_packets(&self, blockage: &Blockage) {
+        loop {
+            self.copy.until_uncommitted().await;
+            let committed = self.copy.committed();
+            self.host().sleep(STALL_TICK * TICKS_TO_STALL / 2).await;
+            if self.copy.committed() == committed {
+                join_all(self.membership.nodes().map(|node| blockage.compare_sizes_to(node))).await;
             }
         }
     }

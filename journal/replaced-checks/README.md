@@ -44,3 +44,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [`stopping_relay_swallows_requests` measured time](stopping-relay.md)
 - [A test took rights away during a restore](rights-during-a-restore.md)
 - [Checks of missed events, and of `exists`](missed-events-and-exists.md)
+- [The scene of a delete under a new lock](delete-under-a-new-lock.md)

@@ -46,3 +46,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An outage of the archive made a snapshot start over](outage-restarted-a-snapshot.md)
 - [A repeated restore kept things of its first attempt](two-attempts-at-a-restore.md)
 - [Changing a backup's schedule cut it to seven days](repeated-start-shortened-the-backup.md)
+- [A leader's own late write took back moments](late-put-took-back-a-moment.md)
+- [A backup that had lost a young shard was restored to before that shard](lost-shard-folder.md)
+- [The restore of an instance in a newer format never ended](newer-instance-restore-never-ended.md)
+- [Two restored instances shared a port](restored-instances-shared-a-port.md)
+- [A restore lacked an instance that came and went between two looks](unseen-instance-missing.md)

@@ -40,3 +40,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A replica that woke from a pause threw clients off their new connections](woken-replica-took-sessions.md)
 - [A command that its operator had given up on undid a later one](abandoned-commands-undid-later-ones.md)
 - [`shard split s8` said that s8 had half of s8](shard-had-half-of-itself.md)
+- [A shard was given to a node whose build lacked its database](shard-given-to-a-build-without-its-database.md)

@@ -64,3 +64,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A pipelined read saw half of an ended session](pipelined-read-saw-half-a-session.md)
 - [A read that waited for a session's end cost a watcher its connection](waiting-read-dropped-a-watcher.md)
 - [A recursive watch's cold reads hold up a node's other ZooKeeper clients](cold-ancestors-delay-others.md)
+- [A compaction ended the watchers that a large deletion was holding up](compaction-ended-watchers-that-a-deletion-held.md)
+- [Nodes that were cut off held renewals until leases ran out](cut-off-nodes-held-renewals.md)
+- [An election's observer ended when its watch was cancelled](observer-ended-with-its-watch.md)

@@ -36,3 +36,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A backup's reader can log in by SASL](backup-reader-logs-in-by-sasl.md)
 - [A full server hung up during a login, and kazoo gave up](full-server-ended-a-login.md)
 - [Any client could take over an imported session](imported-session-taken-over.md)
+- [The lease that `Lock` granted had no owner](locks-lease-had-no-owner.md)

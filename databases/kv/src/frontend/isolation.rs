@@ -16,11 +16,20 @@ impl Frontend {
         loop {
             replica.until_cut_off().await;
             let since = self.host.now();
+            self.is_cut_off.send_replace(true);
             while self.host.timeout(PATIENCE, replica.until_cut_off()).await.is_ok() {
+                self.is_cut_off.send_replace(true);
                 self.is_long_cut_off.store(self.host.now() - since >= RIGHTS_KEPT_FOR, Relaxed);
             }
+            self.is_cut_off.send_replace(false);
             self.is_long_cut_off.store(false, Relaxed);
         }
+    }
+
+    /// Ends when it is next found to be cut off.
+    pub(super) async fn next_cut_off(&self) {
+        let mut is_cut_off = self.is_cut_off.subscribe();
+        while is_cut_off.changed().await.is_ok() && !*is_cut_off.borrow() {}
     }
 
     /// For a caller whose rights or password could have been taken away.

@@ -20,6 +20,8 @@ const TTL_SECONDS_MIN: i64 = 2;
 const CLIENTS_TO_FILL_QUOTA: u64 = 4;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A client may have several such nodes to get past. It is tried all the same, since the cut may be over.
+const RENEWAL_WAIT_WHEN_CUT_OFF: Duration = Duration::from_millis(250);
 /// A stream renews this many leases in one round trip to the expiry leader. etcd's client repeats
 /// each unanswered renewal twice a second, and gives a lease up if its first waits five seconds. So
 /// a client's whole quota must take few round trips.
@@ -94,7 +96,12 @@ impl Frontend {
         let batches = stream::try_unfold(
             (self, permit, requests.fuse()),
             |(frontend, permit, mut requests)| async {
-                let Some(first) = requests.try_next().await? else { return Ok::<_, Status>(None) };
+                let first = tokio::select! {
+                    biased;
+                    first = requests.try_next() => first?,
+                    () = frontend.next_cut_off() => return Err(no_leader()),
+                };
+                let Some(first) = first else { return Ok::<_, Status>(None) };
                 let (mut leases, mut charge) = (vec![first], frontend.account().hold(0));
                 // The requests yield now and then, so all have been taken only when a turn brings none.
                 loop {
@@ -134,7 +141,9 @@ impl Frontend {
         self.pinned.read_stale(Totals::load).await.map_err(translate)?.check_is_open()?;
         let ids = Vec::from_iter(leases.iter().map(|lease| lease.id.cast_unsigned()));
         let renewing = self.liveness.keep_all_alive_confirmed::<Kv>(&ids);
-        let renewed = self.host.timeout(RENEWAL_WAIT_MAX, renewing).await;
+        let is_cut_off = *self.is_cut_off.borrow();
+        let wait = if is_cut_off { RENEWAL_WAIT_WHEN_CUT_OFF } else { RENEWAL_WAIT_MAX };
+        let renewed = self.host.timeout(wait, renewing).await;
         let renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
         let renewals = Vec::from_iter(leases.iter().map(|lease| lease.id).zip(renewed));
         let own = renewals.clone();

@@ -16,6 +16,8 @@ use crate::refusal::Checked;
 const STEP_WEIGHT: usize = 192 << 10;
 /// Lets events that are on their way to watchers still find their previous values.
 const GRACE: Duration = Duration::from_secs(1);
+/// Lets the watchers that a large deletion has held up read it. To change it needs a new format.
+const GRACE_AFTER_DELETION: Duration = Duration::from_secs(3);
 /// How much of the values that the compacted revision replaced is kept, for a watch from there.
 const KEPT_BYTES_MAX: usize = 2 << 20;
 const SWEEP: Bytes = Bytes::from_static(b"sweep");
@@ -34,10 +36,22 @@ impl Edit<'_> {
     pub(super) fn compact_up_to(&mut self, revision: Revision) {
         // To set the timer again would put off a sweep that is due.
         if self.totals.swept.revision >= self.totals.compacted {
-            let (at, command) = (self.txn.now() + GRACE, Addressed::to::<Kv>(&Command::Sweep));
-            self.txn.ask(Timer::Set { key: SWEEP, at, command });
+            self.sweep_after(GRACE);
         }
         self.totals.compacted = revision;
+    }
+
+    /// For when the last change of a [`Deletion`] has been recorded.
+    pub(super) fn put_off_sweep_of(&mut self, deletion: &Deletion) {
+        if deletion.next.revision < self.totals.compacted && self.txn.format() >= Format::Sixth {
+            self.txn.ask(Job::Cancel { key: SWEEP });
+            self.sweep_after(GRACE_AFTER_DELETION);
+        }
+    }
+
+    fn sweep_after(&mut self, pause: Duration) {
+        let (at, command) = (self.txn.now() + pause, Addressed::to::<Kv>(&Command::Sweep));
+        self.txn.ask(Timer::Set { key: SWEEP, at, command });
     }
 
     /// The changes of the compacted revision itself stay, since a watch may begin with them. The

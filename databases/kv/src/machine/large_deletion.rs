@@ -80,6 +80,7 @@ impl Edit<'_> {
             }
         }
         if self.txn.is_job_done() {
+            self.put_off_sweep_of(&deletion);
             Deletion::erase_of_range(self.txn)
         } else {
             deletion.save(self.txn)

@@ -9,7 +9,7 @@ use stratum_stack::{Addressed, Format};
 
 use super::{Command, Edit, Kv, LeaseQuota};
 use crate::Refusal::{Denied, LeaseExists, LeaseNotFound, TooManyLeases};
-use crate::history::{Lease, LeaseId, Span};
+use crate::history::{Deletion, Lease, LeaseId, Span};
 use crate::refusal::Checked;
 
 /// More than a step can delete.
@@ -91,7 +91,14 @@ impl Edit<'_> {
         let is_first_step = from.is_empty();
         match rest {
             None if is_first_step => {}
-            None => Lease::set_ending(self.txn, id, false),
+            None => {
+                if self.txn.format() >= Format::Sixth
+                    && let Some(deletion) = Deletion::of_lease(self.txn, id)?
+                {
+                    self.put_off_sweep_of(&deletion);
+                }
+                Lease::set_ending(self.txn, id, false);
+            }
             Some(_) if self.txn.format() < Format::Fourth => Lease::set_ending(self.txn, id, true),
             Some(_) if is_first_step => {
                 let span = Lease::span_from(self.txn, id, &first)?;

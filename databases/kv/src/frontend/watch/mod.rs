@@ -28,7 +28,7 @@ pub(super) use self::hub::{Hub, Rules};
 pub(super) use self::key_orders::KeyOrders;
 use self::page::{Page, bytes_of};
 use super::{Frontend, Streaming, no_leader, overloaded};
-use crate::history::{Revision, Span, Totals};
+use crate::history::{Revision, Span, Stamp, Totals};
 use crate::machine::Event;
 use crate::pb;
 
@@ -63,6 +63,8 @@ struct Watcher {
     /// It has been sent all that it wants before this. Unless it is behind, it has also been sent,
     /// or is about to be, all up to [`Stream::heard`].
     next: Revision,
+    /// As when it began, unless its first revision was compacted by then.
+    records_imported: Option<u64>,
     /// It has had no events since progress was last reported.
     is_quiet: bool,
     /// For its next page of history.
@@ -166,6 +168,15 @@ impl Frontend {
 }
 
 impl Watcher {
+    /// A compaction that came after it began ends it only once its next changes are swept away. An import
+    /// or a leap does so at once, since no change tells of those.
+    fn has_history(&self, totals: &Totals) -> bool {
+        self.next >= totals.earliest()
+            || (self.records_imported == Some(totals.records_imported)
+                && totals.leapt_to <= Some(self.next)
+                && totals.swept <= Stamp::first_of(self.next))
+    }
+
     /// Call it whenever there is no room for a page.
     fn has_waited_too_long_for(&mut self, page: &Page, now: Instant) -> bool {
         let waited = now - *self.no_room_since.get_or_insert(now);
@@ -267,7 +278,7 @@ impl Stream {
         } else if !posted.is_empty() {
             let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));
             (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
-        } else if watcher.next >= totals.earliest() {
+        } else if watcher.has_history(&totals) {
             (
                 Page::of_history(&self.frontend, watcher, &view, &totals, page_bytes).await,
                 totals.revision,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use stratum_access::Right;
+use stratum_stack::{Format, Read};
 use tonic::Status;
 
 use super::hub::topic_of;
@@ -26,7 +27,9 @@ impl Stream {
     }
 
     async fn create(&mut self, mut request: pb::WatchCreate) -> Result<(), Status> {
-        let now = self.frontend.sound(Totals::load(&self.frontend.fresh_view().await?))?.revision;
+        let view = self.frontend.fresh_view().await?;
+        let totals = self.frontend.sound(Totals::load(&view))?;
+        let (now, counts_imports) = (totals.revision, view.format() >= Format::Fourth);
         // Copied, or they would keep the whole buffer that they came in.
         request.key =
             Bytes::copy_from_slice(if request.key.is_empty() { &[0] } else { &request.key });
@@ -69,6 +72,8 @@ impl Stream {
             request,
             span,
             next,
+            records_imported: (counts_imports && next >= totals.earliest())
+                .then_some(totals.records_imported),
             is_quiet: true,
             page_bytes: PAGE_BYTES_MIN,
             no_room_since: None,

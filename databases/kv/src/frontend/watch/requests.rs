@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use stratum_access::Right;
-use stratum_stack::{Format, Read};
+use stratum_stack::Format;
 use tonic::Status;
 
 use super::hub::topic_of;

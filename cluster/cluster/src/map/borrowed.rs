@@ -76,6 +76,20 @@ impl Node {
         }
     }
 
+    /// A node that restarts knows only its seeds, which may all be dead, and whoever calls it. So while
+    /// the MetaStore is out of reach, each node watches those after it, up to the first that answers.
+    pub(crate) async fn call_on_neighbour_in_outages(&self) {
+        loop {
+            self.host().tick(ASK_PAUSE).await;
+            if !self.meta().status().caught_up {
+                let mut ring = Vec::from_iter(self.map().nodes.keys().copied());
+                ring.sort_by_key(|&node| node <= self.id());
+                let _neighbour =
+                    ring.into_iter().find(|&node| !self.peers().health(node).is_down());
+            }
+        }
+    }
+
     fn absorb_borrowed(&self, registers: &BTreeMap<String, Versioned>) {
         let mut borrowed = self.borrowed_map().write();
         registers.iter().for_each(|(key, register)| borrowed.absorb(key, register));

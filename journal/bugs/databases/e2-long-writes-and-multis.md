@@ -29,8 +29,11 @@ flood 3 of 30 writes ended as "outcome unknown" after 3 s.
 ## Replacing large rows
 A put or a delete of tens of megabytes of existing rows was still rejected on a table with an index, which had to read them all to find their entries.
 
-From format 6, a row of over 4 KiB has a *reverse entry* in each index, with its indexed value and its expiry. A put or a delete reads those in its place. They lie in their index's range, after all values,
-so a drop, a split and a restore treat them as they do other entries. A row has none unless it is sixteen times as long as its key, which bounds the room that they take.
+From format 6, a large row has a *reverse entry* in each index, with its indexed value and its expiry. A put or a delete reads those in its place. They lie in their index's range, after all values,
+so a drop, a split and a restore treat them as they do other entries. A row is large from 5 KiB and 32 times its key.
+
+The first bound was 4 KiB or sixteen keys. A tester found a delete that had been taken, and whose second tombstones then made it too much: `reverse_entries_refuse_a_delete`. With the higher bound, to read such rows cost more than those do.
+They still count among the 32 MB that a write may change, so a write that was close to that, by long indexed values, can now be over it.
 
 One entry for all of a row's indexes would be cheaper, but is stale or gone once an index is added or dropped. A larger allowance would only move the limit, since 10,000 mutations can name 10 GB.
 

@@ -41,7 +41,7 @@ tables, as rows can, and only dropping the table gives that back.
 ## A delete under a new lock
 That cost was a bug of its own, on the customer's list: a client that took a lock in order to make room could not delete.
 
-From format 6 a shard takes 64 KiB of new locks while its disks are full. The count begins anew with the first new lock that finds room. It is kept in the row of the empty name, since any other key may be a lock's.
+From format 6 a shard takes 64 KiB of new locks while its disks are full. The count begins anew with the first new lock that finds room. A tester showed that this may never come (`next_full_spell_refuses_first_lock`), so a replica that sees the room return also logs an empty fence. It is kept in the row of the empty name, since any other key may be a lock's.
 A flood of locks can still use that up, and then deletes under new locks are refused as before. Some bound must stay, since a lock is kept for as long as its table.
 
 To let in only a delete that frees more than its lock takes was weighed, and not built. A delete does not read its row, and one that is repeated frees nothing.

@@ -66,12 +66,6 @@ pub trait Database: Send + Sync + 'static {
         Priority::Data
     }
 
-    /// About how much it would write in deleting all that it has on this shard. Cleanup is never
-    /// refused, so the disks keep that much room for it. It is asked often, outside apply.
-    fn cleanup_bytes(_view: &View) -> Result<u64, Fault> {
-        Ok(0)
-    }
-
     /// Whether a command counts a time to live from [`Txn::now_at_most`]. It is refused while that
     /// cannot be given.
     fn starts_lifetime(_command: &Self::Command) -> bool {

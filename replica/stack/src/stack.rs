@@ -43,8 +43,10 @@ impl Stack {
     /// Over `None` it is only an outline, which makes none of its layers and cannot start. That lets a
     /// node [check](Self::check) its stack before it has a shard.
     pub fn over(parts: impl Into<Option<Parts>>) -> Self {
-        let shared = parts.into().map(|parts| Arc::new(Shared::new(parts)));
-        let shared = shared.inspect(|it| it.quota.budget().track(it));
+        let shared = parts.into().map(|parts| {
+            parts.quota.budget().track(&parts.store);
+            Arc::new(Shared::new(parts))
+        });
         Self { shared, members: Vec::new(), problems: Vec::new() }
             .layer(|_| Switches)
             .layer(|_| Configurations)

@@ -43,9 +43,6 @@ use crate::pb;
 pub const KEY_BYTES_MAX: usize = 32 << 10;
 pub const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 
-/// About what a row takes on the disk, besides the client's key in it.
-const ROW_BYTES: u64 = 32;
-
 const TOTALS: &[u8] = b"t";
 const CURRENT: u8 = b'k';
 const PAST: u8 = b'p';
@@ -86,8 +83,6 @@ pub struct Totals {
     pub import: Option<Phase>,
     /// By all imports that were published in format 4 or later.
     pub records_imported: u64,
-    /// What it would write to delete every key, and to sweep every version away.
-    pub cleanup_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -98,8 +93,6 @@ pub struct Version {
     pub number: i64,
     pub lease: LeaseId,
     pub value_bytes: usize,
-    /// Whether it is a part of [`Totals::cleanup_bytes`]. None is before format 6.
-    pub is_counted: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +138,6 @@ impl Totals {
             leaps_known_from,
             import: None,
             records_imported: 0,
-            cleanup_bytes: 0,
         };
         Ok(state.get_value(TOTALS)?.unwrap_or(empty))
     }
@@ -190,20 +182,6 @@ impl Version {
         self.value_if_kept(state)?.ok_or_else(|| Fault::Damaged("a key has lost its value".into()))
     }
 
-    /// A change, a past version, and a tombstone for each row that it has now.
-    fn bytes_to_delete(&self, key: &[u8]) -> u64 {
-        (3 + u64::from(self.lease != 0)) * self.bytes_to_sweep(key)
-    }
-
-    /// The tombstone of its past version.
-    fn bytes_to_sweep(&self, key: &[u8]) -> u64 {
-        if self.is_counted { key.len() as u64 + ROW_BYTES } else { 0 }
-    }
-
-    fn cleanup_bytes(&self, key: &[u8]) -> u64 {
-        self.bytes_to_delete(key) + self.bytes_to_sweep(key)
-    }
-
     pub fn to_message(self, key: Bytes, value: Bytes) -> pb::KeyValue {
         let Self { created: create_revision, number: version, lease, .. } = self;
         let mod_revision = self.modified.revision;
@@ -246,12 +224,10 @@ impl Change {
     pub fn record(&self, txn: &mut Txn, totals: &mut Totals, value: Bytes) {
         txn.put_value(&self.stamp.after(&[CHANGE]), self);
         if let Some(before) = &self.before {
-            totals.cleanup_bytes -= before.bytes_to_delete(&self.key);
             txn.put_value(&past_row(&self.key, self.stamp), before);
         }
         let Some(after) = &self.after else { return txn.delete(&current_row(&self.key)) };
         totals.bytes += (self.key.len() + value.len()) as u64;
-        totals.cleanup_bytes += after.cleanup_bytes(&self.key);
         txn.put_value(&current_row(&self.key), after);
         txn.put(&self.stamp.after(&[VALUE]), value);
     }
@@ -277,7 +253,6 @@ impl Change {
         txn.delete(&self.stamp.after(&[CHANGE]));
         if let Some(before) = self.before {
             totals.bytes -= (self.key.len() + before.value_bytes) as u64;
-            totals.cleanup_bytes -= before.bytes_to_sweep(&self.key);
             txn.delete(&past_row(&self.key, self.stamp));
             txn.delete(&before.modified.after(&[VALUE]));
         }

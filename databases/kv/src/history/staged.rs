@@ -58,7 +58,6 @@ impl Staged {
 impl Version {
     pub fn stage(&self, txn: &mut Txn, totals: &mut Totals, key: &[u8], value: Bytes) {
         totals.bytes += (key.len() + value.len()) as u64;
-        totals.cleanup_bytes += self.cleanup_bytes(key);
         txn.put_value(&current_row(key), self);
         txn.put(&self.modified.after(&[VALUE]), value);
         Lease::move_key(txn, key, 0, self.lease);
@@ -66,7 +65,6 @@ impl Version {
 
     pub fn unstage(&self, txn: &mut Txn, totals: &mut Totals, key: &[u8]) {
         totals.bytes -= (key.len() + self.value_bytes) as u64;
-        totals.cleanup_bytes -= self.cleanup_bytes(key);
         txn.delete(&current_row(key));
         txn.delete(&self.modified.after(&[VALUE]));
         Lease::move_key(txn, key, self.lease, 0);

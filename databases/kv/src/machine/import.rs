@@ -150,7 +150,6 @@ impl Rows for Edit<'_> {
                     number: version,
                     lease,
                     value_bytes: value.len(),
-                    is_counted: self.txn.format() >= Format::Sixth,
                 };
                 version.stage(self.txn, &mut self.totals, &key, value);
                 Ok(None)

@@ -19,7 +19,7 @@ use prost::Message;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming, View};
+use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming};
 use stratum_types::wire;
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
@@ -62,10 +62,6 @@ impl Database for Kv {
             Command::Import(step) => step.priority(),
             _ => Priority::Cleanup,
         }
-    }
-
-    fn cleanup_bytes(view: &View) -> Result<u64, Fault> {
-        Ok(Totals::load(view)?.cleanup_bytes)
     }
 
     fn job_wants(step: &Command, _: &[u8], value: &[u8]) -> bool {

@@ -1,7 +1,7 @@
 //! Puts, deletions and transactions.
 
 use bytes::Bytes;
-use stratum_stack::{Format, Read};
+use stratum_stack::Read;
 
 use super::plan::Plan;
 use super::range::past;
@@ -77,7 +77,6 @@ impl Edit<'_> {
                 request.lease
             },
             value_bytes: value.len(),
-            is_counted: self.txn.format() >= Format::Sixth,
         };
         let previous = before.filter(|_| request.prev_kv);
         let prev_kv = previous.map(|before| self.recall(key, before)).transpose()?;

@@ -29,7 +29,7 @@ const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
 /// In place of the value in a reverse entry. It comes after all values, so no query meets it.
 const REVERSE: &[u8] = &[0xff, 0];
 /// The longest write can afford to read rows of this size. To change it needs a new format.
-const SMALL_ROW_BYTES_MAX: usize = 4 << 10;
+const SMALL_ROW_BYTES_MAX: usize = 5 << 10;
 
 pub(super) fn prefix(table: DatasetId, id: IndexId) -> Key {
     Space::Index.key(table, &[&id.to_be_bytes()])
@@ -126,9 +126,10 @@ impl Indexed {
     }
 }
 
-/// Its reverse entries together take no more room for their keys than the row does.
+/// Then to read it would cost a write more than to delete all of its entries, of both kinds.
 fn is_large(txn: &Txn, address: &[u8], row: &StoredRow) -> bool {
-    row.bytes() > SMALL_ROW_BYTES_MAX.max(INDEXES_MAX * address.len())
+    row.bytes()
+        > SMALL_ROW_BYTES_MAX + 2 * INDEXES_MAX * (VALUE_START + REVERSE.len() + address.len())
         && txn.format() >= Format::Sixth
 }
 

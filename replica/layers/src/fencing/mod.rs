@@ -74,6 +74,9 @@ impl Layer for Fencing {
         if bounds_locks && sweep::is_of_dropped_dataset(txn, &fence.lock) {
             return sweep::apply(txn, &fence.lock, rest);
         }
+        if fence.lock.is_empty() && !txn.is_disk_full() {
+            rows::find_room(txn, &fence.lock)?;
+        }
         let highest = rows::highest(txn, &fence.lock)?;
         // A fence with no command only asks that the token be at least its own.
         if fence.token < highest && !rest.bytes().is_empty() {

@@ -24,7 +24,7 @@ pub(super) fn set_highest(txn: &mut Txn, lock: &[u8], token: u64) -> Result<(), 
     Ok(())
 }
 
-/// Says whether a new lock may be kept. The count begins anew with the first that is not on full disks.
+/// Says whether a new lock may be kept. The count begins anew unless the disks are full.
 pub(super) fn find_room(txn: &mut Txn, lock: &[u8]) -> Result<bool, Fault> {
     if txn.format() < Format::Sixth {
         return Ok(!txn.is_disk_full());

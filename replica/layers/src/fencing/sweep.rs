@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{
-    Applied, Context, DatasetId, Direction, Entry, FailureKind, Fault, Freed, LayerTxn, Read, Txn,
-    View, after_prefix,
+    Applied, Context, DatasetId, Direction, Entry, FailureKind, Fault, Format, Freed, LayerTxn,
+    Read, Txn, View, after_prefix,
 };
 
 use super::{Fence, Fencing};
@@ -47,9 +47,15 @@ pub(super) fn apply(txn: &mut LayerTxn, lock: &[u8], rest: Entry) -> Applied {
 
 /// The leader looks at its start and after each drop. So it also finds what an earlier build left.
 pub(super) async fn keep_sweeping(context: Context<Fencing>) {
-    let mut swept = Vec::new();
+    let (mut swept, mut was_full) = (Vec::new(), false);
     loop {
         context.host().tick(CHECK).await;
+        if context.quota().refused().is_some() {
+            was_full = true;
+        } else if was_full && context.format() >= Format::Sixth {
+            // This has the locks that full disks take counted anew.
+            was_full = context.propose(&Fence { lock: Bytes::new(), token: 0 }).await.is_err();
+        }
         let Ok(dropped) = context.view().map(|it| Vec::from_iter(it.ownership().dropped())) else {
             continue;
         };

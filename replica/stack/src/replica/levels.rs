@@ -169,9 +169,6 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
         Ok(false)
     }
-    fn cleanup_bytes(&self, view: &View) -> Result<u64, Fault> {
-        Ok(0)
-    }
     fn on_loss(&self, txn: &mut LayerTxn, floor: u64, datasets: &[DatasetId]) -> Result<(), Fault> {
         Ok(())
     }

@@ -185,10 +185,6 @@ impl<D: Database> Machine for Served<D> {
         D::is_untouched(view, dataset)
     }
 
-    fn cleanup_bytes(&self, view: &View) -> Result<u64, Fault> {
-        if view.ownership().hosts::<D>() { D::cleanup_bytes(view) } else { Ok(0) }
-    }
-
     fn on_loss(&self, txn: &mut LayerTxn, floor: u64, datasets: &[DatasetId]) -> Result<(), Fault> {
         if txn.ownership().hosts::<D>() { D::on_loss(txn, floor, datasets) } else { Ok(()) }
     }

@@ -116,13 +116,6 @@ impl Shared {
         self.status.borrow().served_view().cloned()
     }
 
-    /// [That](crate::Database::cleanup_bytes) of all its databases, unless it has stopped. *Slow.*
-    pub fn cleanup_bytes(&self) -> Option<u64> {
-        let levels = self.levels.get()?.upgrade()?;
-        let mut view = self.status.borrow().view().ok()?.clone();
-        levels.iter().map(|it| it.machine.cleanup_bytes(view.owned_by(it.tag)).ok()).sum()
-    }
-
     /// Fails while it is stepped down, or its store awaits an audit.
     pub fn check_in_service(&self) -> Result<(), Failure> {
         self.status.borrow().check_in_service()

@@ -12,7 +12,6 @@ use stratum_store::{COMPACTION_BYTES_MAX, Footprint, Store};
 use tokio::sync::{Notify, watch};
 
 use super::{Priority, mebibytes};
-use crate::replica::Shared;
 
 /// No disk is taken to fill faster. So a measurement holds for as long as its room would last.
 const FILL_BYTES_PER_SECOND_MAX: f64 = 2e9;
@@ -108,27 +107,11 @@ pub struct DiskBudget(Arc<Inner>);
 struct Inner {
     host: Host,
     reserve_bytes: Option<u64>,
-    stores: Mutex<Vec<Tracked>>,
+    stores: Mutex<Vec<Weak<dyn Store>>>,
     claimed_bytes: AtomicU64,
     measured: watch::Sender<Option<Measurement>>,
     wanted: Notify,
     is_short: watch::Sender<bool>,
-}
-
-#[derive(Clone)]
-struct Tracked {
-    store: Weak<dyn Store>,
-    replica: Weak<Shared>,
-}
-
-impl Tracked {
-    /// What cleanup will write counts as if it were written, and not yet flushed. *Slow.*
-    fn footprint(&self) -> Option<Footprint> {
-        let cleanup_bytes = self.replica.upgrade().and_then(|it| it.cleanup_bytes());
-        let mut footprint = self.store.upgrade()?.footprint();
-        footprint.unflushed_bytes += cleanup_bytes.unwrap_or(0);
-        Some(footprint)
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -180,13 +163,10 @@ impl DiskBudget {
     }
 
     /// Counts what a store will yet take, for as long as it is open.
-    pub(crate) fn track(&self, replica: &Arc<Shared>) {
+    pub(crate) fn track(&self, store: &Arc<dyn Store>) {
         let mut stores = self.0.stores.lock();
-        stores.retain(|it| it.store.strong_count() > 0);
-        stores.push(Tracked {
-            store: Arc::downgrade(&replica.store),
-            replica: Arc::downgrade(replica),
-        });
+        stores.retain(|store| store.strong_count() > 0);
+        stores.push(Arc::downgrade(store));
     }
 
     /// The disk as it was last measured.
@@ -233,8 +213,8 @@ impl DiskBudget {
 
     /// *Slow.* The stores are asked first, so that a flush in between counts twice, and not never.
     fn measure(&self, began: Instant) -> Option<Measurement> {
-        let stores = self.0.stores.lock().clone();
-        let footprints = Vec::from_iter(stores.iter().filter_map(Tracked::footprint));
+        let stores = Vec::from_iter(self.0.stores.lock().iter().filter_map(Weak::upgrade));
+        let footprints = Vec::from_iter(stores.iter().map(|store| store.footprint()));
         let space = self.0.host.disk().space().ok()?;
         tracing::trace!(?space, ?footprints, "measured the disk");
         let owed = owed_by(footprints);

@@ -142,7 +142,7 @@ fn random_amount(sim: &Sim) -> i64 {
 /// Many of the blobs differ only past what an index keeps of them. The longest make a row large.
 pub fn random_value(sim: &Sim) -> Kind {
     let blob =
-        vec![*sim.pick(&[0, 7, 0xff]); *sim.pick(&[0, 1, 2, 255, 256, 257, 300, 5000, 5001])];
+        vec![*sim.pick(&[0, 7, 0xff]); *sim.pick(&[0, 1, 2, 255, 256, 257, 300, 7000, 7001])];
     let kinds = [
         Kind::Integer(random_amount(sim)),
         Kind::Integer(random_amount(sim)),

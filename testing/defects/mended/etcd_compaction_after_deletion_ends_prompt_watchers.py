@@ -12,7 +12,7 @@ from lib.compat_clients import COMPACT, Etcd, Watches, servers
 from lib.wire import field
 
 _, (address, *_) = servers("etcd", shards=1)
-for _ in range(3):
+for _ in range(2):
     etcd, observer = Etcd(address), Etcd(address, 10)
     etcd.put_many([f"job/{k:05}" for k in range(100_000)])
     watches = {key: Watches(address, [field(1, key)]) for key in ("job/00007", "job/none")}

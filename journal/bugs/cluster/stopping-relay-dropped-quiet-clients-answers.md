@@ -11,7 +11,7 @@ The relay passed requests on until the moment that it closed. A client that read
 The relay passes on no request after 250 ms, and then waits 600 ms for answers. Our first fix only [made the deadline later](stopping-relay-cut-idle-clients.md), and ten stops still lost 32 answers.
 
 ## Cost
-A client that ignores GOAWAY, or whose replica is too old to send it, waits up to 600 ms to learn that its last requests failed.
+A client that ignores GOAWAY, or whose replica is too old to send it, waits 600 ms [or more](stopping-relay-outran-a-slow-commit.md) to learn that its last requests failed.
 
 ## Test
 `stopping_relay_drops_quiet_clients_answers`.

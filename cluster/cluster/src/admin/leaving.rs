@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
@@ -13,6 +13,8 @@ use crate::Node;
 
 /// For each step that waits on other nodes, which may be stopping too, or gone.
 const STEP_TIME_MAX: Duration = Duration::from_secs(1);
+/// From the start, for relayed calls. It is a little more than one may take.
+const RELAYING_TIME_MAX: Duration = Duration::from_millis(3500);
 const LEASE_CHECK: Duration = Duration::from_millis(5);
 /// For frontends to see that their replica is leaving, and to send their clients away.
 const NOTICE: Duration = Duration::from_millis(150);
@@ -35,6 +37,7 @@ impl Node {
     /// Hands over whatever this node leads, and answers what it has taken on. That takes a third of
     /// a second, and under five whatever happens. The node is then good only for stopping.
     pub async fn leave(&self) {
+        let relaying_ends = self.host().now() + RELAYING_TIME_MAX;
         self.departure().send_replace(true);
         self.relays_departure().send_replace(true);
         let hosted = Vec::from_iter(self.hosted().borrow().values().cloned());
@@ -48,7 +51,8 @@ impl Node {
         replicas.iter().for_each(Replica::announce_leaving);
         self.host().sleep(NOTICE).await;
         let commands = join_all(replicas.iter().map(Replica::finish_commands));
-        self.step("finish its writes", join(commands, self.relays_departure().closed())).await;
+        self.step("finish its writes", commands).await;
+        let _ = self.host().timeout_at(relaying_ends, self.relays_departure().closed()).await;
         self.host().sleep(LAST_WORDS).await;
     }
 

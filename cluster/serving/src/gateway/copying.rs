@@ -11,6 +11,8 @@ use stratum_access::Account;
 use stratum_host::{Connection, Host};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::PATIENCE;
+
 /// A buffer starts small, since most connections are idle, and grows while reads fill it.
 const BUFFER_BYTES_MIN: usize = 2 << 10;
 const BUFFER_BYTES_MAX: usize = 64 << 10;
@@ -24,14 +26,16 @@ const LAST_ANSWER_WAIT: Duration = Duration::from_millis(600);
 /// what the kernel has yet to deliver.
 const LINGER: Duration = Duration::from_millis(100);
 
-/// Ends when the frontend closes, or either side fails. Once this node is `leaving`, the frontend has little
-/// time to close. A client that has only stopped writing still gets its answers.
+/// Ends when the frontend closes, or either side fails. Once this node is `leaving`, a frontend that
+/// `will_close` gets as long as a call may take, and any other little time.
+/// A client that has only stopped writing still gets its answers.
 pub(super) async fn copy_both_ways(
     host: &Host,
     account: &Account,
     client: Box<dyn Connection>,
     frontend: &mut Box<dyn Connection>,
     leaving: impl Future<Output = ()>,
+    will_close: impl Fn() -> bool,
 ) {
     let (mut from_client, mut to_client) = tokio::io::split(client);
     let (from_frontend, to_frontend) = tokio::io::split(frontend);
@@ -47,7 +51,13 @@ pub(super) async fn copy_both_ways(
             };
             tokio::select! {
                 biased;
-                () = leaving.then(|()| host.sleep(DRAIN_WAIT)) => host.sleep(LAST_ANSWER_WAIT).await,
+                () = leaving.then(|()| host.sleep(DRAIN_WAIT)) => {
+                    host.sleep(LAST_ANSWER_WAIT).await;
+                    if will_close() {
+                        let answered_by = *last_request.lock() + PATIENCE;
+                        host.sleep_until(answered_by).await;
+                    }
+                }
                 () = copying => await_answers().await,
             }
         });

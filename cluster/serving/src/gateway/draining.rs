@@ -51,6 +51,11 @@ impl<D: Database> Shared<D> {
     pub(super) async fn drain_when_leaving(self: Arc<Self>) {
         let _ = self.departure.subscribe().changed().await;
         let nodes = self.upstreams.nodes_in_use().into_iter();
-        join_all(nodes.map(|it| self.peers.call_unlimited(it, &AwaitWrites))).await;
+        let ask = async |node| {
+            if self.peers.call_unlimited(node, &AwaitWrites).await == Ok(false) {
+                self.draining.lock().push(node);
+            }
+        };
+        join_all(nodes.map(&ask)).await;
     }
 }

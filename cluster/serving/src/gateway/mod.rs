@@ -21,7 +21,7 @@ use stratum_access::Entrance;
 use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Handle};
-use stratum_types::{LogId, Principal};
+use stratum_types::{LogId, NodeId, Principal};
 use tokio::sync::{mpsc, watch};
 
 use self::upstreams::Upstreams;
@@ -43,6 +43,8 @@ struct Shared<D: Database> {
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
+    /// The nodes whose frontends have undertaken to close this node's tunnels.
+    draining: Mutex<Vec<NodeId>>,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -85,9 +87,17 @@ impl<D: Database> Gateway<D> {
         let listener =
             ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
-        let (to_frontend, upstreams) = Default::default();
-        let shared =
-            Arc::new(Shared { served, shard, peers, to_frontend, to_relay, upstreams, departure });
+        let (to_frontend, upstreams, draining) = Default::default();
+        let shared = Arc::new(Shared {
+            served,
+            shard,
+            peers,
+            to_frontend,
+            to_relay,
+            upstreams,
+            departure,
+            draining,
+        });
         let task = shared.host().spawn(shared.clone().keep_relaying(entrance(Box::new(listener))));
         (Self(shared), task)
     }

@@ -100,7 +100,7 @@ impl<D: Database> Shared<D> {
         let (rest, output) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(early).chain(rest), output));
         let mut departure = self.departure.subscribe();
-        if let Some((mut tunnel, mut in_use)) =
+        if let Some((node, mut tunnel, mut in_use)) =
             reached.filter(|_| !is_abandoned && !*departure.borrow())
         {
             self.host().mark("serving.relayed");
@@ -110,7 +110,15 @@ impl<D: Database> Shared<D> {
             let _counted = stratum_host::Task::stopped_by(move || _ = open.dec());
             let _charge = permit.lasting_account().hold(TUNNEL_BYTES);
             let (account, leaving) = (permit.account(), departure.changed().map(drop));
-            let copying = copy_both_ways(self.host(), account, stream, &mut tunnel.stream, leaving);
+            let will_close = || self.draining.lock().contains(&node);
+            let copying = copy_both_ways(
+                self.host(),
+                account,
+                stream,
+                &mut tunnel.stream,
+                leaving,
+                will_close,
+            );
             tokio::select! {
                 biased;
                 _ = in_use.changed() => {}

@@ -105,7 +105,7 @@ impl<D: Database> Shared<D> {
         &self,
         client: &RelayedClient,
         closed: impl Future<Output = ()>,
-    ) -> Option<(Tunnel, watch::Receiver<()>)> {
+    ) -> Option<(NodeId, Tunnel, watch::Receiver<()>)> {
         if self.served.common_format() < Format::Third {
             return None;
         }
@@ -129,7 +129,7 @@ impl<D: Database> Shared<D> {
                     Ok(tunnel) => {
                         let in_use = upstreams.in_use.lock().entry(node).or_default().subscribe();
                         upstreams.opened.notify_one();
-                        return Some((tunnel, in_use));
+                        return Some((node, tunnel, in_use));
                     }
                     Err(error) if error.kind() == ErrorKind::QuotaExceeded => break,
                     Err(_) => self.avoid(node),

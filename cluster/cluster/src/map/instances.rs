@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use stratum_types::{LogId, NodeId};
 
-use super::{Map, Purpose};
+use super::{Key, Map, Purpose, ShardRecord, from_json};
 
 /// A name must fit in one label of a host name.
 const NAME_BYTES_MAX: usize = 63;
@@ -86,6 +86,17 @@ fn split_address(address: &str) -> Option<(&str, u16)> {
 }
 
 impl Map {
+    /// The latest first.
+    pub fn dropped_instances(&self) -> impl Iterator<Item = (LogId, Instance)> {
+        self.dropped_shards.iter().rev().filter_map(|&shard| {
+            let register = self.registers.get(&Key::Shard(shard).to_string())?;
+            match from_json::<ShardRecord>(&register.value).ok()?.purpose {
+                Purpose::Instance(instance) => Some((shard, instance)),
+                _ => None,
+            }
+        })
+    }
+
     /// Those that have a shard of their own.
     pub fn instances(&self) -> impl Iterator<Item = (LogId, &Instance, Stage)> {
         self.shards.iter().filter_map(|(&shard, record)| match &record.purpose {
@@ -137,6 +148,27 @@ impl Map {
     pub fn port_offset(&self, port: u16) -> Option<i32> {
         let (_, first) = self.nodes.iter().find(|(node, _)| !self.roll.draining.contains(node))?;
         Some(i32::from(port) - i32::from(split_address(&first.peer_address)?.1))
+    }
+
+    /// For named instances that were made on nodes with other addresses.
+    pub fn check_ports_differ(&self, instances: &[&Instance]) -> Result<(), String> {
+        let own =
+            self.nodes.values().flat_map(|it| it.frontends.values().chain([&it.peer_address]));
+        let mut taken = BTreeSet::from_iter(own.filter_map(|it| split_address(it)));
+        for instance in instances {
+            let all = self.nodes.values().filter_map(|it| instance.endpoint(&it.peer_address));
+            for (host, port) in all {
+                if !taken.insert((host, port)) {
+                    return Err(format!(
+                        "the instance {:?} would share {host}:{port} with another port of the \
+                         cluster; restore onto empty nodes that have addresses of their own, or \
+                         onto one node",
+                        instance.name
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The instances that have the name of `wanted`, or one of its ports on some machine.

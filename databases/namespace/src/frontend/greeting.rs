@@ -8,9 +8,10 @@ use stratum_access::users::Login;
 use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
-use stratum_stack::{BriefReader, FailureKind, Fault, View};
+use stratum_stack::{BriefReader, FailureKind, Fault, Format, View};
 use stratum_types::Principal;
 
+use super::claimant::Claimant;
 use super::connection::Connection;
 use super::hangup::Hangup;
 use super::hub::Client;
@@ -22,7 +23,7 @@ use crate::model::acl::Credentials;
 use crate::model::{Code, ConnectionEpoch, Password, Zxid};
 use crate::protocol::handshake::{Hello, Welcome};
 use crate::protocol::jute::Input;
-use crate::tree::{Session, Totals};
+use crate::tree::Totals;
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
@@ -37,20 +38,15 @@ const STRANGER_PAUSE: Duration = Duration::from_secs(2);
 struct Standing {
     /// Whether the namespace has come as far as what the client has seen.
     has_passed: bool,
-    /// Of the session to resume, if that is open and the password is right.
+    /// Of the session to resume, if that is open and may be the caller's.
     held_since: Option<Zxid>,
 }
 
 impl Standing {
-    fn of(view: &View, hello: &Hello) -> Result<Self, Fault> {
-        let has_passed = Totals::has_passed(view, hello.last_seen)?;
-        Ok(Self { has_passed, held_since: session_of(view, hello)?.map(|it| it.held_since) })
+    fn of(view: &View, claimant: &Claimant) -> Result<Self, Fault> {
+        let has_passed = Totals::has_passed(view, claimant.hello.last_seen)?;
+        Ok(Self { has_passed, held_since: claimant.session(view)?.map(|it| it.held_since) })
     }
-}
-
-fn session_of(view: &View, hello: &Hello) -> Result<Option<Session>, Fault> {
-    let claim = hello.resume.zip(hello.password);
-    claim.map_or(Ok(None), |(session, password)| Session::unlock(view, session, &password))
 }
 
 impl Protocol for Frontend {
@@ -73,16 +69,17 @@ impl Protocol for Frontend {
     async fn converse(&self, caller: Caller<'_>) {
         let Caller { mut socket, permit, address, greeted } = caller;
         let mut is_stranger = *permit.principal() == Principal::Unauthenticated;
+        let mut is_served = false;
         let Err(why) = async {
             may_say_hello(permit).then_some(()).ok_or(Hangup::Denied)?;
-            let hello = self.hear_hello(&mut socket, is_stranger).await?;
+            let hello = self.hear_hello(&mut socket, Some(permit).filter(|_| !is_stranger)).await?;
             if !is_stranger {
                 greeted();
             }
-            let stranger = is_stranger.then_some(permit);
             // Boxed, since every idle connection would otherwise keep room for it.
             let (mut connection, login) =
-                Box::pin(self.welcome(&mut socket, hello, address, stranger)).await?;
+                Box::pin(self.welcome(&mut socket, hello, address, permit)).await?;
+            is_served = true;
             let mut of_user = None;
             if let Some(login) = login {
                 of_user = Some(login.permit.clone());
@@ -99,8 +96,9 @@ impl Protocol for Frontend {
         }
         .await;
         self.note_hangup(why);
-        if matches!(why, Hangup::Finished | Hangup::Unavailable) {
-            let _ = self.host().timeout(FAREWELL_WAIT, self.close(&mut socket, permit)).await;
+        let owes_greeting = !is_served && socket.unsent_bytes() > 0;
+        if owes_greeting || matches!(why, Hangup::Finished | Hangup::Unavailable) {
+            self.close(&mut socket, permit).await;
         }
         if is_stranger {
             drop(socket);
@@ -108,11 +106,20 @@ impl Protocol for Frontend {
         }
     }
 
-    async fn hear_surplus(&self, Caller { mut socket, permit, .. }: Caller<'_>) {
-        if permit.allows(Right::Read, WHOLE)
-            && let Ok(hello) = self.hear_hello(&mut socket, true).await
+    async fn hear_surplus(&self, Caller { mut socket, permit, greeted, .. }: Caller<'_>) {
+        if may_say_hello(permit)
+            && let Ok(hello) = self.hear_hello(&mut socket, None).await
         {
-            self.hear_unanswered(&hello, socket.account());
+            if *permit.principal() != Principal::Unauthenticated {
+                self.hear_unanswered(&Claimant::new(hello, permit), socket.account());
+            } else if let Some(session) = hello.resume {
+                // Some clients take a hang-up during a login for a wrong password, and give up.
+                greeted();
+                if let Ok(Some(_)) = self.log_in_to_resume(&mut socket, hello, permit).await {
+                    self.keep_alive(session, socket.account());
+                }
+                self.close(&mut socket, permit).await;
+            }
         }
         self.note_hangup(Hangup::Full);
     }
@@ -128,22 +135,29 @@ impl Frontend {
         self.traffic.hung_up(why);
     }
 
-    async fn close(&self, socket: &mut FramedSocket, permit: &Permit) -> Result<(), Closed> {
-        socket.close().await?;
-        if self.is_open() && !permit.drain().is_asked() { Ok(()) } else { socket.linger().await }
+    async fn close(&self, socket: &mut FramedSocket, permit: &Permit) {
+        let closing = async {
+            socket.close().await?;
+            let is_staying = self.is_open() && !permit.drain().is_asked();
+            if is_staying { Ok(()) } else { socket.linger().await }
+        };
+        let _ = self.host().timeout(FAREWELL_WAIT, closing).await;
     }
 
-    /// A four-letter word is answered here, and goes no further.
+    /// A four-letter word from a `known` caller is answered here, and goes no further.
     async fn hear_hello(
         &self,
         socket: &mut FramedSocket,
-        is_stranger: bool,
+        known: Option<&Permit>,
     ) -> Result<Hello, Hangup> {
         let hearing = async {
             loop {
                 socket.receive().await?;
-                let word = socket.received().first_chunk().copied().filter(|_| !is_stranger);
-                if let Some(text) = word.and_then(|word| self.answer_word(&word)) {
+                let word = socket.received().first_chunk().copied();
+                let answer = |(word, permit): (_, &Permit)| {
+                    self.answer_word(&word, permit.allows(Right::Admin, WHOLE))
+                };
+                if let Some(text) = word.zip(known).and_then(answer) {
                     socket.account().check_room_for(text.len())?;
                     socket.output().extend_from_slice(text.as_bytes());
                     socket.charge(0);
@@ -158,42 +172,35 @@ impl Frontend {
         self.host().timeout(HELLO_WAIT, hearing).await.unwrap_or(Err(Hangup::Silent))
     }
 
-    /// A `stranger` logs in here. The protocol welcomes it before that, but its session is neither
+    /// A stranger logs in here. The protocol welcomes it before that, but its session is neither
     /// moved nor renewed until it has.
     async fn welcome<'a>(
         &'a self,
         socket: &'a mut FramedSocket,
         hello: Hello,
         address: String,
-        stranger: Option<&Permit>,
+        permit: &Permit,
     ) -> Result<(Connection<'a>, Option<Box<Login>>), Hangup> {
-        let (shortest, longest) =
-            (self.settings.session_timeout_min, self.settings.session_timeout_max);
-        let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
+        let (timeout, renewed) = (self.timeout_for(&hello), self.host().now());
         let pinned = self.pinned.by(socket.account());
+        let stranger = Some(permit).filter(|it| *it.principal() == Principal::Unauthenticated);
         let mut login = None;
-        if let (Some(stranger), Some(session), Some(password)) =
-            (stranger, hello.resume, hello.password)
-        {
-            let reading = async { self.standing(&pinned, self.handle.read().await?, hello).await };
-            let standing = self.host().timeout(patience(timeout), reading).await;
-            let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
-            has_passed.then_some(()).ok_or(Hangup::Foreign)?;
-            if held_since.is_none() {
-                Welcome::EXPIRED.answer(&hello, socket.output());
-                return Err(Hangup::Finished);
-            }
-            Welcome { session, password, timeout }.answer(&hello, socket.output());
-            login = Some(self.log_in_first(socket, stranger).await?);
+        if let Some(stranger) = stranger {
+            login = self.log_in_to_resume(socket, hello, stranger).await?;
         }
-        let joining = self.host().timeout(patience(timeout), self.join(&pinned, &hello, timeout));
+        let claimant = match &login {
+            Some(login) => Claimant::logged_in(hello, login),
+            None => Claimant::new(hello, permit),
+        };
+        let joining =
+            self.host().timeout(patience(timeout), self.join(&pinned, &claimant, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
             biased;
             why = until_gone(socket) => {
                 if stranger.is_none() || login.is_some() {
-                    self.hear_unanswered(&hello, socket.account());
+                    self.hear_unanswered(&claimant, socket.account());
                 }
                 return Err(why);
             }
@@ -222,20 +229,67 @@ impl Frontend {
         Ok((connection, login.map(Box::new)))
     }
 
+    fn timeout_for(&self, hello: &Hello) -> Duration {
+        hello.timeout.max(self.settings.session_timeout_min).min(self.settings.session_timeout_max)
+    }
+
+    /// Welcomes a stranger back, and has it log in. It does nothing if the hello claims no session.
+    async fn log_in_to_resume(
+        &self,
+        socket: &mut FramedSocket,
+        hello: Hello,
+        stranger: &Permit,
+    ) -> Result<Option<Login>, Hangup> {
+        let Some((session, password)) = hello.resume.zip(hello.password) else { return Ok(None) };
+        let (pinned, timeout) = (self.pinned.by(socket.account()), self.timeout_for(&hello));
+        if !self.may_resume(&pinned, &Claimant::new(hello, stranger)).await? {
+            Welcome::EXPIRED.answer(&hello, socket.output());
+            return Err(Hangup::Finished);
+        }
+        Welcome { session, password, timeout }.answer(&hello, socket.output());
+        let login = self.log_in_first(socket, stranger).await?;
+        if self.is_impostor(&pinned, &Claimant::logged_in(hello, &login)).await? {
+            return Err(Hangup::Denied);
+        }
+        Ok(Some(login))
+    }
+
+    async fn may_resume(
+        &self,
+        pinned: &Pinned<Namespace>,
+        claimant: &Claimant,
+    ) -> Result<bool, Hangup> {
+        let reading = async { self.standing(pinned, self.handle.read().await?, claimant).await };
+        let standing =
+            self.host().timeout(patience(self.timeout_for(&claimant.hello)), reading).await;
+        let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
+        has_passed.then_some(held_since.is_some()).ok_or(Hangup::Foreign)
+    }
+
+    /// Whether it asks for an imported session that it may not have. The log checks only the password.
+    async fn is_impostor(
+        &self,
+        pinned: &Pinned<Namespace>,
+        claimant: &Claimant,
+    ) -> Result<bool, Hangup> {
+        Ok(claimant.as_adopter().is_some() && !self.may_resume(pinned, claimant).await?)
+    }
+
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
     async fn join(
         &self,
         pinned: &Pinned<Namespace>,
-        hello: &Hello,
+        claimant: &Claimant,
         timeout: Duration,
     ) -> Result<Option<(ConnectionEpoch, Password)>, Hangup> {
+        let hello = &claimant.hello;
         let password = match (hello.resume, hello.password) {
             (None, _) => self.draw_password(),
             (Some(_), None) => return Ok(None),
             (Some(_), Some(password)) => password,
         };
         let client = pinned.served().account();
-        let is_resume = self.renew_at_once(hello, client)?;
+        let is_resume = self.renew_at_once(claimant, client)?;
         let place = self.joining.enter(client.payer(), is_resume);
         if self.joining.has_backlog() {
             self.host().mark("namespace.hello_waited");
@@ -243,10 +297,19 @@ impl Frontend {
         }
         let (_turn, caller) = (place.until_called().await, stratum_stack::Caller::default());
         loop {
-            let held_since = self.held_since(pinned, hello).await?;
+            let held_since = self.held_since(pinned, claimant).await?;
+            if self.is_impostor(pinned, claimant).await? {
+                return Ok(None);
+            }
             let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
             let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
-            let proposing = pinned.propose(&Command::Connect(connect.clone())).waiting(&caller);
+            let command = match claimant.as_adopter() {
+                Some(name) if self.handle.replica().format() >= Format::Sixth => {
+                    Command::Adopt { connect: connect.clone(), client: name.into() }
+                }
+                _ => Command::Connect(connect.clone()),
+            };
+            let proposing = pinned.propose(&command).waiting(&caller);
             match if held_since.is_some() { proposing.first() } else { proposing }.await {
                 Err(failure) if failure.kind == FailureKind::Overloaded => {
                     pinned.until_disks_may_have_room().await
@@ -264,17 +327,17 @@ impl Frontend {
     }
 
     /// A client that tries in vain to resume its session is alive, and its next try may not even be heard.
-    fn hear_unanswered(&self, hello: &Hello, client: &Account) {
-        if self.renew_at_once(hello, client) == Ok(true) {
+    fn hear_unanswered(&self, claimant: &Claimant, client: &Account) {
+        if self.renew_at_once(claimant, client) == Ok(true) {
             self.note_backlog_of(client.client_name());
         }
     }
 
     /// So that the session does not expire while its hello waits. Says whether there may be one.
-    fn renew_at_once(&self, hello: &Hello, client: &Account) -> Result<bool, Hangup> {
+    fn renew_at_once(&self, claimant: &Claimant, client: &Account) -> Result<bool, Hangup> {
         let mut reader = BriefReader::new(self.handle.read_stale()?);
-        let found = reader.read_at_once(|view| session_of(view, hello));
-        if let (Ok(Ok(Some(_))), Some(session)) = (&found, hello.resume) {
+        let found = reader.read_at_once(|view| claimant.session(view));
+        if let (Ok(Ok(Some(_))), Some(session)) = (&found, claimant.hello.resume) {
             self.keep_alive(session, client);
         }
         Ok(!matches!(found, Ok(Ok(None))))
@@ -284,15 +347,16 @@ impl Frontend {
     async fn held_since(
         &self,
         pinned: &Pinned<Namespace>,
-        hello: &Hello,
+        claimant: &Claimant,
     ) -> Result<Option<Zxid>, Hangup> {
-        let mut standing = self.standing(pinned, self.handle.read_stale()?, *hello).await?;
-        hello
+        let mut standing = self.standing(pinned, self.handle.read_stale()?, claimant).await?;
+        claimant
+            .hello
             .resume
             .zip(standing.held_since)
             .inspect(|&(session, _)| self.keep_alive(session, pinned.served().account()));
         if !standing.has_passed {
-            standing = self.standing(pinned, self.handle.read().await?, *hello).await?;
+            standing = self.standing(pinned, self.handle.read().await?, claimant).await?;
         }
         standing.has_passed.then_some(standing.held_since).ok_or(Hangup::Foreign)
     }
@@ -302,9 +366,10 @@ impl Frontend {
         &self,
         pinned: &Pinned<Namespace>,
         view: View,
-        hello: Hello,
+        claimant: &Claimant,
     ) -> Result<Standing, Hangup> {
-        let read = move |view: &View| Standing::of(view, &hello);
+        let claimant = claimant.clone();
+        let read = move |view: &View| Standing::of(view, &claimant);
         let standing = pinned.read_large(self.handle.hold(view), read, |_| 0).await?;
         Ok(standing.map_err(|fault| self.handle.report(fault))?)
     }

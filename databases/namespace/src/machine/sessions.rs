@@ -40,7 +40,10 @@ impl Edit<'_> {
     }
 
     pub(super) fn end_session(&mut self, id: SessionId) -> Checked {
-        Session::load(self.txn, id)?.ok_or(Code::SessionExpired)?;
+        let session = Session::load(self.txn, id)?.ok_or(Code::SessionExpired)?;
+        if self.txn.format() >= Format::Sixth && session.password == id.password_in_zookeeper() {
+            Session::erase_adopter(self.txn, id);
+        }
         self.clear(id, "")?;
         Session::erase(self.txn, id);
         self.totals.sessions -= 1;
@@ -74,6 +77,7 @@ impl Edit<'_> {
         }
         if rest.is_some() || !from.is_empty() {
             Session::set_ending(self.txn, session, rest.is_some());
+            self.events.push(Event::Cleared { zxid: self.zxid, session, has_more: rest.is_some() });
         }
         if let Some(from) = rest {
             // It was once the key of a timer, beside paths, which never begin with a zero.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_namespace::model::Code;
 use stratum_namespace::model::acl::Grant;
 use stratum_namespace::protocol::opcode::*;
+use stratum_stack::FailureKind;
 use stratum_store::MemoryStore;
 
 use crate::support::calls::*;
@@ -167,12 +168,86 @@ fn an_expiry_deletes_very_many_nodes_in_steps() {
         let session = Session::new(Duration::from_secs(4));
         let mut owner = cluster.connect(2, &session).await.unwrap();
         create_ephemerals(&mut owner).await;
+        let mut watcher = cluster.client(1).await;
+        watcher.ok(call(ADD_WATCH, ("/e", 1))).await;
         let (mut onlooker, mut seen) = (cluster.client(3).await, vec![EPHEMERALS]);
         while seen.last() != Some(&0) {
             seen.push(children(&mut onlooker).await);
             cluster.sim.sleep(Duration::from_millis(5)).await;
         }
-        assert!(seen.windows(2).all(|pair| pair[0] - pair[1] < 2000));
+        seen.dedup();
+        assert_eq!(seen, [EPHEMERALS, 0]);
+        let mut zxids = Vec::new();
+        for _ in 0..EPHEMERALS {
+            watcher.next().await.unwrap();
+            zxids.push(watcher.last_event_zxid);
+        }
+        assert!(zxids.chunk_by(PartialEq::eq).all(|step| step.len() < 2000));
+    });
+}
+
+#[test]
+fn a_long_multi_keeps_the_data_of_the_parent() {
+    simulate(async |cluster| {
+        let (mut client, data) = (cluster.client(1).await, "x".repeat(2000));
+        client.ok(call(CREATE, ("/p", &data[..], open_acl(), PERSISTENT))).await;
+        client.ok(multi(MULTI, (0..18_000).map(|n| create(&format!("/p/{n}"), PERSISTENT)))).await;
+        let parent = client.ok(get("/p")).await;
+        assert_eq!(parent.stat.unwrap().num_children, 18_000);
+        assert_eq!(parent.data.unwrap(), data);
+        client.ok(set("/p", "new")).await;
+        assert_eq!(client.ok(get("/p")).await.data.unwrap(), "new");
+    });
+}
+
+#[test]
+#[should_panic = "it was refused"] // known issue
+fn the_longest_multi_may_delete_nodes_of_two_kilobytes() {
+    simulate(async |cluster| {
+        let (mut client, data) = (cluster.client(1).await, "x".repeat(2000));
+        let make = |n| call(CREATE, (format!("/{n}"), &data[..], open_acl(), PERSISTENT));
+        for first in (0..18_000).step_by(400) {
+            client.ok(multi(MULTI, (first..first + 400).map(make))).await;
+        }
+        client.ok(exists("/0")).await;
+        // Each of these is in the first slot when its turn comes.
+        let order = [0].into_iter().chain((1..18_000).rev());
+        client.ok(multi(MULTI, order.map(|n| delete(&format!("/{n}"))))).await;
+        assert_eq!(client.ask(exists("/0")).await, refused(Code::NoNode), "it was refused");
+    });
+}
+
+#[test]
+fn a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile() {
+    simulate(async |cluster| {
+        let (mut owner, mut reader) = (cluster.client(1).await, cluster.client(2).await);
+        let mut watcher = cluster.client(1).await;
+        cluster.saboteur(2).fail_every(1, FailureKind::Overloaded);
+        reader.ok(call(ADD_WATCH, ("/e/0", 0))).await;
+        reader.send([create("/own", PERSISTENT), exists("/e")]).await;
+        cluster.sim.sleep(Duration::from_millis(100)).await;
+        cluster.assert_ran("namespace.read_parked");
+        create_ephemerals(&mut owner).await;
+        owner.ok(call(CLOSE_SESSION, ())).await;
+        assert_eq!(children(&mut watcher).await, 0);
+        // The read then takes effect at the reader's last event, which is of the first step.
+        cluster.saboteur(2).fail_every(1, FailureKind::DiskFull);
+        reader.reply().await;
+        let seen = reader.reply().await.map(|it| it.unwrap().stat.unwrap().num_children);
+        assert!(matches!(seen, None | Some(0)), "it saw {seen:?}");
+    });
+}
+
+#[test]
+#[should_panic = "its session has ended"] // known issue
+fn a_write_meets_no_node_of_a_session_that_has_ended() {
+    simulate(async |cluster| {
+        let (mut owner, mut heir) = (cluster.client(2).await, cluster.client(1).await);
+        create_ephemerals(&mut owner).await;
+        heir.ok(get_and_watch("/e/0")).await;
+        owner.send([call(CLOSE_SESSION, ())]).await;
+        heir.next().await.unwrap();
+        assert!(heir.ask(create("/e/999", EPHEMERAL)).await.is_ok(), "its session has ended");
     });
 }
 

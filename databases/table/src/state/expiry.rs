@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_layers::time::Added;
 use stratum_stack::{Abort, DatasetId, Fault, Format, Read, Txn, WallTime};
 use stratum_table_api::partition_hash;
 use stratum_types::wire;
@@ -28,8 +29,6 @@ const KEY_BYTES_PER_MS_ON_FULL_DISKS: usize = 128;
 const PAUSE_ON_FULL_DISKS: Duration = Duration::from_millis(250);
 /// A table's turn while others are pausing.
 const TURN_KEY_BYTES_MIN: usize = 2000;
-/// A table's shards divide its pace among them, up to as many as may share a disk.
-const SHARDS_ON_A_DISK_MAX: u64 = 16;
 /// [`Txn::doubt_ended`] says nothing of a doubt up to this.
 const DOUBT_UNNOTED_MAX: Duration = Duration::from_secs(1);
 const LOOK_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -109,14 +108,12 @@ pub(super) fn expire_some(
     let others_end = if is_shared { txn.get_value(EXPIRY_PACE)? } else { None };
     let pause_from = now.max(others_end.unwrap_or_default());
     let pause_max = PAUSE_ON_FULL_DISKS.saturating_sub(pause_from - now);
-    let shards = u64::MAX / owned.end().saturating_sub(*owned.start()).max(1);
-    let weight = if is_shared { shards.min(SHARDS_ON_A_DISK_MAX) } else { 1 };
     let (from, until) = (entry(table, chores.expired_before, &[]), Space::Expiry.end(table));
     let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
     let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
     let (mut key_bytes, mut put_off) = (0, Vec::new());
     let pause_after =
-        |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64 * weight);
+        |bytes| Duration::from_millis((bytes / KEY_BYTES_PER_MS_ON_FULL_DISKS) as u64);
     for (key, doubt) in rows {
         if txn.is_step_over()
             || (is_paced && key_bytes >= TURN_KEY_BYTES_MIN && pause_after(key_bytes) >= pause_max)
@@ -148,6 +145,7 @@ pub(super) fn expire_some(
         chores.expiry_paused_until = pause_from + pause_after(key_bytes);
         if is_shared && key_bytes > 0 {
             txn.put_value(EXPIRY_PACE, &chores.expiry_paused_until);
+            txn.ask(Added { bytes: key_bytes });
         }
         return Ok(next.map(|next| next.max(chores.expiry_paused_until)));
     }

@@ -42,6 +42,10 @@ const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const DISPUTED_PAUSE: Duration = Duration::from_millis(125);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
+/// So that this many shards together trickle no faster than one job.
+const SHARDS_ON_A_DISK: usize = 16;
+/// For [`Added`] data. All of the shard's timers wait meanwhile.
+const REST_MAX: Duration = Duration::from_secs(10);
 /// A timer may be set for any time at all, and a sleep may not.
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 const NO_TIME: &str =
@@ -60,6 +64,13 @@ pub enum Timer {
     Cancel {
         key: Bytes,
     },
+}
+
+/// What a timer's command may [ask](Txn::ask) if it has added data to full disks. While their reserve
+/// runs low, the next tick waits for that. No entry can know it, since other shards share those disks.
+#[derive(Clone, Debug)]
+pub struct Added {
+    pub bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,6 +108,8 @@ struct State {
     /// This node's own, and no part of the replicated state.
     clock: Clock,
     polls_begun: u64,
+    /// The bytes that were [`Added`], and that this node has not yet begun to rest for.
+    added: usize,
     /// Whether this apply batch has had a stamp.
     is_stamped: bool,
     /// Whether the last spell of doubt is still to be settled.
@@ -291,6 +304,14 @@ impl Time {
             match self.until_tick() {
                 None => self.rescheduled.notified().await,
                 Some(Duration::ZERO) => {
+                    let added = std::mem::take(&mut self.state.lock().added) * SHARDS_ON_A_DISK;
+                    if added > 0 {
+                        host.sleep(
+                            self.context.quota().pause_after(added, host.now()).min(REST_MAX),
+                        )
+                        .await;
+                        continue;
+                    }
                     if self.refresh(TimeNeed::default()).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                         continue;
@@ -447,6 +468,9 @@ impl Time {
     }
 
     fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
+        for (_, Added { bytes }) in txn.take_asks() {
+            self.state.lock().added += bytes;
+        }
         for (asker, timer) in txn.take_asks() {
             let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
             let row = row_of(asker, key);

@@ -1,6 +1,6 @@
 # Rows that expired together in many tables filled the disks
 
-Found by an independent tester (a model): `expiry_of_many_tables_fills_disks`, which is the test. With 200 tables the namespace took no write for 18 s.
+Found by an independent tester (a model): `expiry_of_many_tables_fills_disks`. With 200 tables the namespace took no write for 18 s.
 
 ## Cause
 [The pace of expiry on full disks](expiry-filled-disks.md) was each table's own, so it grew with their number.
@@ -19,3 +19,6 @@ One time until which all tables wait was weighed. Each would wake and write its 
 
 ## Cost
 Rows outlive their time for longer on full disks. While the reserve is low, a shard's other timers wait too, for up to ten seconds.
+
+## Tests
+The script, and `rows_expire_at_a_trickle_while_the_disks_have_no_reserve`.

@@ -186,6 +186,21 @@ fn an_index_is_not_built_while_the_disks_are_full() {
 }
 
 #[test]
+fn rows_expire_at_a_trickle_while_the_disks_have_no_reserve() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let mut shard = start(&sim).await;
+        let rig = Rig::on(&sim, &shard);
+        rig.put(0..ROWS, 0, 9000).await;
+        (1..=2).for_each(|node| shard.machine(node).set_disk_size(0));
+        shard.measure_disks();
+        assert!(rig.keys_after_a_while().await > ROWS as usize / 4, "they went within a second");
+        assert!(rig.keys_after_a_while().await <= RECORDS + 1, "more than the pace is left");
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+    });
+}
+
+#[test]
 fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
     run(async |rig| {
         rig.tables.create_index(&rig.table, "v").await.unwrap();

@@ -33,3 +33,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A superseded member never heard that it was](superseded-and-not-woken.md)
 - [An emptied member counted as sound once it had the start of the log](partial-copy-counted-as-sound.md)
 - [A half-copied member passed for one that was put back](partial-copy-passed-for-put-back.md)
+- [New members believed that a lost history had removed them](new-members-believed-themselves-removed.md)
+- [A member dropped a seed that had a write's last copy](seed-dropped-with-a-last-copy.md)

@@ -56,3 +56,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A disk that was short of room dropped the last copies of trimmed entries](full-disk-dropped-the-last-entries.md)
 - [A fork replaced a child's last store, because that would not open](fork-replaced-an-unopened-store.md)
 - [`recover` emptied an instance that was being restored](recover-emptied-a-restoring-instance.md)
+- [`recover` failed if no member of the MetaStore had its disk](no-members-disk-left.md)
+- [A paused recovery made the map forget the era of a later one](paused-attempt-overwrote-an-era.md)
+- [A serving parent's old store was replaced, though it had the last rows of a lost child](serving-parent-destroyed-a-childs-last-rows.md)
+- [Tokens fell after a recovery that missed two others](tokens-fell-after-two-missed-recoveries.md)
+- [Open: an unsalted store of a lost history plays on while the checksum layer is off](unsalted-store-of-a-lost-history.md)

@@ -10,3 +10,6 @@ so a slow commit no longer counts. The control stops a node with a replica, and 
 
 The scripts' gRPC client hung up at any GOAWAY, and so `etcd_relay_drops_answers_on_sigterm` lost answers that were on their way. It now follows RFC 9113, section 6.8:
 it opens no more streams, and reads those that the node has taken. That script is unchanged.
+
+That change hid [a bug for such clients](../bugs/cluster/goaway-overtook-answers.md). Since its fix a draining connection refuses new calls. So `stopping_relay_swallows_requests` takes a refusal
+for an answer, and demands that exactly the confirmed etcd writes took effect.

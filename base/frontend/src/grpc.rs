@@ -37,6 +37,9 @@ const CALL_BYTES: usize = 20 << 10;
 const CALLS_FREE: usize = 2;
 /// Accepting fails when files run out, and trying again at once would only spin.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// How long GOAWAY is held back for open calls, since some may never end.
+const DRAIN_WAIT: Duration = Duration::from_millis(500);
+const DRAIN_CHECK: Duration = Duration::from_millis(2);
 
 type Socket = Gathered<CountedIo<Backpressure>>;
 
@@ -105,7 +108,7 @@ async fn serve_connection(
         let greeting = Box::pin(http2::handshake(stream));
         let mut connection = greeting.await.map_err(io::Error::other)?;
         let pings = connection.ping_pong().expect("nothing else has taken it");
-        let mut drain = pin!(permit.drain().until_asked().fuse());
+        let mut drain = pin!(calls.until_drained().fuse());
         let turns = poll_fn(|context| {
             if drain.poll_unpin(context).is_ready() {
                 connection.graceful_shutdown();
@@ -143,6 +146,15 @@ struct Calls<'a> {
 }
 
 impl Calls<'_> {
+    /// Some clients give up on their open calls at GOAWAY, so those are answered first.
+    async fn until_drained(&self) {
+        self.permit.drain().until_asked().await;
+        let deadline = self.host.now() + DRAIN_WAIT;
+        while Arc::strong_count(&self.open) > 1 && self.host.now() < deadline {
+            self.host.sleep(DRAIN_CHECK).await;
+        }
+    }
+
     /// Reads and writes the socket, and leaves no call and no data waiting in `h2`. Each new call runs
     /// as a task, which ends by itself when the connection does.
     fn take_turn(
@@ -183,6 +195,11 @@ impl Calls<'_> {
         let need = (self.needs)(head.uri.path());
         if let Err(denied) = permit.check_need(need) {
             return Either::Right(ready(refuse(denied).into_http()));
+        }
+        if permit.drain().is_asked() {
+            let refusal =
+                Status::unavailable("this node is stopping, and did nothing; try another");
+            return Either::Right(ready(refusal.into_http()));
         }
         let fixed_bytes = if Arc::strong_count(&self.open) > CALLS_FREE { CALL_BYTES } else { 0 };
         let account = permit.account().clone();

@@ -3,8 +3,7 @@
 **Found by** its author, after `etcd_relay_drops_answers_on_sigterm` had failed once on a busy machine, with 6 of 16 answers lost.
 
 ## Cause
-The relay closed after a fixed 750 ms, so a write whose commit took longer lost its answer. That fits the one failure, whose disk was busy, but its run left nothing to confirm it by.
-With data in memory, the script passed 80 times of 80 on overloaded cores.
+The relay closed after a fixed 750 ms, so a write whose commit took longer lost its answer. That was our guess at the failure, which proved to have [another cause](goaway-overtook-answers.md).
 
 ## Fix
 Once a replica has said that it will close the connections, the relay waits for that until 3 s after the last request that it passed on. That is as long as a call may take.

@@ -25,7 +25,7 @@ cluster = Cluster(nodes=6)
 cluster.must("shard", "move", "s1", "n1,n2,n3,n4,n5")
 *replicas, relay = cluster.nodes
 victim = next(node for node in cluster.roles()[2] if node is not relay) if CONTROL else relay
-sent, answered, crossing = {}, {}, {}
+sent, answered, crossing, confirmed = {}, {}, {}, []
 
 
 def metric(node, pattern):
@@ -70,12 +70,18 @@ def put(number):
     return stream
 
 
+def read_put(stream):
+    """A refusal is an answer too."""
+    confirmed.append(etcd.read(stream) is not None)
+    return True
+
+
 need(clients := wait_for(connect, 30), "the node does not relay")
 session, etcd, *idle = clients
 need(session.make("/a") == 0 and all(client.put("a") for client in (etcd, *idle)), "ordinary writes are refused")
 threads = [in_background(keep_writing, "ZooKeeper", session, lambda number: session.send(wire.CREATE, wire.create(f"/a/{number}")),
                          lambda _: session.next()[1] == 0),
-           in_background(keep_writing, "etcd", etcd, put, lambda stream: etcd.read(stream) is not None)]
+           in_background(keep_writing, "etcd", etcd, put, read_put)]
 need(wait_for(lambda: len(answered) == 2 and min(answered.values()) > 150, 30), "the clients are not served")
 finished = [metric(node, 'why="finished"') for node in replicas]
 began = time.monotonic()
@@ -89,6 +95,7 @@ for client in idle:
             client._receive()
 survivor = next(node for node in replicas if node is not victim)
 created = int.from_bytes(cluster.zookeeper(survivor).call(wire.GET_CHILDREN, wire.string("/a") + b"\0")[1][:4], "big")
+stored = Etcd(cluster._address(survivor, "etcd")).count("a/")
 of_relay = [not etcd.must_go and "the etcd client was not told to go away",
             not all(client.must_go for client in idle) and "an idle etcd client was not told to go away",
             sent["etcd"] != answered["etcd"] and f"{sent['etcd'] - answered['etcd']} etcd writes got no answer",
@@ -96,5 +103,6 @@ of_relay = [not etcd.must_go and "the etcd client was not told to go away",
 verdict([*([] if CONTROL else of_relay),
          *(count > CROSSING_MAX and f"{count} {name} writes were sent between the last answer and the hang-up"
            for name, count in crossing.items()),
+         stored != sum(confirmed) and f"{stored} etcd writes took effect, and {sum(confirmed)} were confirmed",
          created != answered["ZooKeeper"] and f"{created} ZooKeeper writes took effect, and {answered['ZooKeeper']} were answered"],
         f"sent: {sent}; answered: {answered}; after the last answer: {crossing}")

@@ -37,3 +37,6 @@ at a load average of over 100, with 250,000 writes of 600 B offered each second.
 
 Of the 98 s, 16 passed before the transfer, 17 in the first copy, 15 in checking its files, and 24 more before the next round, probably in the donor's audit. The rounds took 21 s.
 So on starved cores most of the time grows with the store, and a throttle can only lend it CPU.
+
+## At full size
+`catch_up_at_saturation` ran three times on each build, in turn, on an idle machine of 32 cores. At 19faeba8 the replica was still behind after 100 s each time. At e694e485 it caught up in 39, 32 and 36 s.

@@ -25,3 +25,10 @@ There is no new message: the question is that of a recovery's survey.
 
 ## Tests
 `recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store`, and the two scenes after it.
+
+## Attacked
+An independent tester (a model) found three faults.
+- **Mended:** `woken_node_replaces_childs_last_copy`. A paused node's map knew of no split. It now reads the shard's record first, so a sound store that is not empty is replaced only while the MetaStore is up.
+- **Open:** `fork_sweeps_lost_grandchild`. At a fork only the child is asked about. To wait for a grandchild too is easy, but `recover` cannot copy from a store that has played the fork's entry. That was not built.
+- **Open, and caused by this fix:** `replica_at_fork_refuses_clients`. A replica that waits at a fork counts as stalled, so its node is unhealthy and does not relay etcd's and ZooKeeper's clients.
+  It takes every replica of the child to be down. The wait stays, since the lost rows were worse.

@@ -24,3 +24,8 @@ The step covered two more cases, which now need `--floor`:
 
 ## Tests
 `tokens_rise_after_a_recovery_that_missed_two_recent_ones`, and `with_right_clocks_a_floor_is_above_any_number_that_it_knows_nothing_of`.
+
+## Attacked
+An independent tester (a model) restored one backup with 19faeba8, which took the step, and then with this fix, which did not. Revisions fell by 10^12.
+A floor by the clock is now one above the time, which marks it, and only a marked floor is followed without a step: `a_floor_of_an_earlier_release_is_followed_by_a_step`.
+So the old bug lasts for about 23 days after the last floor that took a step.

@@ -1,6 +1,6 @@
 # Open: an unsalted store of a lost history plays on while the checksum layer is off
 
-Found by the customer's list, from reading. `an_unsalted_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off` now shows it, and is expected to fail.
+Found by the customer's list, from reading. `a_lost_store_is_not_put_in_a_backup_during_an_upgrade_without_the_checksum_layer` now shows it, and is expected to fail.
 
 ## Cause
 Before format 3 a store has only a position. If most disks go back and the log passes that position again, the one store that did not go back fits the log by every sign that it has.

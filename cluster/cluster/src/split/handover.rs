@@ -54,7 +54,8 @@ impl Node {
             // Until then the child shard is wherever the parent is, so this node's map must be
             // behind.
             let is_finished = has_its_own_stores(&self.map(), fork.child);
-            if is_finished && self.check_has_store(fork.child).await.is_err() {
+            if is_finished && let Err(why) = self.check_has_store(fork.child).await {
+                tracing::warn!("the replica of {} waits: {why}", replica.shard());
                 self.host().sleep(TRY_MAX).await;
                 return false;
             }

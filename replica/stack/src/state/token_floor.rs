@@ -27,10 +27,12 @@ impl TokenFloor {
     pub fn next(self, now: WallTime, requested: u64) -> Option<Self> {
         let microseconds = |milliseconds: u64| milliseconds.saturating_mul(1000);
         let elapsed = microseconds(now.0.saturating_sub(self.raised_at.0));
-        let follows_clock = elapsed > 0 && self.value == microseconds(self.raised_at.0);
+        // Earlier releases did not add 1. Any floor of theirs may have been followed by a step.
+        let by_clock = |time: WallTime| microseconds(time.0).saturating_add(1);
+        let follows_clock = elapsed > 0 && self.value == by_clock(self.raised_at);
         let step = if follows_clock { 0 } else { Self::STEP + elapsed / 2 };
         let stepped = self.value.saturating_add(step);
-        let value = stepped.max(microseconds(now.0)).max(requested);
+        let value = stepped.max(by_clock(now)).max(requested);
         (value <= Self::VALUE_MAX).then_some(Self { value, raised_at: now })
     }
 }
@@ -51,7 +53,7 @@ mod tests {
 
     #[test]
     fn a_floor_is_a_step_above_the_last_if_the_clock_has_gone_back() {
-        assert_eq!(first().value, NOW.0 * 1000);
+        assert_eq!(first().value, NOW.0 * 1000 + 1);
         assert_eq!(first().next(WallTime(0), 0).unwrap().value, first().value + TokenFloor::STEP);
     }
 
@@ -72,10 +74,16 @@ mod tests {
     }
 
     #[test]
+    fn a_floor_of_an_earlier_release_is_followed_by_a_step() {
+        let old = TokenFloor { value: NOW.0 * 1000, raised_at: NOW };
+        assert!(old.next(NOW + MINUTE, 0).unwrap().value > old.value + TokenFloor::STEP);
+    }
+
+    #[test]
     fn the_clock_catches_up_with_a_step() {
         let (second, later) = (first().next(NOW, 0).unwrap(), NOW + 12 * DAY);
         assert!(TokenFloor::default().next(later, 0).unwrap() > second);
-        assert_eq!(second.next(NOW + 47 * DAY, 0).unwrap().value, (NOW + 47 * DAY).0 * 1000);
+        assert_eq!(second.next(NOW + 47 * DAY, 0).unwrap().value, (NOW + 47 * DAY).0 * 1000 + 1);
     }
 
     #[test]

@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from lib import Cluster, need, verdict, wait_for, wire
+from lib import Cluster, verdict, wait_for, wire
 
 cluster = Cluster(nodes=10, shards=1, tune={"store_memory_mib": 64, "threads": 2})
 absent = cluster.nodes[4]

@@ -9,7 +9,7 @@ import time
 
 from lib import Cluster, need, say, verdict, wait_for, wire
 from lib.backups import start_backup
-from lib.compat_clients import Etcd, Session, put_request
+from lib.compat_clients import Etcd, put_request
 from lib.wire import field
 
 cluster = Cluster(nodes=3, shards=1, disk=("tmpfs", 500))

@@ -10,6 +10,7 @@ use stratum_access::{Gate, Permit};
 use stratum_frontend::Identify;
 use tonic::Status;
 
+use super::token_clock::LOGIN_WAIT;
 use super::users::rejected;
 use super::{Frontend, PATIENCE, no_leader};
 use crate::pb;
@@ -127,7 +128,8 @@ impl Frontend {
         let wrong = "etcdserver: authentication failed, invalid user ID or password";
         let login = gate.log_in(&self.host, caller, &name, Proof::Password(password)).await;
         let login = login.ok_or_else(|| Status::invalid_argument(wrong))?;
-        let token = login.token(token_key, self.read_token_time().await.ok_or_else(no_leader)?);
+        let now = self.read_token_time(LOGIN_WAIT).await.ok_or_else(no_leader)?;
+        let token = login.token(token_key, now);
         Ok(pb::TokenResponse { header: self.stale_header().await?, token })
     }
 

@@ -12,6 +12,8 @@ use super::Frontend;
 const READING_KEPT: Duration = Duration::from_secs(10);
 /// A node that is cut off still answers serializable reads.
 const READING_WAIT: Duration = Duration::from_secs(1);
+/// It covers the poll that is under way and the next, over the slowest links that take writes.
+pub(super) const LOGIN_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct TokenClock(Mutex<State>);
@@ -39,17 +41,17 @@ impl Frontend {
             state if state.last_reading.is_some() => state.next_reading = now + READING_KEPT,
             _ => {}
         }
-        self.read_token_time().await;
+        self.read_token_time(READING_WAIT).await;
     }
 
     /// By a new poll, so that none of this node's clocks has a say.
-    pub(super) async fn read_token_time(&self) -> Option<WallTime> {
+    pub(super) async fn read_token_time(&self, wait: Duration) -> Option<WallTime> {
         let (state, now) = (&self.token_clock.0, self.host.now());
         let reading = async {
             let time = self.handle.layer::<Time>()?.wall_time().await?;
             Some((self.host.now(), time))
         };
-        let reading = Box::pin(self.host.timeout(READING_WAIT, reading)).await.ok().flatten();
+        let reading = Box::pin(self.host.timeout(wait, reading)).await.ok().flatten();
         let state = &mut *state.lock();
         state.last_reading = reading.or(state.last_reading);
         state.next_reading = now + READING_KEPT;

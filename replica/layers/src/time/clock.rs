@@ -104,9 +104,10 @@ impl Clock {
         self.last.is_some_and(|last| last.is_sure)
     }
 
-    /// Whether the last poll will do for a command that was `made` then.
+    /// Whether the last poll will do for a command that was `made` then. Equal readings show no order,
+    /// since the steady clock may stand still.
     pub fn serves(&self, made: Instant, now: Instant) -> bool {
-        self.last.is_some_and(|last| last.began >= made && now - last.ended <= FRESH_FOR)
+        self.last.is_some_and(|last| last.began > made && now - last.ended <= FRESH_FOR)
     }
 
     /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 """A cluster of the last release, which OLD names, has a node with 30 s to live. Two of five servers die. The other three are upgraded,
-and one comes back with its wall clock an hour behind. The node's data is then set, which renews it, and the clock is corrected.
+and one's wall clock is set back an hour. The node's data is then set, which renews it, and the clock is corrected.
 
 Until the upgrade has ended there is no latest bound, and the command does not say that its node has a TTL. So it is neither refused nor
 counted from the latest. It must be refused, or last 30 s. With CONTROL=1 the clock is right.
@@ -27,14 +27,15 @@ for node in living:
 mortals = Mortals(cluster, right, "p", 30, kinds=["TTL node"])
 need(mortals.sent, "an ordinary write was refused")
 time.sleep(15)
-cluster.kill(*dead[:2], wrong)
+session = cluster.zookeeper(right, timeout=20)  # To open one is a write too, so that comes before the doubt.
+cluster.kill(*dead[:2])
+for _ in range(8):
+    time.sleep(1)
+    need(session.call(GET_DATA, wire.string("/p") + b"\0")[0] == 0, "the session cannot read")
 cluster.set_wall_clock(wrong, 0 if os.environ.get("CONTROL") else -3600)
-time.sleep(8)
-cluster.start(wrong)
-need(wait_for(lambda: not cluster.unhealthy(*living), 30), f"{wrong} is not healthy")
 mortals.sent["TTL node"] = time.monotonic()
 with contextlib.suppress(ConnectionError):  # A ZooKeeper server refuses by hanging up.
-    cluster.zookeeper(right, timeout=20).call(wire.SET_DATA, wire.set_data("/p", "new"))
+    session.call(wire.SET_DATA, wire.set_data("/p", "new"))
 cluster.set_wall_clock(wrong, 0)
 code, data = cluster.zookeeper(right, timeout=20).call(GET_DATA, wire.string("/p") + b"\0")
 need(code == 0, "the node has gone already")

@@ -26,7 +26,7 @@ Each proposal batch reads one more deadline. Bulky and costly commands are not t
 That file's older tests wrote the same bytes to each row again and again. So their rounds were empty, and they could not show this bug. Each write now differs, and they still pass.
 
 ## What is left
-**The gain is not shown on real processes.** `catch_up_at_saturation` needs 16 cores and 80 GB, was not run, and stays open. These runs had three nodes on seven cores,
+**The gain does not show on starved cores.** The bug also stays open since a returning replica was promised not to slow its shard. These runs had three nodes on seven cores,
 at a load average of over 100, with 250,000 writes of 600 B offered each second. The machine's other work decided more than the build did.
 
 | rows | before: healthy after | after |

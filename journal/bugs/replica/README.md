@@ -55,3 +55,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A store that took over an hour to copy was fetched for ever](long-transfer-was-in-vain.md)
 - [With over a second of round trip, no write was taken](poll-refused-far-servers.md)
 - [The expiry of a suspended session was proposed without pause](suspended-watch-spun-the-log.md)
+- [A node whose steady clock stood still used one poll for ever](still-steady-clock-kept-a-poll.md)

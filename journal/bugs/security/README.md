@@ -41,3 +41,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Any client could take over an imported session](imported-session-taken-over.md)
 - [The lease that `Lock` granted had no owner](locks-lease-had-no-owner.md)
 - [In doubt, tokens went by one node's wall clock](token-by-own-clock-in-doubt.md)
+- [Logins failed at 0.8 s of round trip](login-over-slow-links.md)

@@ -3,6 +3,8 @@ package stratum
 import (
 	"bytes"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -37,6 +39,16 @@ type trust struct {
 }
 
 type certificateID struct{ issuer, serial string }
+
+// A revocationList is RFC 5280's TBSCertList. x509.ParseRevocationList refuses version 1, which OpenSSL writes.
+type revocationList struct {
+	Version    int `asn1:"optional"`
+	Algorithm  pkix.AlgorithmIdentifier
+	Issuer     asn1.RawValue
+	ThisUpdate time.Time
+	NextUpdate time.Time                 `asn1:"optional"`
+	Revoked    []pkix.RevokedCertificate `asn1:"optional"`
+}
 
 func newTrustFolder(path string) *trustFolder {
 	folder := &trustFolder{path: path}
@@ -107,13 +119,13 @@ func (t *trust) revoke(text []byte, listsMin int) error {
 		if block.Type != "X509 CRL" {
 			continue
 		}
-		list, err := x509.ParseRevocationList(block.Bytes)
-		if err != nil {
+		var list struct{ Signed revocationList }
+		if _, err := asn1.Unmarshal(block.Bytes, &list); err != nil {
 			return err
 		}
 		lists++
-		for _, entry := range list.RevokedCertificateEntries {
-			revoked[certificateID{string(list.RawIssuer), entry.SerialNumber.String()}] = true
+		for _, entry := range list.Signed.Revoked {
+			revoked[certificateID{string(list.Signed.Issuer.FullBytes), entry.SerialNumber.String()}] = true
 		}
 	}
 	// pem.Decode passes over a block that it cannot read.

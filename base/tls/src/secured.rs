@@ -4,11 +4,12 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use stratum_types::Principal;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
 
+use crate::lists::parse_certificate;
 use crate::read_ahead::ReadAhead;
 use crate::{Credentials, Subject};
 
@@ -20,6 +21,8 @@ pub struct Secured<S> {
     /// Of the credentials that last accepted the other end.
     generation: u64,
     other: Subject,
+    /// When the next of its certificates ends, in seconds since 1970.
+    recheck_after: i64,
     /// The host that this end dialled, if it did.
     callee: Option<ServerName<'static>>,
     /// How many bytes are encrypted, but not all sent, and so not yet called written.
@@ -43,7 +46,8 @@ impl<S> Secured<S> {
         {
             other.note_server_name(name)?;
         }
-        Ok(Self { stream, credentials, generation, other, callee, unsent: 0 })
+        let recheck_after = next_expiry(chain, &credentials).min(other.expires);
+        Ok(Self { stream, credentials, generation, other, recheck_after, callee, unsent: 0 })
     }
 
     /// Who is at the other end.
@@ -53,15 +57,23 @@ impl<S> Secured<S> {
 
     fn check_trust(&mut self) -> io::Result<()> {
         let generation = self.credentials.generation();
-        if generation != self.generation || self.credentials.has_passed(self.other.expires) {
+        if generation != self.generation || self.credentials.has_passed(self.recheck_after) {
             let chain = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
             if !chain.is_empty() {
                 self.credentials.trust().check(chain, self.callee.as_ref())?;
             }
             self.generation = generation;
+            self.recheck_after = next_expiry(chain, &self.credentials).min(self.other.expires);
         }
         Ok(())
     }
+}
+
+/// A chain that was accepted may also have expired certificates, which its path does not use.
+fn next_expiry(chain: &[CertificateDer], credentials: &Credentials) -> i64 {
+    let certificates = chain.iter().flat_map(|it| parse_certificate(it));
+    let ends = certificates.map(|it| it.validity().not_after.timestamp());
+    ends.filter(|&end| !credentials.has_passed(end)).min().unwrap_or(i64::MAX)
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Secured<S> {

@@ -114,8 +114,12 @@ impl Bookmark {
 
     /// The `lanes` for this run's writes, of which one is for `partition`.
     pub fn fence(&mut self, lanes: &[Table], partition: &[u8]) -> anyhow::Result<Vec<Table>> {
-        if self.place.lock.is_none() && self.path.is_some() {
-            self.place.lock = Some(new_lock(partition));
+        // A first line that was denied may have been mended since.
+        let still_fits =
+            |lock: &String| self.offset() > 0 || lock.starts_with(lock_prefix(partition));
+        if !self.place.lock.as_ref().is_some_and(still_fits) && self.path.is_some() {
+            self.place.lock =
+                Some(format!("{}/import-{:016x}", lock_prefix(partition), rand::random::<u64>()));
             self.save()?;
         }
         let Some(lock) = &self.place.lock else { return Ok(lanes.to_vec()) };
@@ -172,9 +176,9 @@ impl Bookmark {
     }
 }
 
-/// It begins as the `partition` does, since a client may have the right to write only under some prefix.
-fn new_lock(partition: &[u8]) -> String {
+/// A lock begins as the `partition` does, since a client may have the right to write only under some prefix.
+fn lock_prefix(partition: &[u8]) -> &str {
+    const SUFFIX_BYTES: usize = "/import-".len() + 16;
     let text = partition.utf8_chunks().next().map_or("", |chunk| chunk.valid());
-    let suffix = format!("/import-{:016x}", rand::random::<u64>());
-    format!("{}{suffix}", &text[..text.floor_char_boundary(KEY_BYTES_MAX - suffix.len())])
+    &text[..text.floor_char_boundary(KEY_BYTES_MAX - SUFFIX_BYTES)]
 }

@@ -17,3 +17,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [2,000 disasters at e739189d](disasters-at-e739189d.md)
 - [The promises at 19faeba8](promises-at-19faeba8.md)
 - [New seeds at 19faeba8](seeds-at-19faeba8.md)
+- [What the fixes of format 6 cost](cost-of-the-fixes-of-format-6.md)

@@ -22,15 +22,23 @@ pub enum Format {
     Fourth,
     Fifth,
     Sixth,
+    Seventh,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::Sixth;
+    pub const NEWEST: Self = Self::Seventh;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
     pub const PREVIOUS: Self = Self::Second;
-    pub const ALL: [Self; 6] =
-        [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth];
+    pub const ALL: [Self; 7] = [
+        Self::First,
+        Self::Second,
+        Self::Third,
+        Self::Fourth,
+        Self::Fifth,
+        Self::Sixth,
+        Self::Seventh,
+    ];
 
     /// The format with this number, or the newest that this build has below it.
     pub fn at_most(number: u32) -> Self {

@@ -24,7 +24,7 @@ impl Mutation {
         sort: impl IntoBytes,
         columns: impl IntoIterator<Item = (impl Into<String>, impl Into<Value>)>,
     ) -> Self {
-        let put = mutation::Put { columns: encode(columns), ttl_ms: 0 };
+        let put = mutation::Put { columns: encode(columns), ..Default::default() };
         Self::new(sort, Some(mutation::Change::Put(put)))
     }
 
@@ -60,6 +60,15 @@ impl Mutation {
             Some(mutation::Change::Put(put)) => put.ttl_ms = ttl_ms,
             Some(mutation::Change::Update(update)) => update.ttl_ms = Some(ttl_ms),
             _ => panic!("only a put or an update can give a row a time to live"),
+        }
+        self
+    }
+
+    /// For imports: an end by the cluster's time, which replaces a put's [`ttl`](Self::ttl) from format 7 on.
+    #[doc(hidden)]
+    pub fn expires_at_ms(mut self, at: u64) -> Self {
+        if let Some(mutation::Change::Put(put)) = &mut self.change {
+            put.expires_at_ms = at;
         }
         self
     }

@@ -4,9 +4,9 @@ use stratum_access::users::{Change, ChangeError, Rejection, Users};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
 use stratum_stack::Format;
 
-use crate::Node;
 use crate::access::GRANTS;
 use crate::map::{from_json, to_json};
+use crate::{Node, Subject};
 
 /// It lies among the grants, under the empty name, which no client can have. So it is followed,
 /// confirmed and saved for a recovery as they are.
@@ -25,6 +25,14 @@ impl Node {
         let takes_away = self.save_users(change).await?;
         let confirmed = self.confirm_users().await;
         if takes_away { confirmed } else { Ok(()) }
+    }
+
+    /// For callers that have no tickets. It voids those of operators' commands that are still on their way.
+    pub async fn change_users_without_ticket(&self, change: Change) -> Result<(), ChangeError> {
+        self.void_tickets(Subject::Access).await.map_err(unavailable)?;
+        // A change that is rejected writes nothing, and would not stop one that is past its ticket.
+        self.rewrite_users().await?;
+        self.change_users(change).await
     }
 
     /// Waits for no node to hear of the change. Returns whether it takes anything away.

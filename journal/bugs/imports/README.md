@@ -21,3 +21,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Two rows with one key passed if a chunk ended between them](import-repeated-key-unnoticed.md)
 - [Four more imports that lost rows or nodes in silence](four-holes-in-the-fixes.md)
 - [An import took a lone ZooKeeper's files without their last snapshot and last log](copy-without-last-snapshot-and-log.md)
+- [An importer's wall clock ended rows early](importers-clock-ended-rows.md)

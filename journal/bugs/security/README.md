@@ -43,3 +43,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [In doubt, tokens went by one node's wall clock](token-by-own-clock-in-doubt.md)
 - [Logins failed at 0.8 s of round trip](login-over-slow-links.md)
 - [Gaps around the fixes of certificates, imports and missed events](gaps-in-the-fixes-of-certificates.md)
+- [Two opposite commands left a late grant or password valid](opposite-commands-voided-nothing.md)

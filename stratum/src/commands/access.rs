@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use stratum_access::{Grant, Right};
 use stratum_cluster::Instance;
 
@@ -94,12 +94,18 @@ impl Args {
             }
             Command::Revoke(words) => {
                 let (client, grant) = words.parse()?;
-                ensure!(
-                    list()?.get(&client).is_some_and(|held| held.contains(&grant)),
-                    "{client} was not given `{grant}`; write it as `stratum access list` does, \
-                     or finish an earlier revocation with `stratum access confirm {client}`"
-                );
-                Amendment { revoke: vec![grant], ..of(client) }
+                let is_held = list()?.get(&client).is_some_and(|held| held.contains(&grant));
+                let amendment = Amendment { revoke: vec![grant.clone()], ..of(client.clone()) };
+                if !is_held {
+                    // The grant may still be on its way, and this voids it.
+                    admin
+                        .post::<Vec<Grant>>(PATH, &amendment)
+                        .with_context(|| format!("{client} was not given `{grant}`"))?;
+                    bail!(
+                        "{client} was not given `{grant}`; write it as `stratum access list` does"
+                    );
+                }
+                amendment
             }
             Command::Remove { client } => Amendment { revoke_all: true, ..of(client) },
             Command::Confirm { client } => of(client),

@@ -77,7 +77,9 @@ impl EtcdFrontend {
         if instance.is_default() {
             auth.change_users = Some(Box::new(move |change| {
                 let own = node.clone();
-                Box::pin(node.host().run(async move { own.change_users(change).await }))
+                Box::pin(
+                    node.host().run(async move { own.change_users_without_ticket(change).await }),
+                )
             }));
         }
         auth

@@ -64,16 +64,15 @@ impl Node {
         ticket: Option<u64>,
         command: impl Future<Output = T>,
     ) -> Result<Ticketed<T>, AdminError> {
+        let Some(brought) = ticket.map(Version) else {
+            self.void_tickets(subject).await?;
+            return Ok(Ticketed::Ran(command.await));
+        };
         self.refresh_own_map().await?;
         let key = subject.key();
         let current =
             async || self.meta().read(&key).await.map(|it| it.version).map_err(unavailable);
         let version = current().await?;
-        let Some(brought) = ticket.map(Version) else {
-            // If this loses, the winner has voided them.
-            self.meta().swap(&key, version, Bytes::new()).await.map_err(unavailable)?;
-            return Ok(Ticketed::Ran(command.await));
-        };
         if brought != version {
             return Ok(Ticketed::Void(version.0));
         }
@@ -92,6 +91,14 @@ impl Node {
             outcome = running => outcome,
             () = ticket.voided.notified() => Ok(Ticketed::Void(current().await?.0)),
         }
+    }
+
+    pub(crate) async fn void_tickets(&self, subject: Subject) -> Result<(), AdminError> {
+        self.refresh_own_map().await?;
+        let key = subject.key();
+        let version = self.meta().read(&key).await.map_err(unavailable)?.version;
+        // If this loses, the winner has voided them.
+        self.meta().swap(&key, version, Bytes::new()).await.map(drop).map_err(unavailable)
     }
 
     /// Never returns within a command whose ticket is void. Call it after reading what is to be changed,

@@ -3,7 +3,7 @@
 use stratum_access::Permit;
 use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
+use stratum_stack::{Answer, Attachments, Dataset, DatasetId, Format};
 use stratum_table_api::fields;
 use stratum_table_api::pb::{self, Code};
 use stratum_table_api::shallow::{WriteResponse, reply::Response};
@@ -33,7 +33,8 @@ pub(super) fn prepare(
     }
     let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
     let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
-    let mutations = write.mutations.into_iter().map(mutation).collect::<Result<_, _>>()?;
+    let mutations = write.mutations.into_iter().map(|it| mutation(frontend, it));
+    let mutations = mutations.collect::<Result<_, _>>()?;
     Ok((Command::Write { table, partition, mutations }, attachments))
 }
 
@@ -56,15 +57,24 @@ fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
 }
 
 fn mutation(
+    frontend: &Frontend,
     pb::Mutation { key, if_version, change }: pb::Mutation,
 ) -> Result<Mutation, pb::Failure> {
     let change = match change {
         Some(pb::mutation::Change::Put(put)) => {
             let columns = Columns::encode(put.columns);
             checks::row_size(columns.bytes())?;
-            Some(match put.ttl_ms {
-                0 => Change::Put(columns),
-                ttl_ms => Change::PutFor { columns, ttl_ms },
+            Some(match (put.expires_at_ms, put.ttl_ms) {
+                (expires_at_ms @ 1.., _) if frontend.served.common_format() >= Format::Seventh => {
+                    Change::PutUntil { columns, expires_at_ms }
+                }
+                (1.., 0) => {
+                    return Err(Code::Invalid.because(
+                        "until every node is upgraded, `expires_at_ms` needs `ttl_ms` too",
+                    ));
+                }
+                (_, 0) => Change::Put(columns),
+                (_, ttl_ms) => Change::PutFor { columns, ttl_ms },
             })
         }
         Some(pb::mutation::Change::Update(pb::mutation::Update { columns, remove, ttl_ms })) => {

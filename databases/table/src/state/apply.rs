@@ -212,12 +212,16 @@ impl Write<'_> {
             Change::Add { column, amount } => self.add(index, sort, column, *amount)?,
             Change::Delete => self.txn.delete(&self.partition.key(sort)),
             Change::PutFor { columns, ttl_ms } => {
-                let old = match known_expiry {
-                    Some(old) => old,
-                    None => self.read(sort)?.and_then(|row| row.expiry()),
-                };
+                let old = known_expiry.map_or_else(|| self.expiry_of(sort), Ok)?;
                 let expiry = self.renew(sort, old, *ttl_ms)?;
                 self.put(index, sort, expiry, columns.0.as_ref())?;
+            }
+            Change::PutUntil { columns, expires_at_ms } => {
+                let old = known_expiry.map_or_else(|| self.expiry_of(sort), Ok)?;
+                self.renew(sort, old, 0)?;
+                let (row_key, end) = (self.partition.key(sort), WallTime(*expires_at_ms));
+                let expiry = expiry::schedule_at(self.txn, self.table, &row_key, end)?;
+                self.put(index, sort, Some(expiry), columns.0.as_ref())?;
             }
             Change::Update { columns, remove, ttl_ms } => {
                 let row = self.read(sort)?;
@@ -235,6 +239,10 @@ impl Write<'_> {
         let new = (ttl_ms > 0).then(|| self.txn.now() + Duration::from_millis(ttl_ms));
         expiry::reschedule(self.txn, self.table, &self.partition.key(sort), old, new)?;
         Ok(new)
+    }
+
+    fn expiry_of(&mut self, sort: &[u8]) -> Step<Option<WallTime>> {
+        Ok(self.read(sort)?.and_then(|row| row.expiry()))
     }
 
     fn put(

@@ -64,6 +64,11 @@ pub enum Change<B = Bytes> {
         remove: ColumnNames<B>,
         ttl_ms: Option<u64>,
     },
+    /// From format 7 on.
+    PutUntil {
+        columns: Columns<B>,
+        expires_at_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

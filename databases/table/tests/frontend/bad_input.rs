@@ -26,7 +26,8 @@ fn invalid_requests(session: &bytes::Bytes) -> Vec<(&'static str, Request)> {
     let mut forged = session.to_vec();
     forged[3] ^= 1;
     let columns = [("v".into(), pb::Value::default())].into();
-    let valueless = Some(pb::mutation::Change::Put(pb::mutation::Put { columns, ttl_ms: 0 }));
+    let valueless =
+        Some(pb::mutation::Change::Put(pb::mutation::Put { columns, ..Default::default() }));
     let check_big = pb::Mutation { if_version: Some(1), change: None, ..put("p", "big", blob(0)) };
     let removing = |count| {
         let update = pb::mutation::Update { remove: vec!["v".into(); count], ..Default::default() };

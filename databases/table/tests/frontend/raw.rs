@@ -29,7 +29,7 @@ pub fn scan(partition: &str) -> pb::ScanRequest {
 /// Makes `value` the row's column `v`.
 pub fn put(partition: &str, sort: &str, value: Kind) -> pb::Mutation {
     let columns = BTreeMap::from([("v".into(), pb::Value { kind: Some(value) })]);
-    let change = Some(mutation::Change::Put(mutation::Put { columns, ttl_ms: 0 }));
+    let change = Some(mutation::Change::Put(mutation::Put { columns, ..Default::default() }));
     pb::Mutation { key: key(partition, sort), if_version: None, change }
 }
 

@@ -94,7 +94,11 @@ impl Written {
 }
 
 fn putting(columns: Columns, ttl_ms: Option<u64>) -> Result<Change, Failed> {
-    Ok(Change::Put(Put { columns: values(columns)?, ttl_ms: ttl_ms.unwrap_or(0) }))
+    Ok(Change::Put(Put {
+        columns: values(columns)?,
+        ttl_ms: ttl_ms.unwrap_or(0),
+        expires_at_ms: 0,
+    }))
 }
 
 /// A column that is null is removed.

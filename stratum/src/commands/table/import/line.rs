@@ -56,9 +56,11 @@ impl Line {
             check_size(&columns)?;
         }
         let typed = |(name, value)| Some((name, Value::from_message(value)?));
-        // A row whose time is up still replaces the one before it.
-        let ttl = expires_at_ms.map(|at| time_until(at).max(Duration::from_millis(1)));
-        let put = Mutation::put(key.sort.clone(), columns.into_iter().filter_map(typed)).ttl(ttl);
+        let mut put = Mutation::put(key.sort.clone(), columns.into_iter().filter_map(typed));
+        if let Some(at) = expires_at_ms {
+            // A row whose time is up still replaces the one before it.
+            put = put.ttl(time_until(at).max(Duration::from_millis(1))).expires_at_ms(at.max(1));
+        }
         let bytes = bytes + COLUMN_OVERHEAD_MAX + key.partition.len() + key.sort.len();
         Ok(Self { number, key, put, expires_at_ms, bytes })
     }

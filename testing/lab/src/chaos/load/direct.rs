@@ -40,7 +40,7 @@ async fn probe(load: &Load<'_>, link: &Link) {
     }
     let stamp = load.new_stamp();
     let kind = Some(Kind::Blob(value::encode(stamp, PROBE_VALUE_BYTES).into()));
-    let put = Put { columns: [(COLUMN.into(), pb::Value { kind })].into(), ttl_ms: 0 };
+    let put = Put { columns: [(COLUMN.into(), pb::Value { kind })].into(), ..Default::default() };
     let op = Op::begin(Role::Probe, object, Request::Write(stamp));
     send(load, link, op, write(load, object, Change::Put(put), None)).await;
 }

@@ -1,0 +1,20 @@
+# An importer's wall clock ended rows early
+
+Found by an independent tester (a model). A table whose rows had an hour to live was imported on a machine whose clock was two hours ahead.
+The command said "imported 20 rows", and all were gone at once, with the rows that they replaced. Every node's clock was right.
+
+## Cause
+An export names each row's end in the cluster's time. A put could only carry a time to live, so the importer subtracted its own clock.
+
+## Fix
+The put carries the end as well. From format 7 on the frontend logs `Change::PutUntil`, and no clock outside the cluster has a say.
+A slow or paused importer no longer lengthens lives either. Older nodes ignore the field, so the time to live is still sent.
+
+We first meant to have the importer ask for the cluster's time. That leaves the error of the time between asking and writing, and a node
+without a replica has no time but its own.
+
+## Left
+A resumed import still uses its own clock to choose which of its samples must be there. A clock that is ahead checks fewer; one that is behind asks for `--restart`.
+
+## Test
+`importers_clock_ends_rows_early`.

@@ -19,26 +19,31 @@ const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// What to watch, and from where. Unless it is told otherwise, it starts now.
 #[derive(Clone, Debug)]
 #[must_use]
-pub struct Watch(pb::WatchRequest);
+pub struct Watch {
+    request: pb::WatchRequest,
+    /// The request cannot say that: to it, an empty key is the whole table.
+    has_empty_key: bool,
+}
 
 impl Watch {
     pub fn table() -> Self {
-        Self(pb::WatchRequest::default())
+        Self { request: pb::WatchRequest::default(), has_empty_key: false }
     }
 
     pub fn partition(partition: impl IntoBytes) -> Self {
-        Self(pb::WatchRequest { partition: partition.into_bytes(), ..Default::default() })
+        let request = pb::WatchRequest { partition: partition.into_bytes(), ..Default::default() };
+        Self { has_empty_key: request.partition.is_empty(), request }
     }
 
     /// Begins with the rows that there are. Whoever applies every change in order has an exact
     /// copy once [`Changes::is_synced`], and keeps it.
     pub fn with_rows(self) -> Self {
-        Self(pb::WatchRequest { with_rows: true, ..self.0 })
+        Self { request: pb::WatchRequest { with_rows: true, ..self.request }, ..self }
     }
 
     /// Goes on after the changes that came with this cursor, in an earlier watch of the same thing.
     pub fn after(self, cursor: impl IntoBytes) -> Self {
-        Self(pb::WatchRequest { cursor: cursor.into_bytes(), ..self.0 })
+        Self { request: pb::WatchRequest { cursor: cursor.into_bytes(), ..self.request }, ..self }
     }
 }
 
@@ -82,6 +87,7 @@ pub struct Watcher {
     table: Table,
     /// With the last cursor.
     request: pb::WatchRequest,
+    has_empty_key: bool,
     is_synced: bool,
     open: Option<(Arc<Node>, Streaming<pb::WatchResponse>)>,
 }
@@ -89,9 +95,9 @@ pub struct Watcher {
 impl Table {
     /// The table needs a [feed](Self::configure_feed). The watch begins with the first
     /// [`next`](Watcher::next).
-    pub fn watch(&self, Watch(watch): Watch) -> Watcher {
-        let request = pb::WatchRequest { table: self.name(), ..watch };
-        Watcher { table: self.clone(), request, is_synced: false, open: None }
+    pub fn watch(&self, Watch { request, has_empty_key }: Watch) -> Watcher {
+        let request = pb::WatchRequest { table: self.name(), ..request };
+        Watcher { table: self.clone(), request, has_empty_key, is_synced: false, open: None }
     }
 }
 
@@ -99,6 +105,11 @@ impl Watcher {
     /// Returns every few seconds even if nothing changes, with a younger cursor. It may be dropped
     /// half way, and called again after [`Error::Refused`], and no change is lost.
     pub async fn next(&mut self) -> Result<Changes, Error> {
+        if self.has_empty_key {
+            return Err(Error::Invalid(
+                "the partition key is empty; give it at least one byte".into(),
+            ));
+        }
         let mut retry = self.table.retry_anywhere(self.table.deadline.max(SILENCE_MAX));
         loop {
             let node = match &self.open {

@@ -96,10 +96,11 @@ impl<D: Configurable> Served<D> {
         edit: &impl Fn(&mut Configuration) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         self.channel::<OnSlice<Configuration>>()?;
-        let _turn = self.take_turn(&self.shared.costly_calls.changes_to_map).await?;
+        let take_turn = || self.take_turn(&self.shared.costly_calls.changes_to_map);
         // After a swap that seemed lost, an earlier attempt at it may have won.
         let mut has_swapped = false;
         let changing = async {
+            let (mut turn, mut first_seen) = (take_turn().await?, None);
             loop {
                 let dataset = self.find_latest(name).await?.filter(|dataset| dataset.id == id);
                 let dataset = dataset.ok_or_else(|| no_such_dataset::<D>(name))?;
@@ -112,8 +113,16 @@ impl<D: Configurable> Served<D> {
                 let said = edit(&mut new)?;
                 let now = self.host().wall_time().0;
                 if new == dataset.notes.configuration {
-                    if new.revision.abs_diff(now) < RENEWAL_GAP_MS {
+                    // Any renewal since this call began has voided the tries that came before it.
+                    if first_seen.is_some_and(|revision| revision != new.revision) {
                         return self.settle(name, &dataset, new).await.map(|()| said);
+                    }
+                    let gap_left = RENEWAL_GAP_MS.saturating_sub(new.revision.abs_diff(now));
+                    if first_seen.replace(new.revision).is_none() && gap_left > 0 {
+                        drop(turn);
+                        self.host().sleep(Duration::from_millis(gap_left)).await;
+                        turn = take_turn().await?;
+                        continue;
                     }
                 } else if self.if_revision.is_some() {
                     // It is read after `dataset`, and the swap fails if that has changed since.

@@ -53,3 +53,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The restore of an instance in a newer format never ended](newer-instance-restore-never-ended.md)
 - [Two restored instances shared a port](restored-instances-shared-a-port.md)
 - [A restore lacked an instance that came and went between two looks](unseen-instance-missing.md)
+- [A late `instance restore` brought back a dropped instance](late-restore-revived-an-instance.md)

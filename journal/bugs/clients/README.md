@@ -34,3 +34,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A client that only watched never learnt of other nodes](watcher-knew-only-its-first-nodes.md)
 - [An import of expiring rows went on in a table that lacked the earlier ones](import-of-expiring-rows-resumed-blindly.md)
 - [A killed import's late writes replaced later lines](killed-import-overwrote-later-lines.md)
+- [A late try undid a call that had changed nothing, within a second of another](prompt-idle-change-voided-nothing.md)
+- [An empty partition key, and a token with no lock, were passed over](empty-key-and-lone-token-passed-over.md)

@@ -22,8 +22,14 @@ pub(super) async fn with_ticket(
         let number = text.to_str().ok().and_then(|it| it.parse().ok());
         number.ok_or_else(|| Refusal(AdminError::Invalid("a ticket is a number".into())))
     });
-    let running = node.run_with_ticket(subject, ticket.transpose()?, next.run(request));
-    Ok(match running.await.map_err(Refusal)? {
+    let only_adds =
+        matches!(request.uri().path(), "/v1/instances/create" | "/v1/instances/restore");
+    let (ticket, command) = (ticket.transpose()?, next.run(request));
+    let outcome = match only_adds {
+        true => node.begin_with_ticket(subject, ticket, command).await,
+        false => node.run_with_ticket(subject, ticket, command).await,
+    };
+    Ok(match outcome.map_err(Refusal)? {
         Ticketed::Ran(response) => response,
         Ticketed::Void(valid) => {
             let why = "other commands keep coming first; try again\n";
@@ -36,7 +42,7 @@ fn subject(path: &str) -> Option<Subject> {
     match Vec::from_iter(path.strip_prefix("/v1/")?.split('/'))[..] {
         ["access" | "users"] => Some(Subject::Access),
         ["backup", "start" | "stop"] => Some(Subject::Backup),
-        ["instances", "drop"] => Some(Subject::Instances),
+        ["instances", "create" | "drop" | "restore"] => Some(Subject::Instances),
         ["layers", _] | ["shards", _, "layers", _] => Some(Subject::Layers),
         ["nodes", node, "drain"] => node.parse().ok().map(Subject::Node),
         ["shards", shard, "move" | "replicas" | "switch" | "unpin"] => {

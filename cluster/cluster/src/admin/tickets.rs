@@ -68,16 +68,12 @@ impl Node {
             self.void_tickets(subject).await?;
             return Ok(Ticketed::Ran(command.await));
         };
-        self.refresh_own_map().await?;
-        let key = subject.key();
-        let current =
-            async || self.meta().read(&key).await.map(|it| it.version).map_err(unavailable);
-        let version = current().await?;
+        let version = self.valid_ticket(subject).await?;
         if brought != version {
             return Ok(Ticketed::Void(version.0));
         }
         let (expected, voided) = (Mutex::new(brought), Notify::new());
-        let ticket = Arc::new(Ticket { key: key.clone(), brought, expected, voided });
+        let ticket = Arc::new(Ticket { key: subject.key(), brought, expected, voided });
         let running = TICKET.scope(ticket.clone(), async {
             let outcome = command.await;
             // One that found nothing to change must void the others too.
@@ -89,14 +85,31 @@ impl Node {
         tokio::select! {
             biased;
             outcome = running => outcome,
-            () = ticket.voided.notified() => Ok(Ticketed::Void(current().await?.0)),
+            () = ticket.voided.notified() => Ok(Ticketed::Void(self.valid_ticket(subject).await?.0)),
         }
     }
 
-    pub(crate) async fn void_tickets(&self, subject: Subject) -> Result<(), AdminError> {
+    /// For a command that only adds, and cannot be given again once it has begun. It voids no other.
+    pub async fn begin_with_ticket<T>(
+        &self,
+        subject: Subject,
+        ticket: Option<u64>,
+        command: impl Future<Output = T>,
+    ) -> Result<Ticketed<T>, AdminError> {
+        let Version(valid) = self.valid_ticket(subject).await?;
+        if ticket.is_some_and(|brought| brought != valid) {
+            return Ok(Ticketed::Void(valid));
+        }
+        Ok(Ticketed::Ran(command.await))
+    }
+
+    async fn valid_ticket(&self, subject: Subject) -> Result<Version, AdminError> {
         self.refresh_own_map().await?;
-        let key = subject.key();
-        let version = self.meta().read(&key).await.map_err(unavailable)?.version;
+        Ok(self.meta().read(&subject.key()).await.map_err(unavailable)?.version)
+    }
+
+    pub(crate) async fn void_tickets(&self, subject: Subject) -> Result<(), AdminError> {
+        let (key, version) = (subject.key(), self.valid_ticket(subject).await?);
         // If this loses, the winner has voided them.
         self.meta().swap(&key, version, Bytes::new()).await.map(drop).map_err(unavailable)
     }

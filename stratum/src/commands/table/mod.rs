@@ -108,11 +108,21 @@ struct Condition {
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
     /// Only if no later holder of this lock has written
-    #[arg(long, value_name = "LOCK", requires = "token")]
+    #[arg(long, value_name = "LOCK")]
     fence: Option<String>,
-    /// This holder's token for --fence, which `stratum ns lock` sets
-    #[arg(long, env = "STRATUM_FENCING_TOKEN")]
+    /// This holder's token for --fence [default: STRATUM_FENCING_TOKEN, which `stratum ns lock` sets]
+    #[arg(long, requires = "fence")]
     token: Option<u64>,
+}
+
+impl Condition {
+    /// The environment's is read only for `--fence`, since a holder may make other writes too.
+    fn token(&self) -> anyhow::Result<u64> {
+        let inherited = || std::env::var("STRATUM_FENCING_TOKEN").ok()?.parse().ok();
+        self.token
+            .or_else(inherited)
+            .context("--fence needs --token, or a number in STRATUM_FENCING_TOKEN")
+    }
 }
 
 impl Args {
@@ -181,8 +191,8 @@ impl Args {
     ) -> anyhow::Result<u64> {
         let mutation = condition.if_version.into_iter().fold(mutation, Mutation::if_version);
         let mut table = client.table(&place.table);
-        if let (Some(lock), Some(token)) = (&condition.fence, condition.token) {
-            table = table.fenced(lock, token);
+        if let Some(lock) = &condition.fence {
+            table = table.fenced(lock, condition.token()?);
         }
         Ok(table.write(self.key(&place.partition)?, [mutation]).await?.version)
     }

@@ -44,9 +44,13 @@ pub(super) async fn resume(mut call: Call) -> Answer {
 }
 
 async fn watch_from(mut call: Call, cursor: Bytes) -> Answer {
+    let partition = call.bytes("partition");
+    if partition.as_ref().is_some_and(Bytes::is_empty) {
+        return Err(invalid("the partition key is empty; leave it out to watch the whole table"));
+    }
     let watch = pb::WatchRequest {
         table: call.table.clone(),
-        partition: call.bytes("partition").unwrap_or_default(),
+        partition: partition.unwrap_or_default(),
         cursor,
         with_rows: call.flag("with_rows")?,
         limit: call.number("limit")?.unwrap_or(0),

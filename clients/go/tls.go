@@ -4,15 +4,21 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"google.golang.org/grpc/credentials"
 )
+
+// nodeUnit is the organizational unit of nodes' certificates.
+const nodeUnit = "stratum-node"
 
 // origins has an *origin for the RootCAs of each result of LoadTLS. A tls.Config has no hook by which
 // a client's authorities could change, short of switching its own checks off.
@@ -45,7 +51,10 @@ func LoadTLS(folder, name string) (*tls.Config, error) {
 		if err != nil {
 			return err
 		}
-		return latest.checkRevocations(state.VerifiedChains)
+		if own := state.PeerCertificates[0].Subject; !slices.Contains(own.OrganizationalUnit, nodeUnit) {
+			return fmt.Errorf("it is no node: its certificate is of the client %q", own.CommonName)
+		}
+		return latest.checkRevocations(state.PeerCertificates)
 	}
 	roots := first.roots.Clone()
 	origins.Store(weak.Make(roots), &origin{trusted, first.roots})
@@ -87,17 +96,34 @@ func (l liveCredentials) ClientHandshake(ctx context.Context, authority string, 
 	if err != nil {
 		return nil, nil, err
 	}
-	checked := &checkedConn{Conn: secured, credentials: l, shown: info.(credentials.TLSInfo).State.PeerCertificates}
-	checked.acceptedBy.Store(latest)
+	state := info.(credentials.TLSInfo).State
+	checked := &checkedConn{Conn: secured, credentials: l, shown: state.PeerCertificates}
+	checked.accept(latest, state.VerifiedChains)
 	return checked, info, nil
 }
 
-// A checkedConn closes once its node's certificate has expired, been revoked or lost its authority.
+// A checkedConn closes once a certificate of its node's chain has expired, been revoked or lost its authority.
 type checkedConn struct {
 	net.Conn
 	credentials liveCredentials
 	shown       []*x509.Certificate
-	acceptedBy  atomic.Pointer[trust]
+	accepted    atomic.Pointer[acceptance]
+}
+
+// An acceptance holds for one version of the folder, until a certificate that it rests on expires.
+type acceptance struct {
+	version int
+	until   time.Time
+}
+
+func (c *checkedConn) accept(by *trust, chains [][]*x509.Certificate) {
+	until := c.shown[0].NotAfter
+	for _, link := range slices.Concat(chains...) {
+		if link.NotAfter.Before(until) {
+			until = link.NotAfter
+		}
+	}
+	c.accepted.Store(&acceptance{by.version, until})
 }
 
 // Read checks afterwards, since it may have waited for long.
@@ -118,7 +144,7 @@ func (c *checkedConn) Write(data []byte) (int, error) {
 
 func (c *checkedConn) check() error {
 	latest := c.credentials.origin.recent()
-	if latest.version == c.acceptedBy.Load().version && !latest.readAt.After(c.shown[0].NotAfter) {
+	if accepted := c.accepted.Load(); latest.version == accepted.version && !latest.readAt.After(accepted.until) {
 		return nil
 	}
 	options := x509.VerifyOptions{Roots: c.credentials.roots(latest), Intermediates: x509.NewCertPool()}
@@ -127,12 +153,12 @@ func (c *checkedConn) check() error {
 	}
 	chains, err := c.shown[0].Verify(options)
 	if err == nil {
-		err = latest.checkRevocations(chains)
+		err = latest.checkRevocations(c.shown)
 	}
 	if err != nil {
 		_ = c.Close()
 		return err
 	}
-	c.acceptedBy.Store(latest)
+	c.accept(latest, chains)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,8 @@ type trust struct {
 	version            int
 	authorities, lists []byte
 	roots              *x509.CertPool
+	// inRoots are those certificates again, since a pool cannot be listed.
+	inRoots []*x509.Certificate
 	// revoked has all that was ever listed, since an older list must not make a stolen key work again.
 	revoked map[certificateID]bool
 }
@@ -94,7 +97,12 @@ func (t *trust) readAuthorities(path string) error {
 	if err := t.revoke(text, 0); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	t.authorities, t.roots = text, roots
+	t.authorities, t.roots, t.inRoots = text, roots, nil
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			t.inRoots = append(t.inRoots, authority)
+		}
+	}
 	return nil
 }
 
@@ -137,15 +145,26 @@ func (t *trust) revoke(text []byte, listsMin int) error {
 	return nil
 }
 
-func (t *trust) checkRevocations(chains [][]*x509.Certificate) error {
-	for _, chain := range chains {
-		for index, link := range chain {
+// checkRevocations goes from the node's certificate through all above it. A verified chain would not do,
+// since it ends at the first that is in ca.pem.
+func (t *trust) checkRevocations(shown []*x509.Certificate) error {
+	reached, others := []*x509.Certificate{shown[0]}, slices.Concat(shown[1:], t.inRoots)
+	for index := 0; index < len(reached) && len(t.revoked) > 0; index++ {
+		link := reached[index]
+		if t.revoked[certificateID{string(link.RawIssuer), link.SerialNumber.String()}] {
+			return errors.New("the node's certificate is revoked")
+		}
+		for _, other := range others {
 			// A root cannot revoke itself, and may have the serial number of something that it issued.
-			isRoot := index > 0 && index == len(chain)-1 && bytes.Equal(link.RawIssuer, link.RawSubject)
-			if !isRoot && t.revoked[certificateID{string(link.RawIssuer), link.SerialNumber.String()}] {
-				return errors.New("the node's certificate is revoked")
+			if !slices.ContainsFunc(reached, other.Equal) && hasIssued(other, link) && !hasIssued(other, other) {
+				reached = append(reached, other)
 			}
 		}
 	}
 	return nil
+}
+
+func hasIssued(authority, issued *x509.Certificate) bool {
+	return bytes.Equal(authority.RawSubject, issued.RawIssuer) &&
+		authority.CheckSignature(issued.SignatureAlgorithm, issued.RawTBSCertificate, issued.Signature) == nil
 }

@@ -13,3 +13,4 @@ it opens no more streams, and reads those that the node has taken. That script i
 
 That change hid [a bug for such clients](../bugs/cluster/goaway-overtook-answers.md). Since its fix a draining connection refuses new calls. So `stopping_relay_swallows_requests` takes a refusal
 for an answer, and demands that exactly the confirmed etcd writes took effect.
+Its stricter form is kept as `stopping_relay_refuses_calls`, which passes since [such calls are held instead](../bugs/cluster/stopping-relay-refused-calls.md).

@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -22,6 +21,7 @@ use tonic::service::Routes;
 
 use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
+use crate::draining::Draining;
 use crate::gathered::Gathered;
 use crate::inbox::{Inbox, Inboxes};
 use crate::lasting::LastingCalls;
@@ -37,9 +37,6 @@ const CALL_BYTES: usize = 20 << 10;
 const CALLS_FREE: usize = 2;
 /// Accepting fails when files run out, and trying again at once would only spin.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-/// How long GOAWAY is held back for open calls, since some may never end.
-const DRAIN_WAIT: Duration = Duration::from_millis(500);
-const DRAIN_CHECK: Duration = Duration::from_millis(2);
 
 type Socket = Gathered<CountedIo<Backpressure>>;
 
@@ -99,28 +96,37 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let (stream, permit) = admission.await?;
     let (window, account) = (Window::new(&permit), permit.account());
-    let (inboxes, unanswered, lasting, open) = Default::default();
+    let (inboxes, unanswered, lasting, draining) = Default::default();
     let (host, permit) = (&host, &permit);
-    let calls = Calls { host, permit, service, needs, window, inboxes, unanswered, lasting, open };
+    let calls =
+        Calls { host, permit, service, needs, window, inboxes, unanswered, lasting, draining };
     let serving = async {
         let backpressure = Backpressure::new(host, account, &calls.window, &calls.unanswered);
         let (stream, socket) = Gathered::pair(CountedIo::new(stream, backpressure), account);
         let greeting = Box::pin(http2::handshake(stream));
         let mut connection = greeting.await.map_err(io::Error::other)?;
-        let pings = connection.ping_pong().expect("nothing else has taken it");
-        let mut drain = pin!(calls.until_drained().fuse());
-        let turns = poll_fn(|context| {
-            if drain.poll_unpin(context).is_ready() {
-                connection.graceful_shutdown();
+        let mut pings = connection.ping_pong().expect("nothing else has taken it");
+        let mut has_sent_goaway = false;
+        loop {
+            let draining = async {
+                permit.drain().until_asked().await;
+                calls.draining.until_time_for_goaway(host).await;
+            };
+            let pinging = async {
+                if has_sent_goaway {
+                    let _turns_will_say_why = calls.draining.release_held_calls(&mut pings).await;
+                }
+                http2::until_silent(host, &mut pings, &calls.window).await;
+            };
+            let turns = poll_fn(|context| calls.take_turn(&mut connection, &socket, context));
+            tokio::select! {
+                biased;
+                () = draining, if !has_sent_goaway => {}
+                served = turns => return served,
+                () = pinging => return Err(io::ErrorKind::TimedOut.into()),
             }
-            calls.take_turn(&mut connection, &socket, context)
-        });
-        tokio::select! {
-            biased;
-            served = turns => served,
-            () = http2::until_silent(host, pings, &calls.window) => {
-                Err(io::ErrorKind::TimedOut.into())
-            }
+            connection.graceful_shutdown();
+            has_sent_goaway = true;
         }
     };
     tokio::select! {
@@ -141,20 +147,10 @@ struct Calls<'a> {
     inboxes: Inboxes,
     unanswered: Arc<Unanswered>,
     lasting: LastingCalls,
-    /// Each open call has a clone.
-    open: Arc<()>,
+    draining: Draining,
 }
 
 impl Calls<'_> {
-    /// Some clients give up on their open calls at GOAWAY, so those are answered first.
-    async fn until_drained(&self) {
-        self.permit.drain().until_asked().await;
-        let deadline = self.host.now() + DRAIN_WAIT;
-        while Arc::strong_count(&self.open) > 1 && self.host.now() < deadline {
-            self.host.sleep(DRAIN_CHECK).await;
-        }
-    }
-
     /// Reads and writes the socket, and leaves no call and no data waiting in `h2`. Each new call runs
     /// as a task, which ends by itself when the connection does.
     fn take_turn(
@@ -196,22 +192,29 @@ impl Calls<'_> {
         if let Err(denied) = permit.check_need(need) {
             return Either::Right(ready(refuse(denied).into_http()));
         }
-        if permit.drain().is_asked() {
-            let refusal =
-                Status::unavailable("this node is stopping, and did nothing; try another");
-            return Either::Right(ready(refusal.into_http()));
-        }
-        let fixed_bytes = if Arc::strong_count(&self.open) > CALLS_FREE { CALL_BYTES } else { 0 };
+        let hold = permit.drain().is_asked().then(|| Box::pin(self.draining.hold(host)));
+        let is_free = hold.is_none() && Arc::strong_count(&self.draining.open) <= CALLS_FREE;
+        let fixed_bytes = if is_free { 0 } else { CALL_BYTES };
+        let open = hold.is_none().then(|| self.draining.open.clone());
         let account = permit.account().clone();
         let charge = account.hold(fixed_bytes + head_bytes(&head));
-        let of_call = Arc::new((charge, self.open.clone(), window.slots::<SLOTS_OF_STREAM>()));
+        let of_call = Arc::new((charge, open, window.slots::<SLOTS_OF_STREAM>()));
         let overhead = (of_call, window.slots::<1>());
         let requests = Requests::new(host, body, permit, need, self.unanswered.begin_call());
         head.extensions.insert(Permit::clone(permit));
         head.extensions.insert(requests.clone());
         head.extensions.insert(self.lasting.clone());
         let answering = self.service.call(Request::from_parts(head, requests.clone().into_body()));
-        Either::Left(Box::pin(answering).map(move |Ok(response)| {
+        let answering = match hold {
+            None => answering.boxed(),
+            Some(hold) => Box::pin(async move {
+                match hold.await {
+                    Ok(()) => answering.await,
+                    Err(refusal) => Ok(refusal.into_http()),
+                }
+            }),
+        };
+        Either::Left(answering.map(move |Ok(response)| {
             requests.note_answer_begun();
             with_streamed_replies(response)
                 .map(|body| charged_until_sent(body, account, overhead, Some(requests)))

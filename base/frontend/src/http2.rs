@@ -44,7 +44,7 @@ pub(crate) async fn handshake<S: AsyncRead + AsyncWrite + Unpin>(
 }
 
 /// Returns when the client has vanished without closing: it sends nothing, though it is pinged.
-pub(crate) async fn until_silent(host: &Host, mut pings: PingPong, window: &Window) {
+pub(crate) async fn until_silent(host: &Host, pings: &mut PingPong, window: &Window) {
     let mut silent_intervals = 0;
     while silent_intervals < SILENT_INTERVALS_MAX {
         let before = window.read_bytes();

@@ -4,6 +4,7 @@
 mod aside;
 mod backpressure;
 mod counted_io;
+mod draining;
 mod fields;
 mod framed;
 mod frames;

@@ -109,7 +109,8 @@ impl Credentials {
 
     fn adopt(&self, pems: Pems, is_list_readable: bool) -> io::Result<bool> {
         let (Shared { files, host, .. }, old) = (&*self.shared, self.trust());
-        if pems == old.pems && is_list_readable == old.is_list_readable {
+        let is_same = pems == old.pems && is_list_readable == old.is_list_readable;
+        if is_same && !self.has_passed(old.good_until) {
             return Ok(false);
         }
         let host = host.as_ref().filter(|_| pems.cert != old.pems.cert);

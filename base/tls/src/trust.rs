@@ -7,7 +7,7 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, Der, PrivateKeyDer, ServerName, TrustAnchor, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -15,14 +15,23 @@ use rustls::{CipherSuite, ClientConfig, InconsistentKeys, RootCertStore, ServerC
 
 use crate::callers::Callers;
 use crate::files::Pems;
-use crate::lists::lists_in;
+use crate::lists::{lists_in, parse_certificate};
 use crate::revocations::Revocations;
 use crate::version_1::{WithVersion1, parse_version_1};
-use crate::{Subject, invalid};
+use crate::{Subject, invalid, unix_seconds};
+
+/// It has no key, and stands in once every authority has expired, since rustls needs one.
+const NOBODY: TrustAnchor = TrustAnchor {
+    subject: Der::from_slice(&[]),
+    subject_public_key_info: Der::from_slice(&[]),
+    name_constraints: None,
+};
 
 pub(crate) struct Trust {
     pub pems: Pems,
     pub own: Subject,
+    /// When the next of its authorities ends, in seconds since 1970. It must then be made anew.
+    pub good_until: i64,
     pub revocations: Arc<Revocations>,
     /// If not, `pems` has the last lists that were.
     pub is_list_readable: bool,
@@ -45,8 +54,14 @@ impl Trust {
     pub fn new(pems: Pems, earlier: &[&Revocations], is_list_readable: bool) -> io::Result<Self> {
         let mut roots = RootCertStore::empty();
         let authorities = sections::<CertificateDer>(&pems.ca, "the CA's file")?;
-        for authority in &authorities {
+        let now = unix_seconds();
+        let in_date = Vec::from_iter(authorities.iter().filter(|it| end_of(it) >= now).cloned());
+        let good_until = in_date.iter().map(end_of).min().unwrap_or(i64::MAX);
+        for authority in &in_date {
             roots.add(authority.clone()).map_err(invalid)?;
+        }
+        if roots.is_empty() {
+            roots.roots.push(NOBODY);
         }
         // OpenSSL takes lists from among the authorities too, so people put them there.
         let beside = lists_in(&pems.ca).map_err(|why| invalid(format!("the CA's file: {why}")))?;
@@ -60,7 +75,7 @@ impl Trust {
             .build()
             .map_err(invalid)?;
         let algorithms = provider.signature_verification_algorithms;
-        let callers = Arc::new(WithVersion1 { webpki: callers, authorities, algorithms });
+        let callers = Arc::new(WithVersion1 { webpki: callers, authorities: in_date, algorithms });
         let callees = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(invalid)?;
@@ -97,6 +112,7 @@ impl Trust {
         let (answering, answering_anyone) = (answering(true)?, answering(false)?);
         Ok(Self {
             own: Subject::of(&chain[0])?,
+            good_until,
             revocations,
             is_list_readable,
             calling: Arc::new(calling),
@@ -134,6 +150,15 @@ impl Trust {
         };
         checked.and_then(|()| self.revocations.check(own, rest)).map_err(invalid)
     }
+}
+
+/// rustls ignores the dates of whatever it is told to trust. That suits a root, whose dates are only its
+/// own word. An intermediate's are its issuer's.
+fn end_of(authority: &CertificateDer) -> i64 {
+    let intermediate = parse_certificate(authority)
+        .ok()
+        .filter(|it| it.subject().as_raw() != it.issuer().as_raw());
+    intermediate.map_or(i64::MAX, |it| it.validity().not_after.timestamp())
 }
 
 fn certified_key(

@@ -31,15 +31,17 @@ impl WithVersion1 {
         let trusted = Vec::from_iter(self.authorities.iter().flat_map(|it| parse_certificate(it)));
         let shown = shown.iter().take(INTERMEDIATES_MAX);
         let shown = Vec::from_iter(shown.flat_map(|it| parse_certificate(it)));
-        let mut last = own;
+        let mut shown = Vec::from_iter(&shown);
+        // The ends of all paths with so many intermediates. One that is cross-signed has several issuers.
+        let mut ends = vec![own];
         for below in 0..=shown.len() {
-            if trusted.iter().any(|it| is_issuer(it, last)) {
+            let extends_a_path = |issuer| ends.iter().any(|end| is_issuer(issuer, end));
+            if trusted.iter().any(extends_a_path) {
                 return true;
             }
-            match shown.iter().find(|it| may_issue(it, below, now) && is_issuer(it, last)) {
-                Some(issuer) => last = issuer,
-                None => break,
-            }
+            let (next, rest) =
+                shown.into_iter().partition(|it| may_issue(it, below, now) && extends_a_path(it));
+            (ends, shown) = (next, rest);
         }
         false
     }

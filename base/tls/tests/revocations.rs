@@ -243,3 +243,51 @@ async fn a_certificate_of_version_1_counts_through_intermediates_that_may_issue_
     assert_eq!(site.admitted([&good]).await, [true]);
     assert_eq!(site.admitted(bad.each_ref()).await, [false; 9]);
 }
+
+#[tokio::test]
+async fn a_certificate_of_version_1_counts_through_a_cross_signed_intermediate() {
+    let site = Site::new();
+    site.authority("own", "-subj /CN=Example");
+    site.shell(&format!(
+        "openssl req -x509 {NEW_KEY} -keyout other.key -out other.pem -subj /CN=Other
+         openssl req -new {NEW_KEY} -keyout middle.key -out middle.csr -subj /CN=Middle
+         echo basicConstraints=critical,CA:true > middle.ext
+         for by in own other; do
+             openssl x509 -req -in middle.csr -CA $by.pem -CAkey $by.key -extfile middle.ext -out by-$by
+         done"
+    ));
+    let callers = ["by-own by-other", "by-other by-own", "by-other by-other"].map(|shown| {
+        let who = shown.replace(' ', "-");
+        site.shell(&format!(
+            "openssl req -new {NEW_KEY} -keyout {who}.key -out {who}.csr -subj /CN={who}
+             openssl x509 -req -in {who}.csr -CA by-own -CAkey middle.key -out {who}.pem
+             cat {shown} >> {who}.pem"
+        ));
+        Credentials::load(Files::in_folder(site.folder.path(), &who)).unwrap()
+    });
+    assert_eq!(site.admitted(callers.each_ref()).await, [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_trusted_intermediate_counts_until_it_expires_even_if_it_is_the_only_authority() {
+    let [beside, alone] = [">>", ">"].map(|redirect| async move {
+        let (site, _, honest) = site_with_thief();
+        site.shell("cp ca.pem roots.pem");
+        site.authority("middle", "-subj /CN=Middle -CA own.pem -CAkey own.key");
+        let ada = site.issue("middle", "ada");
+        site.shell(&format!(
+            "echo basicConstraints=critical,CA:true > middle.ext
+             openssl req -new -key middle.key -out middle.csr -subj /CN=Middle
+             openssl ca -batch -notext -config own/conf -in middle.csr -extfile middle.ext \
+                 -enddate $(date -u -d '5 seconds' +%y%m%d%H%M%SZ) -out brief.pem
+             cp roots.pem ca.pem; cat brief.pem {redirect} ca.pem"
+        ));
+        let before = site.admitted([&ada]).await;
+        tokio::time::sleep(std::time::Duration::from_millis(6100)).await;
+        let after = site.admitted([&ada, &honest]).await;
+        site.shell("cat middle.pem >> ca.pem");
+        [before, after, site.admitted([&ada]).await].concat()
+    });
+    assert_eq!(beside.await, [true, false, true, true]);
+    assert_eq!(alone.await, [true, false, false, true]);
+}

@@ -1098,7 +1098,8 @@ func (x *WriteRequest) GetFence() *Fence {
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"` // grows from each holder of the lock to the next, as its node's czxid does
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`                                     // grows from each holder of the lock to the next, as its node's czxid does
+	IsShardLocal  bool                   `protobuf:"varint,3,opt,name=is_shard_local,json=isShardLocal,proto3" json:"is_shard_local,omitempty"` // only the write's own shard sees the token, and no other is needed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1146,13 @@ func (x *Fence) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Fence) GetIsShardLocal() bool {
+	if x != nil {
+		return x.IsShardLocal
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -3219,10 +3227,11 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12)\n" +
 	"\x02id\x18\x02 \x01(\v2\x19.stratum.table.v1.WriteIdR\x02id\x128\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1a.stratum.table.v1.MutationR\tmutations\x12-\n" +
-	"\x05fence\x18\x0f \x01(\v2\x17.stratum.table.v1.FenceR\x05fence\"1\n" +
+	"\x05fence\x18\x0f \x01(\v2\x17.stratum.table.v1.FenceR\x05fence\"W\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"n\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12$\n" +
+	"\x0eis_shard_local\x18\x03 \x01(\bR\fisShardLocal\"n\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +

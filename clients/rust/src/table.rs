@@ -86,7 +86,15 @@ impl Table {
     /// partition has had a write with a higher token for that lock. The first write with a token
     /// needs every shard of the table.
     pub fn fenced(&self, lock: impl Into<String>, token: u64) -> Self {
-        Self { fence: Some(pb::Fence { lock: lock.into(), token }), ..self.clone() }
+        let fence = pb::Fence { lock: lock.into(), token, is_shard_local: false };
+        Self { fence: Some(fence), ..self.clone() }
+    }
+
+    /// The same, but a write is sure to shut lower tokens out only of its own partition. It needs no
+    /// other shard.
+    pub fn fenced_by_partition(&self, lock: impl Into<String>, token: u64) -> Self {
+        let fence = pb::Fence { lock: lock.into(), token, is_shard_local: true };
+        Self { fence: Some(fence), ..self.clone() }
     }
 
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Row>, Error> {

@@ -32,5 +32,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A Go client opened every session at a node that was cut off](go-sessions-from-a-cut-off-node.md)
 - [A different write under a used request ID takes effect on another shard (open)](request-id-reused-on-another-shard.md)
 - [A client that only watched never learnt of other nodes](watcher-knew-only-its-first-nodes.md)
+- [An import's fence needed every shard, and was lost when the file changed](imports-fence-too-wide-or-lost.md)
 - [An import of expiring rows went on in a table that lacked the earlier ones](import-of-expiring-rows-resumed-blindly.md)
 - [A killed import's late writes replaced later lines](killed-import-overwrote-later-lines.md)

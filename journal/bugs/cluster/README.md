@@ -48,5 +48,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A stopping relay cut idle etcd clients off with no GOAWAY](stopping-relay-cut-idle-clients.md)
 - [A stopping relay passed on writes just before it hung up](stopping-relay-dropped-quiet-clients-answers.md)
 - [Status called a cluster healthy whose import had been cut short](unfinished-import-looked-healthy.md)
+- [A stopping relay refused calls before its GOAWAY](stopping-relay-refused-calls.md)
 - [A stopping relay did not wait for a slow commit](stopping-relay-outran-a-slow-commit.md)
 - [A stopping relay's GOAWAY overtook its answers](goaway-overtook-answers.md)

@@ -13,7 +13,7 @@ An idle client that neither answers the ping after GOAWAY nor closes now holds t
 
 ## What was left
 A replica of e48733ea or earlier cannot drain, so during an upgrade a stopping relay gives its clients no notice. That cannot be mended in the relay, which does not
-know their protocols. [What it passes on is answered](stopping-relay-dropped-quiet-clients-answers.md), and later requests have no effect.
+know their protocols. [What it passes on is answered](stopping-relay-dropped-quiet-clients-answers.md), and later requests have no effect. `old_replica_cannot_drain_relay` shows it.
 
 ## Test
 `stopping_relay_swallows_requests`, which now has 29 idle clients too.

@@ -10,8 +10,11 @@ The shard took 50 to 250 rows a second throughout. Then about 2,200 calls reache
 The Rust client lets 1,024 calls back off and try again until their deadline, whatever their size, and holds 64 MB unsent for each connection. Here that is more than the shard
 takes in ten seconds. New calls wait behind those, or find no room to back off.
 
+## What was tried
+Once a call had found no room to back off, only 16 MB of the others were kept. That keeps the promise to callers with fewer calls. In one run the late failures fell from 1,975 to none, but writes still took up to 6.7 s.
+We did not trace those. Writes in doubt are exempt from any such limit, as are calls that find the link's 64 MB full. It was undone, since it refuses more of a burst and does not end the bug.
+
 ## What was weighed
-Nothing was built.
 - *Count those calls by their bytes.* `backing_off_max` promises that a caller with fewer calls in flight is only slowed down, so programs that rely on that would get errors.
 - *Refuse sooner at the node.* The same calls would come back.
 - *Let a client's retries go only while none of its first tries waits, and let a newcomer take the oldest one's place.* That keeps the promise, and is the fix to try.

@@ -41,5 +41,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Any client could take over an imported session](imported-session-taken-over.md)
 - [The lease that `Lock` granted had no owner](locks-lease-had-no-owner.md)
 - [In doubt, tokens went by one node's wall clock](token-by-own-clock-in-doubt.md)
+- [The Python and Go clients missed a revoked upper intermediate](clients-missed-a-revoked-intermediate.md)
+- [The Python and Go clients kept connections past a certificate's end](clients-outlived-certificates.md)
+- [A certificate of version 1 below a cross-signed intermediate was refused](cross-signed-version-1-refused.md)
+- [The Go and Python clients took a client's certificate for a node's](clients-took-a-client-for-a-node.md)
+- [An expired intermediate in `ca.pem` went on vouching](expired-intermediate-in-ca-file.md)
 - [Logins failed at 0.8 s of round trip](login-over-slow-links.md)
 - [Gaps around the fixes of certificates, imports and missed events](gaps-in-the-fixes-of-certificates.md)

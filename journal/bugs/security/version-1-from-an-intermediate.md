@@ -12,7 +12,7 @@ Only a direct issuer was looked for. webpki cannot check the rest of the path ei
 The node follows up to six shown intermediates to an authority. Each must be an authority, in date, within its path length, allowed to sign certificates and to serve clients, and free of unknown critical extensions.
 
 ## Cost
-It takes the first fitting issuer at each step, and does not backtrack among cross-signed ones. A path with name constraints is still refused.
+It took the first fitting issuer at each step, which [refused cross-signed ones](cross-signed-version-1-refused.md). A path with name constraints is still refused.
 
 ## Tests
 `a_certificate_of_version_1_counts_through_intermediates_that_may_issue_it`, with nine refusals.

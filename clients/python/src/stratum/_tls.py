@@ -3,11 +3,13 @@
 import contextlib
 import re
 import ssl
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from os import PathLike
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 
 from ._errors import Invalid
 
@@ -45,8 +47,18 @@ class Trust:
     context: ssl.SSLContext
     revoked: Revoked
 
-    def is_revoked(self, certificate: x509.Certificate) -> bool:
-        return (certificate.issuer, _unsigned(certificate.serial_number)) in self.revoked
+    def is_revoked(self, own: x509.Certificate, shown: list[bytes]) -> bool:
+        """Whether it is, or any above it among the authorities and those `shown`, which are in DER."""
+        others = set(_parse_all(shown + self.context.get_ca_certs(binary_form=True)))
+        level = {own}
+        while level:
+            if any((it.issuer, _unsigned(it.serial_number)) in self.revoked for it in level):
+                return True
+            issuers = {it for it in others if any(_has_issued(it, below) for below in level)}
+            others -= issuers
+            # A root cannot revoke itself, and may have the serial number of something that it issued.
+            level = {it for it in issuers if not _has_issued(it, it)}
+        return False
 
 
 class Credentials:
@@ -99,6 +111,31 @@ class Credentials:
             raise Invalid(f"cannot use the revocation lists in {ca} and {crl}: {error}") from None
         self._lists = lists
         return revoked
+
+
+def end_of(certificate: x509.Certificate) -> float:
+    """It is good for all of its last second."""
+    return certificate.not_valid_after_utc.timestamp() + 1
+
+
+def _parse_all(encoded: Iterable[bytes]) -> Iterator[x509.Certificate]:
+    """A bundle may have old certificates that only OpenSSL reads."""
+    for it in encoded:
+        with contextlib.suppress(ValueError, x509.InvalidVersion):
+            yield x509.load_der_x509_certificate(it)
+
+
+def _has_issued(authority: x509.Certificate, certificate: x509.Certificate) -> bool:
+    """The name decides, if the signature is of a kind that cannot be checked."""
+    is_named = False
+    try:
+        if is_named := authority.subject == certificate.issuer:
+            certificate.verify_directly_issued_by(authority)
+    except InvalidSignature:
+        return False
+    except (ValueError, TypeError, UnsupportedAlgorithm):
+        pass
+    return is_named
 
 
 def _unsigned(serial: int) -> int:

@@ -11,20 +11,23 @@ import os
 import secrets
 import shutil
 import socket
+import ssl
 import struct
 import sys
 import tempfile
 import threading
+import time
 from concurrent.futures import Future, InvalidStateError
 
 from cryptography import x509
 
-from ._tls import Trust
+from ._tls import Trust, end_of
 
 # A name's next address is tried once the last has had so long, as in RFC 8305.
 _HEAD_START_SECONDS = 0.25
 # By then gRPC has given up on the connection.
 _CONNECT_SECONDS = 20.0
+_NODE_UNIT = "stratum-node"
 
 _Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -62,11 +65,13 @@ class Tunnel:
             try:
                 from_node, to_node = await self._connect()
                 ends.callback(to_node.transport.abort)
+                chain = map(x509.load_der_x509_certificate, _chain(to_node, "get_verified_chain"))
+                end = min(map(end_of, chain))
             except (OSError, ValueError) as error:
                 self.failure = str(error)
                 return
             self.failure = None
-            copies = map(asyncio.create_task, [_copy(from_client, to_node), _copy(from_node, to_client)])
+            copies = map(asyncio.create_task, [_copy(from_client, to_node, end), _copy(from_node, to_client, end)])
             await asyncio.wait(list(copies), return_when=asyncio.FIRST_COMPLETED)
 
     async def _connect(self) -> _Connection:
@@ -107,14 +112,19 @@ class Tunnel:
         return from_node, to_node
 
     def _check(self, to_node: asyncio.StreamWriter) -> None:
-        # Before Python 3.13 this has no public name.
-        chain = to_node.get_extra_info("ssl_object")._sslobj.get_verified_chain()
-        own, *issuers = (x509.load_pem_x509_certificate(it.public_bytes().encode()) for it in chain)
-        # A root cannot revoke itself, and may have the serial number of something that it issued.
-        if issuers and issuers[-1].issuer == issuers[-1].subject:
-            issuers.pop()
-        if any(map(self._trust.is_revoked, [own, *issuers])):
+        shown = _chain(to_node, "get_unverified_chain")
+        own = x509.load_der_x509_certificate(shown[0])
+        units = own.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
+        if all(it.value != _NODE_UNIT for it in units):
+            raise ValueError("it is no node: its certificate is a client's")
+        if self._trust.is_revoked(own, shown):
             raise ValueError("the node's certificate is revoked")
+
+
+def _chain(to_node: asyncio.StreamWriter, method: str) -> list[bytes]:
+    # Before Python 3.13 these have no public names.
+    chain = getattr(to_node.get_extra_info("ssl_object")._sslobj, method)()
+    return [ssl.PEM_cert_to_DER_cert(it.public_bytes()) for it in chain]
 
 
 if sys.platform == "linux":
@@ -151,8 +161,8 @@ else:
         return True
 
 
-async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter, until: float) -> None:
     with contextlib.suppress(OSError):
-        while data := await source.read(1 << 18):
+        while (data := await source.read(1 << 18)) and time.time() < until:
             sink.write(data)
             await sink.drain()

@@ -83,7 +83,8 @@ class Watch:
         raise StopIteration
 
     def _receive(self, retry: Retry) -> Batch | None:
-        self._nodes.reload_credentials()
+        if opened := self._open:
+            self._nodes.recheck(opened[0])
         hinted = self._routes.anywhere()
         if self._open is None:
             node = self._nodes.pick(retry.tried, hinted)

@@ -4,7 +4,6 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::select;
 use parking_lot::Mutex;
 use stratum_access::Account;
@@ -22,6 +21,8 @@ const ANSWER_WAIT: Duration = Duration::from_millis(750);
 /// its frontend, and how long the last of them then have for their answers.
 const DRAIN_WAIT: Duration = Duration::from_millis(250);
 const LAST_ANSWER_WAIT: Duration = Duration::from_millis(600);
+/// How much longer they are passed on to a frontend that drains, which may hold GOAWAY back for 500 ms.
+const GOAWAY_WAIT: Duration = Duration::from_millis(500);
 /// How long a client gets to close its side. To drop a socket with input unread resets it, and loses
 /// what the kernel has yet to deliver.
 const LINGER: Duration = Duration::from_millis(100);
@@ -49,9 +50,16 @@ pub(super) async fn copy_both_ways(
                     std::future::pending().await
                 }
             };
+            let passing_on = async {
+                leaving.await;
+                host.sleep(DRAIN_WAIT).await;
+                if will_close() {
+                    host.sleep(GOAWAY_WAIT).await;
+                }
+            };
             tokio::select! {
                 biased;
-                () = leaving.then(|()| host.sleep(DRAIN_WAIT)) => {
+                () = passing_on => {
                     host.sleep(LAST_ANSWER_WAIT).await;
                     if will_close() {
                         let answered_by = *last_request.lock() + PATIENCE;

@@ -60,7 +60,7 @@ impl Frontend {
             let first = tokio::select! {
                 biased;
                 () = answer.closed() => Err(timed_out()),
-                first = frontend.until_first(&leader) => first.map_err(after_joining),
+                first = frontend.until_first(&permit, &leader) => first.map_err(after_joining),
             };
             let won =
                 first.map(|header| pb::CampaignResponse { header, leader: Some(leader.clone()) });
@@ -130,6 +130,7 @@ impl Frontend {
 
     async fn until_first(
         self: &Arc<Self>,
+        permit: &Permit,
         place: &pb::LeaderKey,
     ) -> Result<Option<pb::Header>, Status> {
         let just_ahead = pb::RangeRequest {
@@ -154,7 +155,13 @@ impl Frontend {
             let start_revision = look.header.unwrap_or_default().revision + 1;
             let (key, filters) = (ahead.key, vec![pb::event::Kind::Put.into()]);
             let watch = pb::WatchCreate { key, filters, start_revision, ..Default::default() };
-            self.clone().changes(watch).try_next().await?;
+            let mut changes = self.clone().changes(watch);
+            tokio::select! {
+                biased;
+                // The wait may never end, and would keep its client from being sent away.
+                () = permit.drain().until_asked() => return Err(timed_out()),
+                change = changes.try_next() => change?,
+            };
         }
     }
 

@@ -1,7 +1,7 @@
 //! Writes, and their replies.
 
 use stratum_access::Permit;
-use stratum_layers::fencing::Fence;
+use stratum_layers::fencing::{Fence, ShardLocal};
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
 use stratum_table_api::fields;
@@ -29,7 +29,10 @@ pub(super) fn prepare(
         attachments.attach(write_id(frontend, permit, dataset, id)?);
     }
     if let Some(lock) = &write.fence {
-        attachments.attach(fence(table, lock));
+        match lock.is_shard_local {
+            true => attachments.attach(ShardLocal(fence(table, lock))),
+            false => attachments.attach(fence(table, lock)),
+        }
     }
     let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
     let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();

@@ -122,7 +122,7 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
         _ => return Err(invalid("give both `session`, from POST /v1/sessions, and `request`")),
     };
     let fence = match (call.text("lock")?, call.number("token")?) {
-        (Some(lock), Some(token)) => Some(pb::Fence { lock, token }),
+        (Some(lock), Some(token)) => Some(pb::Fence { lock, token, is_shard_local: false }),
         (None, None) => None,
         _ => return Err(invalid("give both `lock` and `token`, or neither")),
     };

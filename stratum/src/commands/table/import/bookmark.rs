@@ -1,7 +1,8 @@
 //! How far an import has come. Writing a row twice does no harm, so it need not be synced, and one
 //! that cannot be read means starting over.
 //!
-//! A write of a run that has stopped may still be on its way. So each run fences off those before it.
+//! A write of a run that has stopped may still be on its way. So each run fences off those before it,
+//! wherever it writes.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -9,12 +10,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
-use stratum_client::Table;
+use stratum_client::{Error, Mutation, Table};
 use stratum_table_api::limits::KEY_BYTES_MAX;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Destination;
-use super::chunk::Chunk;
+use super::chunk::{Chunk, Write};
 use super::samples::Samples;
 
 #[derive(Default)]
@@ -40,7 +41,7 @@ struct Place {
     /// Of those lines. What comes after them may change, as when a bad line is mended.
     digest: u64,
     samples: Samples,
-    /// It is named before the first write.
+    /// It is named before the first row is sent, and never changes.
     lock: Option<String>,
     /// Counts the runs, and is the token for that lock.
     #[serde(default)]
@@ -112,18 +113,17 @@ impl Bookmark {
         Ok((!are_there).then(|| "the table lacks rows that it counts as imported".into()))
     }
 
-    /// The `lanes` for this run's writes, of which one is for `partition`.
-    pub fn fence(&mut self, lanes: &[Table], partition: &[u8]) -> anyhow::Result<Vec<Table>> {
-        // A first line that was denied may have been mended since.
-        let still_fits =
-            |lock: &String| self.offset() > 0 || lock.starts_with(lock_prefix(partition));
-        if !self.place.lock.as_ref().is_some_and(still_fits) && self.path.is_some() {
-            self.place.lock =
-                Some(format!("{}/import-{:016x}", lock_prefix(partition), rand::random::<u64>()));
+    /// The `lanes` for this run's writes, of which `first` is one.
+    pub async fn fence(&mut self, lanes: &[Table], first: &Write) -> anyhow::Result<Vec<Table>> {
+        if self.place.lock.is_none() && self.path.is_some() {
+            let lock = new_lock(&lanes[0], &first.partition).await.with_context(|| {
+                format!("cannot write the partition of line {}", first.first_line)
+            });
+            self.place.lock = Some(lock.with_context(|| self.advice())?);
             self.save()?;
         }
         let Some(lock) = &self.place.lock else { return Ok(lanes.to_vec()) };
-        Ok(lanes.iter().map(|table| table.fenced(lock, self.place.run)).collect())
+        Ok(lanes.iter().map(|table| table.fenced_by_partition(lock, self.place.run)).collect())
     }
 
     pub fn offset(&self) -> u64 {
@@ -173,6 +173,17 @@ impl Bookmark {
         fs::write(&draft, serde_json::to_vec(&self.place)?)
             .and_then(|()| fs::rename(&draft, path))
             .with_context(|| format!("cannot write {}; use --bookmark", path.display()))
+    }
+}
+
+/// A write that changes nothing shows that this client may use it. One that is named after a
+/// forbidden partition would have every later run denied.
+async fn new_lock(table: &Table, partition: &[u8]) -> Result<String, Error> {
+    let lock = format!("{}/import-{:016x}", lock_prefix(partition), rand::random::<u64>());
+    let table = table.fenced_by_partition(&lock, 0);
+    match table.write(partition.to_vec(), [Mutation::check("", 0)]).await {
+        Ok(_) | Err(Error::VersionDiffers) => Ok(lock),
+        Err(why) => Err(why),
     }
 }
 

@@ -103,7 +103,7 @@ impl Import {
             let added = seen.as_mut().map_or(Ok(()), |seen| seen.add(&rows));
             added.map_err(|repeat| stop_at(repeat, &bookmark))?;
             let lanes = match writes.first() {
-                Some(first) => bookmark.fence(&destination.lanes, &first.partition)?,
+                Some(first) => bookmark.fence(&destination.lanes, first).await?,
                 None => destination.lanes.clone(),
             };
             let written = write_in_lanes(&lanes, writes).await;

@@ -1,0 +1,20 @@
+# An import's fence needed every shard, and was lost when the file changed
+
+**Found by** independent testers (models). Both came with [the fence](killed-import-overwrote-later-lines.md) and [its first mending](../security/gaps-in-the-fixes-of-certificates.md).
+
+## Every shard
+An import failed while any shard of its table was down, since a token is first sent to all. But a late write can harm only a row that the new run has written, and so only a shard that has seen the new token.
+The import's fence is now `is_shard_local`, a new field. A node that does not know the field fences the whole table, which is safe.
+
+To send no round for a first run's token would have needed no field, but would not have helped a second run.
+
+The test is `import_needs_every_shard`.
+
+## A lost fence
+A stopped run's late writes replaced 932 of the next run's 7,000 rows, if the file's first partition had changed. The lock was then renamed, so that a denied first line should not leave a forbidden name behind.
+That also missed a run which had passed only the header.
+
+Now a lock is never renamed. A write that changes nothing tries the name before it is saved, and before any row is sent. That costs an import one commit.
+A client whose rights do not cover the name cannot go on with another's bookmark.
+
+The tests are `renamed_import_lock_fences_nothing` and `import_keeps_forbidden_lock`.

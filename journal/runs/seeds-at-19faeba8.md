@@ -18,3 +18,4 @@ Status offers `resume --without`. To end the segment below that record unaided c
 ## Rows that outlive their time
 In the two that were read, three or four of the servers' wall clocks had been set hours ahead, each by another amount, and stayed so.
 A row that is written while the running clocks disagree lives by the latest of them, until most agree again. Here they never do. That is more than a minority of wrong clocks, but the check has no such exception. It is unchanged.
+That reading was wrong: [the cause](../bugs/databases/leap-put-a-row-off.md) was in the product.

@@ -56,3 +56,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [With over a second of round trip, no write was taken](poll-refused-far-servers.md)
 - [The expiry of a suspended session was proposed without pause](suspended-watch-spun-the-log.md)
 - [A node whose steady clock stood still used one poll for ever](still-steady-clock-kept-a-poll.md)
+- [Feeds, exports and tokens counted from the earliest time](lives-counted-from-the-earliest.md)
+- [After a pause of its machine, a lone node ended lives early](lone-node-ended-lives-early.md)

@@ -107,6 +107,27 @@ fn a_lone_replica_follows_a_step_slowly() {
 }
 
 #[test]
+fn a_lone_replica_that_was_frozen_ends_no_life_early_and_soon_has_the_time() {
+    with_replicas(1, async |sim, shard| {
+        send(&shard, 1, Cancel(0)).await;
+        shard.machine(1).freeze();
+        let pause = *sim.pick(&[SECOND * 8, SECOND * 2000]);
+        sim.sleep(pause).await;
+        shard.machine(1).step_wall_clock(pause.as_millis() as i64);
+        shard.machine(1).resume();
+        let due = sim.host().wall_time() + SECOND * 20;
+        send(&shard, 1, ring_after(1, SECOND * 20)).await;
+        for _ in 0..260 {
+            send(&shard, 1, Cancel(0)).await;
+            assert!(rings(&shard, 1, 1).is_empty() || sim.host().wall_time() + ROUNDING >= due);
+            sim.sleep(SECOND / 4).await;
+        }
+        assert_eq!(rings(&shard, 1, 1).len(), 1);
+        assert!(error(sim, &shard, 1).await < SECOND / 10);
+    });
+}
+
+#[test]
 fn timers_fire_and_time_recovers_after_all_wall_clocks_step_back() {
     with_replicas(3, async |sim, shard| {
         send(&shard, 1, Cancel(0)).await;
@@ -324,6 +345,28 @@ fn write_in_doubt_during_an_upgrade(check: fn(Option<Duration>)) {
 #[test]
 fn no_command_is_backdated_before_the_log_can_tell_of_doubt() {
     write_in_doubt_during_an_upgrade(|backdated| assert!(backdated < Some(SECOND)));
+}
+
+#[test]
+fn a_small_doubt_is_waited_out_before_the_log_can_tell_of_it() {
+    let sim = Sim::new(0);
+    let stack =
+        |parts| Stack::over(parts).newest_format(Format::Fourth).layer(Time::new).serve(Bells);
+    sim.run(async {
+        let shard = TestShard::start(&sim, 3, stack).await;
+        shard.machine(3).kill();
+        for step in [-900, -30, 30, 900] {
+            sim.sleep(SECOND * 20).await;
+            shard.machine(2).step_wall_clock(step);
+            for _ in 0..3 {
+                let sent = sim.host().wall_time();
+                let stamp = shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap().unwrap();
+                assert!(sent - stamp <= SECOND / 200, "{:?} early", sent - stamp);
+                assert!(stamp <= sim.host().wall_time() + ROUNDING, "the log is ahead");
+            }
+            shard.machine(2).step_wall_clock(-step);
+        }
+    });
 }
 
 #[test]

@@ -209,6 +209,6 @@ pub struct TimeNeed {
     pub since: Option<Instant>,
     /// Whether one [starts a lifetime](crate::Database::starts_lifetime).
     pub starts_lifetime: bool,
-    /// Whether it is an error that the wall clocks disagree.
+    /// Whether the stamp alone must date them. A small doubt is then waited out, and a large one is an error.
     pub refuses_doubt: bool,
 }

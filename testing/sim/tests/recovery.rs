@@ -12,6 +12,15 @@ macro_rules! stories {
     )+};
 }
 
+/// See `journal/bugs/recovery/tokens-fall-beside-slow-clocks.md`.
+#[test]
+#[should_panic = "a token has fallen"] // known issue
+fn tokens_rise_though_most_survivors_clocks_are_behind() {
+    let story = stratum_sim::stack::recovery::tokens_rise_though_most_survivors_clocks_are_behind;
+    let report = runner::run(story, 0..1, 1, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
 stories!(
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,

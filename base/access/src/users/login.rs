@@ -1,6 +1,7 @@
 //! Proving a name by a password, or by a token that a password has earned.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -170,10 +171,11 @@ impl Gate {
     }
 
     /// There is none if the token is forged, has expired, or is older than its user's password.
+    /// `age` is given the earliest and the latest that it can have been issued.
     pub fn log_in_by_token(
         &self,
         key: &TokenKey,
-        now: WallTime,
+        age: impl FnOnce(RangeInclusive<WallTime>) -> Duration,
         caller: &Permit,
         token: &str,
     ) -> Option<Login> {
@@ -183,8 +185,12 @@ impl Gate {
         let users = self.users_if_known()?;
         let login = |password| self.login_of(caller, user.clone(), password, users.times_disabled);
         let login = login(users.password_of(&user)?.clone());
+        let (earliest, latest) = expires.split_once('.').unwrap_or((expires, expires));
+        let issued = |end: &str| {
+            Some(WallTime(0) + Duration::from_millis(end.parse().ok()?).saturating_sub(TOKEN_LIFE))
+        };
         let is_good = are_equal(login.sign(key, claim), hex::decode(signature).ok()?)
-            && now < WallTime(expires.parse().ok()?);
+            && age(issued(earliest)?..=issued(latest)?) < TOKEN_LIFE;
         is_good.then_some(login)
     }
 
@@ -206,8 +212,12 @@ impl Gate {
 }
 
 impl Login {
-    pub fn token(&self, key: &TokenKey, now: WallTime) -> String {
-        let claim = format!("{}.{}", hex::encode(&self.user), (now + TOKEN_LIFE).0);
+    pub fn token(&self, key: &TokenKey, now: RangeInclusive<WallTime>) -> String {
+        let [earliest, latest] = [*now.start(), *now.end()].map(|it| (it + TOKEN_LIFE).0);
+        let mut claim = format!("{}.{earliest}", hex::encode(&self.user));
+        if latest > earliest {
+            claim = format!("{claim}.{latest}");
+        }
         format!("{claim}.{}", hex::encode(self.sign(key, &claim)))
     }
 
@@ -266,10 +276,11 @@ mod tests {
             gate.set_users(users);
             password
         };
-        let token =
-            gate.login_of(&Permit::UNLIMITED, "app".into(), set_passwords(), 0).token(&key, now);
-        let works = |key, now, token: &str| {
-            gate.log_in_by_token(key, now, &Permit::UNLIMITED, token).is_some()
+        let token = gate
+            .login_of(&Permit::UNLIMITED, "app".into(), set_passwords(), 0)
+            .token(&key, now..=now);
+        let works = |key, now: WallTime, token: &str| {
+            gate.log_in_by_token(key, |it| now - *it.end(), &Permit::UNLIMITED, token).is_some()
         };
         let theirs = TokenKey::new(b"theirs");
         assert!(works(&key, now, &token));

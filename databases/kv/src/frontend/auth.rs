@@ -10,7 +10,6 @@ use stratum_access::{Gate, Permit};
 use stratum_frontend::Identify;
 use tonic::Status;
 
-use super::token_clock::LOGIN_WAIT;
 use super::users::rejected;
 use super::{Frontend, PATIENCE, no_leader};
 use crate::pb;
@@ -83,7 +82,7 @@ impl Frontend {
     fn log_in_by(&self, connection: &Permit, token: &HeaderValue) -> Option<Login> {
         let Auth { gate, token_key, .. } = self.settings.auth.as_ref()?;
         let token = token.to_str().ok()?.trim_start_matches("Bearer ");
-        let login = gate.log_in_by_token(token_key, self.token_time(), connection, token)?;
+        let login = gate.log_in_by_token(token_key, |it| self.token_age(it), connection, token)?;
         gate.are_users_enabled()?.then_some(login)
     }
 
@@ -128,7 +127,7 @@ impl Frontend {
         let wrong = "etcdserver: authentication failed, invalid user ID or password";
         let login = gate.log_in(&self.host, caller, &name, Proof::Password(password)).await;
         let login = login.ok_or_else(|| Status::invalid_argument(wrong))?;
-        let now = self.read_token_time(LOGIN_WAIT).await.ok_or_else(no_leader)?;
+        let now = self.date_token().await.ok_or_else(no_leader)?;
         let token = login.token(token_key, now);
         Ok(pb::TokenResponse { header: self.stale_header().await?, token })
     }

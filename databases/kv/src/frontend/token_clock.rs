@@ -1,6 +1,7 @@
 //! A token passes from node to node, so its age goes by the time on which the shard's wall clocks
 //! agree, and not by this node's.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ const READING_KEPT: Duration = Duration::from_secs(10);
 /// A node that is cut off still answers serializable reads.
 const READING_WAIT: Duration = Duration::from_secs(1);
 /// It covers the poll that is under way and the next, over the slowest links that take writes.
-pub(super) const LOGIN_WAIT: Duration = Duration::from_secs(5);
+const LOGIN_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct TokenClock(Mutex<State>);
@@ -25,8 +26,22 @@ struct State {
 }
 
 impl Frontend {
+    /// The earliest and the latest that it can be now. None of this node's clocks has a say.
+    pub(super) async fn date_token(&self) -> Option<RangeInclusive<WallTime>> {
+        let time = self.handle.layer::<Time>()?;
+        // They share one poll.
+        let start = Box::pin(self.host.timeout(LOGIN_WAIT, time.start_life()));
+        futures::join!(start, self.read_token_time(LOGIN_WAIT)).0.ok()?
+    }
+
+    pub(super) fn token_age(&self, issued: RangeInclusive<WallTime>) -> Duration {
+        let earliest = *issued.start();
+        let time = (*issued.end() > earliest).then(|| self.handle.layer::<Time>()).flatten();
+        self.token_time() - time.map_or(earliest, |time| time.counts_from(issued))
+    }
+
     /// Counted on from the last reading. Only a node that never had one goes by its own wall clock.
-    pub(super) fn token_time(&self) -> WallTime {
+    fn token_time(&self) -> WallTime {
         match self.token_clock.0.lock().last_reading {
             Some((then, time)) => time + (self.host.now() - then),
             None => self.host.wall_time(),
@@ -44,8 +59,7 @@ impl Frontend {
         self.read_token_time(READING_WAIT).await;
     }
 
-    /// By a new poll, so that none of this node's clocks has a say.
-    pub(super) async fn read_token_time(&self, wait: Duration) -> Option<WallTime> {
+    async fn read_token_time(&self, wait: Duration) {
         let (state, now) = (&self.token_clock.0, self.host.now());
         let reading = async {
             let time = self.handle.layer::<Time>()?.wall_time().await?;
@@ -55,6 +69,5 @@ impl Frontend {
         let state = &mut *state.lock();
         state.last_reading = reading.or(state.last_reading);
         state.next_reading = now + READING_KEPT;
-        reading.map(|(_, time)| time)
     }
 }

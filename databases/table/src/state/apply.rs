@@ -232,9 +232,8 @@ impl Write<'_> {
     }
 
     fn renew(&mut self, sort: &[u8], old: Option<WallTime>, ttl_ms: u64) -> Step<Option<WallTime>> {
-        let new = (ttl_ms > 0).then(|| self.txn.now() + Duration::from_millis(ttl_ms));
-        expiry::reschedule(self.txn, self.table, &self.partition.key(sort), old, new)?;
-        Ok(new)
+        let life = (ttl_ms > 0).then(|| Duration::from_millis(ttl_ms));
+        Ok(expiry::reschedule(self.txn, self.table, &self.partition.key(sort), old, life)?)
     }
 
     fn put(

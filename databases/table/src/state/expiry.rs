@@ -4,8 +4,10 @@
 //! A plain put or a delete does not read the row that it replaces, so it leaves that row's entry
 //! here. An entry therefore counts only if the row still names its time.
 //!
-//! A row names the earliest end that its life can have. If the time of its write was in doubt, its entry
-//! has a [`Doubt`], and is put off when it comes due.
+//! A row names the latest end that its life can have, and has an entry there. If the time of its write was
+//! in doubt, that may be far too late. So it has a second entry, at the earliest end, which is put off until
+//! the life is surely over. Both have a [`Doubt`]. A row from before format 7 names the earliest end, and has only
+//! that entry.
 
 use std::time::Duration;
 
@@ -40,16 +42,35 @@ struct Doubt {
     /// By then it has surely had its `life`.
     end: WallTime,
     life: Duration,
+    /// The earliest end, unless the row names that.
+    earliest: Option<WallTime>,
+    /// How long it was last put off. The log's time may leap, so that says nothing of how long a doubt has lasted.
+    pause_ms: u64,
 }
 
 impl Doubt {
+    fn of(value: &[u8]) -> Result<Option<Self>, Fault> {
+        Ok((!value.is_empty()).then(|| wire::decode(value)).transpose()?)
+    }
+
     /// When to look again, unless the row's life is over. The pauses double while the doubt lasts.
     fn put_off(&mut self, txn: &Txn) -> Option<WallTime> {
+        let (now, earliest) = (txn.now(), self.earliest.unwrap_or(self.named));
         if let Some(ended) = txn.doubt_ended() {
-            self.end = self.end.min((ended + self.life).max(self.named + DOUBT_UNNOTED_MAX));
+            self.end = self.end.min((ended + self.life).max(earliest + DOUBT_UNNOTED_MAX));
         }
-        let now = txn.now();
-        (now < self.end).then(|| self.end.min(now + (now - self.named).max(LOOK_PAUSE_MIN)))
+        let mut pause = (now - earliest).max(LOOK_PAUSE_MIN);
+        if txn.format() >= Format::Seventh {
+            pause = pause.min(Duration::from_millis(self.pause_ms) * 2).max(LOOK_PAUSE_MIN);
+            self.pause_ms = pause.as_millis() as u64;
+        }
+        (now < self.end).then(|| self.end.min(now + pause))
+    }
+
+    /// Whether the entry at the named time is of the same write. A later one may have named that time too.
+    fn shares_write_with(&self, txn: &Txn, named_entry: &[u8]) -> Result<bool, Fault> {
+        let other = Self::of(&txn.get(named_entry)?.unwrap_or_default())?;
+        Ok(other.is_some_and(|it| (it.earliest, it.life) == (self.earliest, self.life)))
     }
 }
 
@@ -61,26 +82,34 @@ fn parse(entry: &[u8]) -> Result<(WallTime, &[u8]), Fault> {
     split_number(&entry[PREFIX_BYTES..]).map(|(at, address)| (WallTime(at), address))
 }
 
+/// Returns the end that the row is to name.
 pub(super) fn reschedule(
     txn: &mut Txn,
     table: DatasetId,
     row_key: &[u8],
     old: Option<WallTime>,
-    new: Option<WallTime>,
-) -> Result<(), Fault> {
+    life: Option<Duration>,
+) -> Result<Option<WallTime>, Fault> {
     let address = &row_key[PREFIX_BYTES..];
     if let Some(old) = old.map(|old| entry(table, old, address))
         && !is_left_behind(txn, &old)
     {
         txn.delete(&old);
     }
-    let Some(new) = new else { return Ok(()) };
-    let (key, life) = (entry(table, new, address), new - txn.now());
-    match txn.now_at_most() + life {
-        end if end > new => txn.put_value(&key, &Doubt { named: new, end, life }),
-        _ => txn.put(&key, Bytes::new()),
+    let Some(life) = life else { return Ok(None) };
+    let (earliest, end) = (txn.now() + life, txn.now_at_most() + life);
+    let names_latest = txn.format() >= Format::Seventh;
+    if end == earliest || (names_latest && end - earliest <= DOUBT_UNNOTED_MAX) {
+        txn.put(&entry(table, end, address), Bytes::new());
+        return chores::wake_by(txn, table, end).map(|()| Some(end));
     }
-    chores::wake_by(txn, table, new)
+    let mut doubt = Doubt { named: earliest, end, life, earliest: None, pause_ms: 0 };
+    if names_latest {
+        (doubt.named, doubt.earliest) = (end, Some(earliest));
+        txn.put_value(&entry(table, end, address), &doubt);
+    }
+    txn.put_value(&entry(table, earliest, address), &doubt);
+    chores::wake_by(txn, table, earliest).map(|()| Some(doubt.named))
 }
 
 /// Whether an entry that no longer counts stays until its time. A chore passes deleted entries on
@@ -125,16 +154,25 @@ pub(super) fn expire_some(
         txn.delete(&key);
         let (at, address) = parse(&key)?;
         let row = txn.get(&Space::Rows.key(table, &[address]))?.map(StoredRow);
-        let mut doubt = (!doubt.is_empty()).then(|| wire::decode::<Doubt>(&doubt)).transpose()?;
+        let mut doubt = Doubt::of(&doubt)?;
         let (named, parsed) = (doubt.as_ref().map_or(at, |it| it.named), Address::parse(address)?);
         let counts = |row: &StoredRow| row.expiry() == Some(named) && owned.contains(&parsed.hash);
-        let Some(row) = row.filter(counts) else { continue };
-        if let Some(doubt) = &mut doubt
-            && let Some(at) = doubt.put_off(txn)
-        {
-            txn.put_value(&entry(table, at, address), doubt);
-            put_off.push(at);
-        } else {
+        let row = row.filter(counts);
+        if let Some(doubt) = &mut doubt {
+            let named_entry = entry(table, named, address);
+            if at < named && !doubt.shares_write_with(txn, &named_entry)? {
+                continue;
+            }
+            if let Some(at) = doubt.put_off(txn).filter(|_| row.is_some()) {
+                txn.put_value(&entry(table, at, address), doubt);
+                put_off.push(at);
+                continue;
+            }
+            if at < named && !is_left_behind(txn, &named_entry) {
+                txn.delete(&named_entry);
+            }
+        }
+        if let Some(row) = row {
             expire(txn, table, &parsed, row)?;
         }
     }

@@ -47,7 +47,7 @@ fn run_in(format: Format, test: impl AsyncFn(Rig)) {
     });
 }
 
-fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
+pub fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
     let columns = Columns::encode([("v".into(), Value { kind: Some(value) })].into());
     let put = |row: u64| {
         let change = Some(Change::PutFor { columns: columns.clone(), ttl_ms });

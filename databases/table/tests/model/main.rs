@@ -2,6 +2,7 @@
 //! tables, indexes and feeds, and `chores` what is done in the background.
 
 mod chores;
+mod doubts;
 mod one_shard;
 mod whole;
 mod writes;
@@ -66,7 +67,15 @@ async fn start_in(sim: &Sim, format: Format) -> TestShard {
 
 /// `build` gives the newest format of each replica that starts.
 async fn start_with(sim: &Sim, build: impl Fn() -> Format + Send + Sync + 'static) -> TestShard {
-    TestShard::start(sim, 2, move |parts| {
+    start_replicas(sim, 2, build).await
+}
+
+async fn start_replicas(
+    sim: &Sim,
+    count: u32,
+    build: impl Fn() -> Format + Send + Sync + 'static,
+) -> TestShard {
+    TestShard::start(sim, count, move |parts| {
         Stack::over(parts)
             .newest_format(build())
             .layer(DiskPressure::new)

@@ -25,6 +25,8 @@ const PARTING_MAX: Duration = Duration::from_millis(10);
 const STEP_MIN: Duration = Duration::from_secs(1);
 /// How far a wall clock that has no other to check it can move the time, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
+/// Its step is believed once it has lasted this long, and a thousandth of its size: nine hours for a year.
+const LONE_STEP_DOUBTED_FOR: Duration = Duration::from_secs(60);
 
 /// A wall clock `showed` that after the time had `reached` this, in a poll that `began` then.
 #[derive(Clone, Copy)]
@@ -60,6 +62,8 @@ pub(super) struct Clock {
     counts: BTreeMap<NodeId, Count>,
     /// From 1970. It keeps fractions of a millisecond, since polls may be that close.
     last_alone: Option<(Duration, Instant)>,
+    /// Since when a lone wall clock has been ahead of that.
+    restrained_since: Option<Instant>,
     /// The most that the time could be when the last poll began that told it.
     latest: WallTime,
 }
@@ -139,11 +143,13 @@ impl Clock {
         let is_known = matches!(polled, Polled::Known { .. });
         let (time, lead, is_sure) = match (polled, self.last) {
             (Polled::Known { mut walls, voters }, _) => {
+                // A lone wall clock may be right though it has leapt, as after a pause of its machine.
+                let Bounds { latest, .. } = vote::count(walls.iter().map(|it| it.1), voters);
                 match &mut walls[..] {
                     [(_, wall)] if is_alone => *wall = self.restrain(*wall, now),
                     _ => self.last_alone = None,
                 }
-                let bounds = vote::count(walls.iter().map(|it| it.1), voters);
+                let bounds = Bounds { latest, ..vote::count(walls.iter().map(|it| it.1), voters) };
                 // Most clocks were ahead at the last poll. What the log has not got of that is forgotten.
                 if self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE) {
                     reached = log_time;
@@ -171,10 +177,15 @@ impl Clock {
 
     fn restrain(&mut self, lone: WallTime, now: Instant) -> WallTime {
         let mut time = since_1970(lone);
+        let stepped = self.restrained_since.take().unwrap_or(now);
         if let Some((last, then)) = self.last_alone {
             let since = now - then;
-            if time > last + since + PARTING_MAX {
+            let step = time.saturating_sub(last + since);
+            if step > PARTING_MAX && now - stepped < LONE_STEP_DOUBTED_FOR + step / 1000 {
                 time = time.min(last + since + (since / 10).min(LONE_STEP_MAX));
+                // Only a doubt keeps the polls coming, which show that the step lasts.
+                let bounds = Bounds { earliest: WallTime(0) + time, latest: lone };
+                self.restrained_since = (!bounds.is_sure()).then_some(stepped);
             }
         }
         self.last_alone = Some((time, now));

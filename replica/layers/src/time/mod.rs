@@ -4,9 +4,9 @@ mod clock;
 mod doubts;
 mod poll;
 mod queue;
+mod reading;
 mod vote;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,16 +15,17 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Failure, Fault, Format, Layer, LayerTxn, Position,
-    Proposal, Read, Roles, Rule, Tag, TimeNeed, View, WallTime,
+    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Proposal, Read,
+    Roles, Rule, Tag, TimeNeed, View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::{Notify, watch};
 
-use self::clock::{Clock, LEAD_NEGLIGIBLE};
+use self::clock::Clock;
+use self::doubts::Spell;
 use self::poll::{ReadWallClock, SPREAD_NEGLIGIBLE};
 use self::queue::Queue;
-use self::vote::{DISAGREEMENT_MAX, Polled};
+use self::vote::Polled;
 
 const NOW: &[u8] = b"now";
 /// Followed by the asker and its key. The value is when the timer is due, and its command.
@@ -85,6 +86,8 @@ pub enum Header {
     Between(WallTime, WallTime),
     /// From format 5: a stamp that was sure, by a poll from after the entries before that position.
     Settle(WallTime, Position),
+    /// From format 7: a tick, and the most that the true time could be.
+    TickBetween(WallTime, WallTime),
 }
 
 pub struct Time {
@@ -112,8 +115,8 @@ struct State {
     added: usize,
     /// Whether this apply batch has had a stamp.
     is_stamped: bool,
-    /// Whether the last spell of doubt is still to be settled.
-    is_in_doubt: bool,
+    /// A copy of the stored ones.
+    spells: Vec<Spell>,
 }
 
 impl Time {
@@ -134,74 +137,9 @@ impl Time {
         }
     }
 
-    /// The time that this node would give a command now. It has none while it cannot read the wall
-    /// clocks, since the log's own time misses any outage.
-    pub async fn stamp(self: Arc<Self>) -> Option<WallTime> {
-        self.refresh(TimeNeed::default()).await.ok()?;
-        let time = self.best_known();
-        // Ahead of the wall clocks, or in doubt, each node has its own count. None may stamp an earlier time hereafter.
-        let is_disputed = self.state.lock().clock.is_disputed();
-        if is_disputed || self.lead().is_some_and(|lead| lead > LEAD_NEGLIGIBLE) {
-            self.context.propose(&Header::Tick(time)).await.ok()?;
-        }
-        Some(time)
-    }
-
-    /// Like a [stamp](Self::stamp), but it does not follow a log that is ahead of the wall clocks.
-    pub async fn wall_time(&self) -> Option<WallTime> {
-        self.refresh(TimeNeed::default()).await.ok()?;
-        let clock = &self.state.lock().clock;
-        clock.read_without_lead().filter(|_| clock.is_known())
-    }
-
-    /// How far the last [stamp](Self::stamp) was ahead of the wall clocks, if those agreed.
-    pub fn lead(&self) -> Option<Duration> {
-        self.state.lock().clock.lead()
-    }
-
-    /// The last few spells in which applied entries had no sure time, and the last entry of each.
-    pub async fn doubts(self: Arc<Self>) -> Result<Vec<(Range<WallTime>, Position)>, Failure> {
-        let view = self.context.view()?;
-        let spells = self.context.host().unblock(move || doubts::read(&view)).await?;
-        // A clock that was far ahead leaves no doubt about what came after those entries.
-        let need = TimeNeed { starts_lifetime: true, ..TimeNeed::default() };
-        let is_bounded = !spells.is_empty() && self.refresh(need).await.is_ok();
-        let latest = if is_bounded { self.state.lock().clock.latest() } else { WallTime(u64::MAX) };
-        Ok(spells.iter().map(|it| (it.from..it.until.min(latest), it.position)).collect())
-    }
-
-    /// No entry before `position` has a later time than this. This replica must have applied them.
-    pub fn latest_before(&self, position: Position) -> WallTime {
-        let state = self.state.lock();
-        if position <= state.loaded.0 { state.loaded.1 } else { state.now }
-    }
-
     /// The latest of any entry that went into `view`, which must be of this layer.
     fn stored_in(view: &View) -> Result<Option<WallTime>, Fault> {
         view.get_value(NOW)
-    }
-
-    fn best_known(&self) -> WallTime {
-        let state = self.state.lock();
-        state.clock.read().unwrap_or_default().max(state.now)
-    }
-
-    /// Waits for a poll that began after the commands were made, or else after this call. Nothing else
-    /// shows that this node's clocks have leapt or stood still.
-    async fn refresh(&self, need: TimeNeed) -> Result<(), String> {
-        let (is_fresh, begun) = {
-            let (state, now) = (self.state.lock(), self.context.host().now());
-            (need.since.is_some_and(|made| state.clock.serves(made, now)), state.polls_begun)
-        };
-        let was_heard = is_fresh || {
-            self.poll_wanted.notify_one();
-            self.polled.subscribe().wait_for(|it| it.0 > begun).await.is_ok_and(|it| !it.1)
-        };
-        let clock = &self.state.lock().clock;
-        let doubt = clock.latest() - clock.read().unwrap_or_default();
-        let is_known = if need.starts_lifetime { clock.is_known() } else { clock.is_set() };
-        let is_refused = need.refuses_doubt && doubt > DISAGREEMENT_MAX;
-        if was_heard && is_known && !is_refused { Ok(()) } else { Err(NO_TIME.into()) }
     }
 
     /// Each database has a turn, so none waits for another's timers. One that has a backlog also fires the
@@ -256,8 +194,15 @@ impl Time {
         Ok(Some(command))
     }
 
-    fn stamps_both_bounds(&self) -> bool {
-        self.context.format() >= Format::Fifth
+    /// The most that the time can be, if that is well after `time` and the log has reached `format`.
+    fn latest_beside(&self, time: WallTime, format: Format) -> Option<WallTime> {
+        let latest = self.state.lock().clock.latest();
+        (latest - time > SPREAD_NEGLIGIBLE && self.context.format() >= format).then_some(latest)
+    }
+
+    fn tick(&self, time: WallTime) -> Header {
+        let latest = self.latest_beside(time, Format::Seventh);
+        latest.map_or(Header::Tick(time), |latest| Header::TickBetween(time, latest))
     }
 
     fn leads(&self) -> bool {
@@ -280,7 +225,7 @@ impl Time {
         let host = self.context.host();
         loop {
             self.doubted.notified().await;
-            while self.state.lock().is_in_doubt {
+            while self.state.lock().spells.last().is_some_and(|it| !it.is_settled) {
                 host.sleep(FALLBACK_DELAY * if self.leads() { 1 } else { 4 }).await;
                 let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
                 if self.refresh(TimeNeed::default()).await.is_ok()
@@ -293,8 +238,8 @@ impl Time {
         }
     }
 
-    fn set_in_doubt(&self, is_in_doubt: bool) {
-        self.state.lock().is_in_doubt = is_in_doubt;
+    fn set_spells(&self, spells: Vec<Spell>) {
+        self.state.lock().spells = spells;
         self.doubted.notify_one();
     }
 
@@ -319,7 +264,7 @@ impl Time {
                     if self.until_tick() != Some(Duration::ZERO) {
                         continue;
                     }
-                    let tick = Header::Tick(self.best_known());
+                    let tick = self.tick(self.best_known());
                     if self.context.propose(&tick).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                     }
@@ -380,12 +325,8 @@ impl Layer for Time {
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         let time = self.best_known();
-        let latest = self.state.lock().clock.latest();
-        let header = if latest - time > SPREAD_NEGLIGIBLE && self.stamps_both_bounds() {
-            Header::Between(time, latest)
-        } else {
-            Header::Stamp(time)
-        };
+        let latest = self.latest_beside(time, Format::Fifth);
+        let header = latest.map_or(Header::Stamp(time), |latest| Header::Between(time, latest));
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
     }
 
@@ -394,6 +335,7 @@ impl Layer for Time {
         state.now = match header {
             Header::Stamp(time)
             | Header::Tick(time)
+            | Header::TickBetween(time, _)
             | Header::Settle(time, _)
             | Header::Between(time, _) => state.now.max(time),
             Header::Guess(time) if state.now == WallTime::default() => time,
@@ -404,15 +346,19 @@ impl Layer for Time {
         drop(state);
         match header {
             Header::Tick(_) => self.fire_due_timers(txn, &rest)?,
+            Header::TickBetween(_, latest) => {
+                txn.set_now_at_most(latest);
+                self.fire_due_timers(txn, &rest)?;
+            }
             Header::Settle(time, before) => {
-                if doubts::settle(txn, time, before)? {
-                    self.set_in_doubt(false);
+                if let Some(spells) = doubts::settle(txn, time, before)? {
+                    self.set_spells(spells);
                 }
             }
             Header::Between(_, latest) => {
                 txn.set_now_at_most(latest);
-                if doubts::note(txn)? {
-                    self.set_in_doubt(true);
+                if let Some(spells) = doubts::note(txn)? {
+                    self.set_spells(spells);
                 }
             }
             Header::Stamp(_) | Header::Guess(_) => {}
@@ -427,7 +373,7 @@ impl Layer for Time {
             let (at, _): (WallTime, Addressed) = wire::decode(&value)?;
             timers.insert(at, row);
         }
-        self.set_in_doubt(doubts::read(view)?.last().is_some_and(|it| !it.is_settled));
+        self.set_spells(doubts::read(view)?);
         let now = Self::stored_in(view)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
@@ -453,7 +399,10 @@ impl Layer for Time {
 
     fn roles(roles: &mut Roles<Self>) {
         roles.delays_start(Self::check_ready).takes_asks(Self::serve_asks).runs(Self::run);
-        roles.reads_time(|time, need| async move { time.refresh(need).await });
+        roles.reads_time(|time, need| async move {
+            time.refresh(need).await?;
+            if need.refuses_doubt { time.wait_out_doubt().await } else { Ok(()) }
+        });
     }
 }
 

@@ -27,7 +27,7 @@ use stratum_types::wire;
 
 pub(crate) use self::capture::capture;
 use crate::replica::Finding;
-use crate::{Database, DatasetId, Fault, Ownership, Place, Read, Tag, Txn, WallTime};
+use crate::{Database, DatasetId, Fault, Format, Ownership, Place, Read, Tag, Txn, WallTime};
 
 pub(crate) const CHANGE_LOGS: Tag = Tag::of("change logs");
 
@@ -52,13 +52,27 @@ pub struct LoggedWrite {
 }
 
 /// `trimmed <= floor <= last`, and there is a [`Slot`] at `trimmed + 1` unless that is past `last`.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Head {
     /// Nothing is left of the versions up to this one.
     trimmed: u64,
     /// Every write after this version is here.
     floor: u64,
     last: u64,
+    /// The writes up to this version had been made by `bound`, whatever their slots allow.
+    bounded: u64,
+    bound: WallTime,
+}
+
+impl Head {
+    /// The latest that the oldest write can be from. No write is later than an entry that finds it here,
+    /// so one that was dated by a clock far ahead does not hold up the rest for that long.
+    fn bound_oldest(&mut self, txn: &Txn) -> WallTime {
+        if self.bounded <= self.trimmed || txn.now_at_most() < self.bound {
+            (self.bounded, self.bound) = (self.last, txn.now_at_most());
+        }
+        self.bound
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,17 +81,17 @@ enum Slot {
         time: WallTime,
         hash: u64,
         bytes: u64,
+        /// How much later than `time` it may have been made.
+        doubt_ms: u64,
     },
     /// The versions from here to `last` were never recorded.
-    Skipped {
-        last: u64,
-    },
+    Skipped { last: u64 },
 }
 
 /// What came of one step of trimming.
 pub struct Trimming {
     pub bytes_freed: u64,
-    /// When the oldest write that is left was made.
+    /// When the oldest write that is left was made, as far as is known. Trim again a retention later.
     pub oldest: Option<WallTime>,
 }
 
@@ -124,13 +138,13 @@ impl ChangeLog {
     ) -> Result<T, Fault> {
         txn.as_owner(CHANGE_LOGS, |txn| {
             let mut head = self.head(txn)?;
-            let before = (head.trimmed, head.last);
+            let before = head;
             let result = change(txn, &mut head)?;
-            let Head { trimmed, floor, last } = head;
+            let Head { trimmed, floor, last, .. } = head;
             assert!(trimmed <= floor && floor <= last, "{self:?}: {trimmed}, {floor}, {last}");
             if trimmed == last && last > 0 && txn.ownership().has_dropped(self.dataset()) {
                 txn.delete(&self.key(HEAD, &[]));
-            } else if (trimmed, last) != before {
+            } else if head != before {
                 txn.put_value(&self.key(HEAD, &[]), &head);
             }
             Ok(result)
@@ -140,7 +154,9 @@ impl ChangeLog {
     fn append(self, txn: &mut Txn, head: &mut Head, hash: u64, write: &LoggedWrite) -> u64 {
         head.last += 1;
         let (time, stored) = (write.time, wire::encode(write));
-        let slot = Slot::Write { time, hash, bytes: stored.len() as u64 };
+        let doubt_ms =
+            if txn.format() >= Format::Seventh { txn.now_at_most().0 - txn.now().0 } else { 0 };
+        let slot = Slot::Write { time, hash, bytes: stored.len() as u64, doubt_ms };
         txn.put_value(&self.key(ORDER, &[head.last]), &slot);
         txn.put(&self.key(CHANGES, &[hash, head.last]), stored);
         txn.logged_keys.extend(write.changes.iter().map(|(key, _)| key.clone()));
@@ -155,19 +171,25 @@ impl ChangeLog {
         retention: Duration,
         mut writes_max: usize,
     ) -> Result<Trimming, Fault> {
-        let mut bytes_freed = 0;
+        let (mut bytes_freed, now) = (0, txn.now());
+        let is_kept = |made: WallTime| made + retention > now;
         // A split's sweep may have taken the head, and not yet the slots.
         while head.trimmed < head.last {
             let key = self.key(ORDER, &[head.trimmed + 1]);
             head.trimmed = match txn.get_value(&key)? {
                 None => break,
                 Some(Slot::Skipped { last }) => last,
-                Some(Slot::Write { time, .. })
-                    if writes_max == 0 || time + retention > txn.now() =>
-                {
+                Some(Slot::Write { time, .. }) if writes_max == 0 || is_kept(time) => {
                     return Ok(Trimming { bytes_freed, oldest: Some(time) });
                 }
-                Some(Slot::Write { hash, bytes, .. }) => {
+                Some(Slot::Write { time, hash, bytes, doubt_ms }) => {
+                    let latest = time + Duration::from_millis(doubt_ms);
+                    if !retention.is_zero() && is_kept(latest) {
+                        let latest = latest.min(head.bound_oldest(txn));
+                        if is_kept(latest) {
+                            return Ok(Trimming { bytes_freed, oldest: Some(latest.min(now)) });
+                        }
+                    }
                     txn.delete(&self.key(CHANGES, &[hash, head.trimmed + 1]));
                     (bytes_freed, writes_max) = (bytes_freed + bytes, writes_max - 1);
                     head.trimmed + 1

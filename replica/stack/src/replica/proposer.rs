@@ -115,7 +115,7 @@ impl Replica {
         for starts_lifetime in [true, false] {
             let is_meant =
                 |it: &Proposal| if starts_lifetime { it.starts_lifetime() } else { refuses_doubt };
-            let need = TimeNeed { since, starts_lifetime, refuses_doubt };
+            let need = TimeNeed { since, starts_lifetime, refuses_doubt: !starts_lifetime };
             if commands.iter().any(is_meant)
                 && let Err(why) = self.levels.read_time(need).await
             {

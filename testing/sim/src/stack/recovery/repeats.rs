@@ -110,8 +110,18 @@ impl Scene {
 }
 
 pub fn tokens_rise_after_a_recovery_that_missed_two_recent_ones(sim: &Sim) -> Result<(), String> {
+    miss_two_recoveries(sim, 0)
+}
+
+pub fn tokens_rise_though_most_survivors_clocks_are_behind(sim: &Sim) -> Result<(), String> {
+    miss_two_recoveries(sim, -86_400_000)
+}
+
+/// The wall clocks of the two nodes that miss them are wrong by `error_ms`.
+fn miss_two_recoveries(sim: &Sim, error_ms: i64) -> Result<(), String> {
     Scene::play(sim, 5, async |scene| {
         scene.fill_shards_on(MEMBERS).await;
+        MEMBERS[3..].iter().for_each(|&it| scene.cluster.machine(it).step_wall_clock(error_ms));
         let mut floors = Vec::new();
         for (through, absent) in [(0, 3..5), (0, 3..5), (3, 0..2)] {
             scene.go_on_without(MEMBERS[through], &MEMBERS[absent]).await;

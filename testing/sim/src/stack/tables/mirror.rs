@@ -39,7 +39,11 @@ impl Mirror {
         self.request.partition.is_empty() || self.request.partition == partition
     }
 
-    fn absorb(&mut self, WatchResponse { changes, cursor, synced }: WatchResponse) {
+    fn absorb(
+        &mut self,
+        WatchResponse { changes, cursor, synced }: WatchResponse,
+        tables: &Tables,
+    ) {
         let mut writes = BTreeMap::<_, Vec<_>>::new();
         for change in changes {
             let row = change.row.as_ref().expect("a change has a row");
@@ -50,7 +54,7 @@ impl Mirror {
                 assert!(later.is_none(), "FeedInOrder: {change:?} came after {later:?}");
                 writes.entry(write).or_default().push((change.kind(), sort));
             }
-            self.apply(change);
+            self.apply(change, tables);
         }
         for (write, parts) in writes {
             let is_whole = parts.iter().any(|(kind, sort)| *kind == Kind::Expired || sort == COUNT);
@@ -60,7 +64,7 @@ impl Mirror {
         (self.request.cursor, self.is_synced) = (cursor, self.is_synced || synced);
     }
 
-    fn apply(&mut self, change: RowChange) {
+    fn apply(&mut self, change: RowChange, tables: &Tables) {
         let (kind, row) = (change.kind(), change.row.expect("a change has a row"));
         let old = self.rows.remove(&key(&row));
         let is_newer = |old_version| old_version < row.version && kind != Kind::Existing;
@@ -72,13 +76,22 @@ impl Mirror {
             let before = old.as_ref().and_then(|old| number_in(old, COUNT)).unwrap_or(0);
             assert_eq!(number_in(&row, COUNT), Some(before + 1), "NoGap: {row:?} after {old:?}");
         }
+        // Before it is synced, a mirror may lack a row whose end this write has only kept.
+        let knows_old = old.is_some() || self.is_synced;
+        let old_end = old.as_ref().map_or(0, |old| old.expires_at_ms);
+        if kind == Kind::Written && knows_old && row.expires_at_ms != old_end {
+            tables.lives.lock().note_renewal(&row, change.time_ms);
+        }
         match kind {
             Kind::Existing | Kind::Written => drop(self.rows.insert(key(&row), row)),
             Kind::Deleted => {}
             Kind::Expired => {
-                let is_due = old
-                    .as_ref()
-                    .is_some_and(|old| (1..=change.time_ms).contains(&old.expires_at_ms));
+                let is_cut_back = |old| {
+                    tables.stage.sim.marked("time.clocks_disagree") > 0
+                        && tables.lives.lock().may_be_cut_back(old, change.time_ms)
+                };
+                let is_due = old_end > 0
+                    && (old_end <= change.time_ms || old.as_ref().is_some_and(is_cut_back));
                 assert!(is_due, "NotBeforeItsTime: {old:?} expired at {}", change.time_ms);
             }
         }
@@ -146,7 +159,7 @@ impl Tables {
             if response.changes.iter().any(|change| change.kind() == Kind::Expired) {
                 self.stage.sim.host().mark("client.saw_expiry");
             }
-            mirror.lock().absorb(response);
+            mirror.lock().absorb(response, self);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! frontends  a way to call that code
 //! writers  random writes, each of which counts itself in its partition
 //! mirror   watchers that keep a copy, and the checks of what they are sent
+//! lives    which rows may expire before the end that they name
 //! index    an index that comes and goes, and the checks of its answers
 //! drops    another table, that is made and dropped again and again
 //! expiry   rows' lives by the true time, while clocks are wrong
@@ -15,6 +16,7 @@ mod drops;
 mod expiry;
 mod frontends;
 mod index;
+mod lives;
 mod mirror;
 mod writers;
 
@@ -31,6 +33,7 @@ use stratum_table_api::shallow;
 use stratum_types::{LogId, NodeId};
 
 use self::frontends::Frontends;
+use self::lives::Lives;
 use self::mirror::Mirror;
 use super::serving::Serving;
 use super::workload::{Stage, Workload};
@@ -52,6 +55,7 @@ pub struct Tables {
     retention_ms: u64,
     /// The partition and version of every write that was acknowledged.
     acknowledged: Mutex<Vec<(Bytes, u64)>>,
+    lives: Mutex<Lives>,
     mirrors: [Mutex<Mirror>; MIRRORS],
     dropped: Mutex<Vec<DatasetId>>,
 }
@@ -70,6 +74,7 @@ impl Tables {
             ballast: *sim.pick(&[10, 10, 10, 10, 10, 10, 10, 600]),
             retention_ms: *sim.pick(&[FOR_EVER, FOR_EVER, 1500]),
             acknowledged: Mutex::default(),
+            lives: Mutex::default(),
             mirrors: Default::default(),
             dropped: Mutex::default(),
         })

@@ -1,14 +1,16 @@
 //! Every write adds one to its partition's count, so a reader of the feed can tell a gap or a
 //! repeat without knowing which writes took effect.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stratum_table::{Change, Columns, Mutation};
+use stratum_table::{Change, Columns, Mutation, Written};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Failure, Row, Value, value::Kind};
 use stratum_types::NodeId;
 
+use super::lives::ttls_of;
 use super::{NAME, Tables, key};
 
 /// The sort key of the count's row, and its column.
@@ -66,8 +68,20 @@ impl Tables {
 
     pub(super) async fn write(&self, node: NodeId, name: &Bytes) -> Result<(), Failure> {
         let (table, mutations) = (self.frontends.find(NAME)?, self.random_mutations());
-        let written = self.frontends.write(node, &table, name.clone(), mutations).await?;
-        self.acknowledged.lock().push((name.clone(), written.version));
+        let ttls = ttls_of(&mutations);
+        self.record(name, ttls, self.frontends.write(node, &table, name.clone(), mutations)).await
+    }
+
+    async fn record(
+        &self,
+        name: &Bytes,
+        ttls: BTreeMap<Bytes, u64>,
+        writing: impl Future<Output = Result<Written, Failure>>,
+    ) -> Result<(), Failure> {
+        self.lives.lock().note_sent(name, &ttls);
+        let version = writing.await?.version;
+        self.lives.lock().note_acknowledged(name, ttls, version);
+        self.acknowledged.lock().push((name.clone(), version));
         Ok(())
     }
 
@@ -75,9 +89,9 @@ impl Tables {
     pub(super) async fn write_if_replica(&self, node: NodeId, name: &Bytes) -> Result<(), Failure> {
         let (table, mutations) = (self.frontends.find(NAME)?, self.random_mutations());
         if self.stage.replica(node, table.shard_of(partition_hash(name))).is_some() {
+            let ttls = ttls_of(&mutations);
             let writing = self.frontends.write_to_replica(node, &table, name.clone(), mutations);
-            let version = writing.await?.version;
-            self.acknowledged.lock().push((name.clone(), version));
+            self.record(name, ttls, writing).await?;
         }
         Ok(())
     }

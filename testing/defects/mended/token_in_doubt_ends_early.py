@@ -2,8 +2,8 @@
 """A cluster is off for two days. Three of five nodes come back, and the wall clock of one has stood still meanwhile. A client logs in at
 a node whose clocks are right. Then the other two nodes come back.
 
-docs/kv.md: a token lasts a day. docs/guarantees.md: a minority of wrong clocks ends no life early. But in doubt a token counts from the
-earliest time, so this one ends as soon as the slow clock is outvoted. With CONTROL=1 no clock has stood still.
+docs/kv.md: a token lasts a day. docs/guarantees.md: a minority of wrong clocks ends no life early. So this one must
+still work once the slow clock is outvoted. With CONTROL=1 no clock has stood still.
 """
 import os
 import time

@@ -2,8 +2,8 @@
 """A table's feed keeps changes for an hour. The cluster is off for two hours. Three of five nodes come back, and the wall clock of one has
 stood still meanwhile. A watcher takes a cursor, and rows are written. Then the other two come back.
 
-docs/guarantees.md: a minority of wrong clocks ends no life early. But retention counts from the earliest time, so those changes are dropped
-within seconds, and the cursor has expired. With CONTROL=1 no clock has stood still.
+docs/guarantees.md: a minority of wrong clocks ends no life early. So the feed must keep those changes for their hour,
+though the shard's time leaps by two. With CONTROL=1 no clock has stood still.
 """
 import json
 import os

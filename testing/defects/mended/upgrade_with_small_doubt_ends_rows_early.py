@@ -2,8 +2,8 @@
 """Three of five nodes of a release from before format 5, which OLD names, are upgraded. The other two die, and the wall clock of a third is
 0.9 s behind. A row gets 3 s to live, and the clock is corrected.
 
-docs/guarantees.md: a minority of wrong clocks ends no life early, to within 5 ms. But before format 5 a doubt of up to a second is neither
-refused nor counted from the latest. With CONTROL=1 the clock is right.
+docs/guarantees.md: a minority of wrong clocks ends no life early, to within 5 ms. That must hold before format 5 too,
+when an entry cannot bear the latest time. With CONTROL=1 the clock is right.
 """
 import os
 import time

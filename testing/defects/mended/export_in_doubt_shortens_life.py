@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """Of three nodes one is down. After 10 s of quiet, another's wall clock is set back an hour. A row is given a minute to live.
 
-It does live that long. But its `expires_at_ms`, by which an export and an import go, counts from the shard's time, which is behind by the quiet.
-So an imported copy expires early. With CONTROL=1 the clock stays right.
+Its `expires_at_ms`, by which an export and an import go, must name that whole minute, though the shard's time is behind by the quiet.
+Otherwise an imported copy expires early. With CONTROL=1 the clock stays right.
 """
 import time
 

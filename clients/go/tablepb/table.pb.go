@@ -2958,9 +2958,11 @@ func (x *RowChange) GetTimeMs() uint64 {
 }
 
 type Mutation_Put struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Columns       map[string]*Value      `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // replaces the whole row
-	TtlMs         uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                                                                 // the row is deleted this long after the write; 0: never
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Columns map[string]*Value      `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // replaces the whole row
+	TtlMs   uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                                                                 // the row is deleted this long after the write; 0: never
+	// Unless 0, it replaces `ttl_ms` from format 7 on: the row's end, as in `Row`. Set both.
+	ExpiresAtMs   uint64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3005,6 +3007,13 @@ func (x *Mutation_Put) GetColumns() map[string]*Value {
 func (x *Mutation_Put) GetTtlMs() uint64 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Mutation_Put) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
 	}
 	return 0
 }
@@ -3239,7 +3248,7 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\aWriteId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12#\n" +
-	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\xb7\x06\n" +
+	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\xdb\x06\n" +
 	"\bMutation\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.stratum.table.v1.KeyR\x03key\x12\"\n" +
 	"\n" +
@@ -3247,10 +3256,11 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x03put\x18\x03 \x01(\v2\x1e.stratum.table.v1.Mutation.PutH\x00R\x03put\x122\n" +
 	"\x03add\x18\x04 \x01(\v2\x1e.stratum.table.v1.Mutation.AddH\x00R\x03add\x12;\n" +
 	"\x06delete\x18\x05 \x01(\v2!.stratum.table.v1.Mutation.DeleteH\x00R\x06delete\x12;\n" +
-	"\x06update\x18\x06 \x01(\v2!.stratum.table.v1.Mutation.UpdateH\x00R\x06update\x1a\xb8\x01\n" +
+	"\x06update\x18\x06 \x01(\v2!.stratum.table.v1.Mutation.UpdateH\x00R\x06update\x1a\xdc\x01\n" +
 	"\x03Put\x12E\n" +
 	"\acolumns\x18\x01 \x03(\v2+.stratum.table.v1.Mutation.Put.ColumnsEntryR\acolumns\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x1aS\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x04R\vexpiresAtMs\x1aS\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.stratum.table.v1.ValueR\x05value:\x028\x01\x1a5\n" +

@@ -10,8 +10,8 @@ const BYTES_BESIDES_NAME: usize = 32;
 
 type Row = (u64, Appended<usize>);
 
-fn load(txn: &Txn, lock: &[u8]) -> Result<Row, Fault> {
-    Ok(txn.get_value(lock)?.unwrap_or_default())
+fn load(rows: &impl Read, lock: &[u8]) -> Result<Row, Fault> {
+    Ok(rows.get_value(lock)?.unwrap_or_default())
 }
 
 pub(super) fn highest(txn: &Txn, lock: &[u8]) -> Result<u64, Fault> {
@@ -22,6 +22,10 @@ pub(super) fn set_highest(txn: &mut Txn, lock: &[u8], token: u64) -> Result<(), 
     let bytes = if lock.is_empty() { load(txn, lock)?.1 } else { Appended(0) };
     txn.put_value(lock, &(token, bytes));
     Ok(())
+}
+
+pub(super) fn bytes_on_full_disks(rows: &impl Read) -> Result<usize, Fault> {
+    Ok(load(rows, &[])?.1.0)
 }
 
 /// Says whether a new lock may be kept. The count begins anew unless the disks are full.

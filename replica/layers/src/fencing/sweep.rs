@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_stack::{
     Applied, Context, DatasetId, Direction, Entry, FailureKind, Fault, Format, Freed, LayerTxn,
-    Read, Txn, View, after_prefix,
+    Position, Read, Txn, View, after_prefix,
 };
 
-use super::{Fence, Fencing};
+use super::{Fence, Fencing, rows};
 
 /// What one entry deletes, so that the commands behind it wait a millisecond or two.
 const LOCKS_MAX: usize = 1024;
@@ -47,25 +47,34 @@ pub(super) fn apply(txn: &mut LayerTxn, lock: &[u8], rest: Entry) -> Applied {
 
 /// The leader looks at its start and after each drop. So it also finds what an earlier build left.
 pub(super) async fn keep_sweeping(context: Context<Fencing>) {
-    let (mut swept, mut was_full) = (Vec::new(), false);
+    let (mut swept, mut uncounted_at) = (Vec::new(), None);
     loop {
         context.host().tick(CHECK).await;
-        if context.quota().refused().is_some() {
-            was_full = true;
-        } else if was_full && context.format() >= Format::Sixth {
-            // This has the locks that full disks take counted anew.
-            was_full = context.propose(&Fence { lock: Bytes::new(), token: 0 }).await.is_err();
+        if context.log().members().leader != context.me() {
+            continue;
+        }
+        if context.format() >= Format::Sixth && context.quota().refused().is_none() {
+            count_anew(&context, &mut uncounted_at).await;
         }
         let Ok(dropped) = context.view().map(|it| Vec::from_iter(it.ownership().dropped())) else {
             continue;
         };
-        if dropped != swept
-            && context.log().members().leader == context.me()
-            && sweep(&context).await.is_some()
-        {
+        if dropped != swept && sweep(&context).await.is_some() {
             swept = dropped;
         }
     }
+}
+
+/// Has the locks that full disks take counted anew, if any were. None were at `uncounted_at`.
+async fn count_anew(context: &Context<Fencing>, uncounted_at: &mut Option<Position>) -> Option<()> {
+    let view = context.view().ok().filter(|view| Some(view.position()) != *uncounted_at)?;
+    let position = view.position();
+    let counted = context.host().unblock(move || rows::bytes_on_full_disks(&view)).await;
+    match counted.map_err(|fault| context.report(fault)).ok()? {
+        0 => *uncounted_at = Some(position),
+        _ => drop(context.propose(&Fence { lock: Bytes::new(), token: 0 }).await),
+    }
+    Some(())
 }
 
 /// Gives `None` if it must be tried again.

@@ -56,6 +56,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The end of a lease of long keys fills disks that are at their budget (open)](lease-end-fills-disks.md)
 - [A compaction ended an election's observer](observer-ended-by-compaction.md)
 - [A session had ended, and some of its nodes were still read](half-ended-session.md)
+- [A write met the nodes of a session that had ended](write-met-a-half-ended-session.md)
+- [Overlapping ends of large sessions starved a read](session-ends-starved-reads.md)
+- [Overlapping watches heard of one change twice in a reconnect](overlapping-watches-heard-twice.md)
+- [The count of locks that full disks had taken outlived a restart](full-disks-count-outlived-a-restart.md)
 - [A listing of 16 MB was refused as one of over 64 MB](large-listing-refused.md)
 - [After a reconnect, a child's creation was told before its parent's](missed-changes-out-of-order.md)
 - [A lasting watch was told of a deletion that never happened](watch-told-of-a-deletion-that-never-was.md)

@@ -17,12 +17,11 @@ It needs no format, since nothing stored changes.
 - *One command, and a limit on a session's nodes.* A parent's ACL can grow later, so no limit at creation bounds the work.
 - *Every read waits.* One client could then stall all others.
 
-## What is left
-Writes are decided in the log, and still meet the nodes that are left: to create one fails with `NodeExists`. The status page's browser shows them too.
-To refuse such a write would let later writes of its session pass it.
+## What it missed
+[Writes](write-met-a-half-ended-session.md) and [the status page's browser](namespace-fixes-dropped-bystanders.md) still met the nodes. Both were mended later.
 
 ## Cost
 While a large session ends, other reads leave the quick path, and take one more seek for each such session.
 
 ## Tests
-`half_ended_lease_and_session`, and `an_expiry_deletes_very_many_nodes_in_steps`. `a_write_meets_no_node_of_a_session_that_has_ended` is expected to fail.
+`half_ended_lease_and_session`, and `an_expiry_deletes_very_many_nodes_in_steps`.

@@ -10,4 +10,4 @@ An independent tester (a model) found these before the fixes were released. Each
 | `zk_returning_watchers_called_slow` | A connection waited for its client's turn with some watches already set, and their events overflowed its mailbox. | A trial comparison, which sets no watch, shows first whether the turn is needed. A request with several lasting watches so compares up to twice. |
 | `zk_missed_multi_child_before_parent` | Events of one multi were in the order of their watches. | They go by depth. |
 | `zk_http_look_sees_half_ended` | The fix of half-ended sessions had missed `/v1/tree`. | That waits too. |
-| `zk_session_ends_starve_reads` | A read above the nodes of large sessions waits for a moment at which none is half ended. If their ends keep overlapping, there is none. | **Open.** The wait now ends after a minute in all. To answer sooner, a read would have to work out the `Stat` that each parent is going to have. We kept the wait, since the old answer was wrong. |
+| `zk_session_ends_starve_reads` | A read above the nodes of large sessions waits for a moment at which none is half ended. If their ends keep overlapping, there is none. | [Mended later.](session-ends-starved-reads.md) |

@@ -23,6 +23,14 @@ So every answer is false in one history, or silent in the other.
 
 Two ways out were not taken. To expire the session costs a live client its locks. To put each watch in the log makes every `addWatch` a write, and every replica hold all watches.
 
+## A second reading
+The argument holds for a server that learns of a watch only when its client returns. It does not cover watches in the log, which would be exact, and were not built. Each other answer was looked at:
+
+- *Refuse the connection.* The client brings the same zxid to every server, so its session expires. A client that only listens has an old zxid, so that would be common, and breaks the promise that a live client keeps its locks.
+- *Say that the watch was removed.* Java's client throws at any event of a node but the four.
+- *An event of the connection's state.* The client has just had one, so that is the same as silence.
+- *A filter of forgotten names.* It would pass the test, which forgets one name, but only moves the horizon: sequential names fill it.
+
 ## Tests
 `past_the_horizon_no_deletion_is_guessed_where_there_is_another_answer`, and `a_frontend_remembers_only_so_many_deletions`.
 `a_watch_past_the_horizon_hears_of_no_deletion_that_never_was` is expected to fail.

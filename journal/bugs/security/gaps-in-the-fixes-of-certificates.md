@@ -10,4 +10,4 @@ An independent tester (a model) found these at e694e485. Each is named for its s
 | `python_misses_revoked_upper_intermediate` | OpenSSL's chain ends at the first certificate that is in `ca.pem`. | **Open**, and not tried. The client must follow revocations through `ca.pem`, as the Rust code does. |
 | `python_writes_to_expired_node` | Nothing looks at a node's certificate after the handshake. | **Open**, and not tried. |
 | `import_needs_every_shard` | A fence is raised on all of a table's shards. | **Open.** The fence stays, since late writes overwrote rows without it. |
-| `zk_overlapping_watches_hear_twice` | Not traced. Each watch is set again at a moment of its own. | **Open**, and not tried. |
+| `zk_overlapping_watches_hear_twice` | Each watch is set again at a moment of its own. | [Mended later.](../databases/overlapping-watches-heard-twice.md) |

@@ -4,6 +4,7 @@
 //! gets the same code.
 
 mod command;
+mod half_ended;
 mod import;
 mod reaping;
 mod roots;
@@ -16,6 +17,7 @@ pub use command::{
     Command, Connect, Create, Effect, Event, NodeImage, Notice, Rejection, Reply, Step, TtlQuota,
 };
 use foldhash::HashSet;
+pub(crate) use half_ended::Deferral;
 pub use import::{NodeRecord, Record, is_system_node};
 pub(crate) use roots::{CONFIG, planted_children};
 use stratum_layers::jobs::Jobs;

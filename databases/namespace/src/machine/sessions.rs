@@ -76,7 +76,11 @@ impl Edit<'_> {
             self.remove(&path, Node::load_known(self.txn, &path)?)?;
         }
         if rest.is_some() || !from.is_empty() {
-            Session::set_ending(self.txn, session, rest.is_some());
+            Session::set_ending(self.txn, session, rest.as_deref());
+            if self.txn.format() >= Format::Seventh {
+                self.totals.has_ending_sessions = rest.is_some()
+                    || Session::ending_with_cursors(self.txn).next().transpose()?.is_some();
+            }
             self.events.push(Event::Cleared { zxid: self.zxid, session, has_more: rest.is_some() });
         }
         if let Some(from) = rest {

@@ -42,7 +42,7 @@ impl Edit<'_> {
             Step::SetAcl { path, acl, version } => self.set_acl(&path, acl, version, who),
             Step::Check { path, version } => {
                 path::validate(&path)?;
-                check_version(Node::open(self.txn, &path, who, READ)?.version, version)?;
+                check_version(self.open(&path, who, READ)?.version, version)?;
                 Ok(Effect::Done)
             }
         }
@@ -52,12 +52,12 @@ impl Edit<'_> {
         let (lifetime, is_sequential) = create.mode(session)?;
         let (parent_path, name) = path::split(&create.path)?;
         let acl = self.resolve(create.acl, who)?;
-        let mut parent = Node::open(self.txn, parent_path, who, CREATE)?;
+        let mut parent = self.open(parent_path, who, CREATE)?;
         let suffix =
             if is_sequential { format!("{:010}", parent.children_made) } else { "".into() };
         let path = create.path.clone() + &suffix;
         path::validate(&path)?;
-        if Node::load(self.txn, &path)?.is_some() {
+        if self.load(&path)?.is_some() {
             return Err(Code::NodeExists.into());
         }
         self.check_is_no_quota(&path)?;
@@ -99,9 +99,10 @@ impl Edit<'_> {
         if roots::is_root(path) {
             return Err(Code::BadArguments.into());
         }
-        let parent = Node::open(self.txn, path::split(path)?.0, who, DELETE)?;
-        let node = Node::load(self.txn, path)?.ok_or(Code::NoNode)?;
+        let parent = self.open(path::split(path)?.0, who, DELETE)?;
+        let node = self.load(path)?.ok_or(Code::NoNode)?;
         check_version(node.version, version)?;
+        self.check_children_are_live(path, &node)?;
         if node.child_count() > 0 {
             return Err(Code::NotEmpty.into());
         }
@@ -166,9 +167,10 @@ impl Edit<'_> {
         who: &Credentials,
     ) -> Checked<Effect> {
         path::validate(path)?;
-        let mut node = Node::open(self.txn, path, who, WRITE)?;
+        let mut node = self.open(path, who, WRITE)?;
         check_version(node.version, version)?;
         self.check_is_no_quota(path)?;
+        self.check_children_are_live(path, &node)?;
         node.version = node.version.wrapping_add(1);
         node.modified = (self.zxid, self.time_for(node.lifetime));
         node.set_data(self.txn, path, data.clone());
@@ -188,8 +190,9 @@ impl Edit<'_> {
     ) -> Checked<Effect> {
         path::validate(path)?;
         let acl = self.resolve(acl, who)?;
-        let mut node = Node::open(self.txn, path, who, ADMIN)?;
+        let mut node = self.open(path, who, ADMIN)?;
         check_version(node.acl_version, version)?;
+        self.check_children_are_live(path, &node)?;
         node.acl_version = node.acl_version.wrapping_add(1);
         self.note_ending(path, &node, false);
         let old = std::mem::replace(&mut node.acl, acl).into();
@@ -219,6 +222,10 @@ impl Step {
 
     pub(crate) fn has_ttl(&self) -> bool {
         matches!(self, Self::Create(create) if create.ttl >= 0)
+    }
+
+    pub(crate) fn makes_ephemeral(&self) -> bool {
+        matches!(self, Self::Create(Create { flags: 1 | 3, .. }))
     }
 
     /// To set a node's data renews any TTL that it has.

@@ -7,7 +7,7 @@
 //! | `c` path `\0` slot   | the name of one child                             |
 //! | `s` session          | a [`Session`]                                     |
 //! | `e` session path     | nothing: the session owns that ephemeral node     |
-//! | `x` session          | nothing: it has ended, and still owns some nodes  |
+//! | `x` session          | it has ended, and owns nodes from this path on    |
 //! | `a` session          | the client that has adopted that imported session |
 //! | `o` path             | the client whose share that TTL node takes        |
 //! | `q` client           | how much of its share is taken                    |
@@ -72,6 +72,8 @@ pub struct Totals {
     pub import: Option<Phase>,
     /// They are kept from the fourth format on.
     pub endings: Option<Endings>,
+    /// Whether some session has ended, and still owns nodes. It is kept from the seventh format on.
+    pub has_ending_sessions: bool,
 }
 
 impl Totals {

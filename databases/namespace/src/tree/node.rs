@@ -137,10 +137,18 @@ impl Node {
         who: &Credentials,
         permission: i32,
     ) -> Checked<Self> {
-        let node = Self::load(store, path)?.ok_or(Code::NoNode)?;
-        store.spend(node.acl.work(who.digest_count()))?;
-        node.acl.check(who, permission)?;
-        Ok(node)
+        Self::load(store, path)?.ok_or(Code::NoNode)?.if_permitted(store, who, permission)
+    }
+
+    pub fn if_permitted(
+        self,
+        store: &impl Read,
+        who: &Credentials,
+        permission: i32,
+    ) -> Checked<Self> {
+        store.spend(self.acl.work(who.digest_count()))?;
+        self.acl.check(who, permission)?;
+        Ok(self)
     }
 
     /// A node that another row says is there.

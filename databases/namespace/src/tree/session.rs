@@ -1,7 +1,8 @@
 //! A session's rows.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Read, Txn};
+use stratum_stack::{Fault, Format, Read, Txn};
 
 use super::{Key, damaged, key, text};
 use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
@@ -32,15 +33,25 @@ impl Session {
     }
 
     pub fn all_ending(store: &impl Read) -> Result<Vec<SessionId>, Fault> {
-        let id_in = |key: &[u8]| key.last_chunk().map(|id| SessionId(i64::from_be_bytes(*id)));
-        let rows = store.with_prefix(b"x");
-        rows.map(|row| id_in(&row?.0).ok_or_else(|| damaged("a session has no ID"))).collect()
+        Self::ending_with_cursors(store).map(|ending| Ok(ending?.0)).collect()
     }
 
-    pub fn set_ending(txn: &mut Txn, id: SessionId, is_ending: bool) {
-        match is_ending {
-            true => txn.put(&ending_key(id), bytes::Bytes::new()),
-            false => txn.delete(&ending_key(id)),
+    /// Each with a path before which it owns no node. That is empty before the seventh format.
+    pub fn ending_with_cursors(
+        store: &impl Read,
+    ) -> impl Iterator<Item = Result<(SessionId, Bytes), Fault>> {
+        let id_in = |key: &[u8]| key.last_chunk().map(|id| SessionId(i64::from_be_bytes(*id)));
+        store.skim(b"x", Some(b"y")).map(move |row| {
+            let (key, cursor) = row?;
+            Ok((id_in(&key).ok_or_else(|| damaged("a session has no ID"))?, cursor))
+        })
+    }
+
+    pub fn set_ending(txn: &mut Txn, id: SessionId, cursor: Option<&str>) {
+        match cursor {
+            Some(_) if txn.format() < Format::Seventh => txn.put(&ending_key(id), Bytes::new()),
+            Some(path) => txn.put(&ending_key(id), path.to_owned()),
+            None => txn.delete(&ending_key(id)),
         }
     }
 
@@ -90,7 +101,7 @@ fn ending_key(id: SessionId) -> Key {
 
 /// The paths of the ephemeral nodes that each session owns.
 pub mod ephemerals {
-    use stratum_stack::{Fault, Read, Txn};
+    use stratum_stack::{Fault, Read, Txn, after_prefix};
 
     use crate::model::{SessionId, path};
     use crate::tree::{Key, key, text};
@@ -110,8 +121,21 @@ pub mod ephemerals {
     }
 
     pub fn any_at_or_below(store: &impl Read, owner: SessionId, top: &str) -> Result<bool, Fault> {
-        let below = store.with_prefix(&ephemeral_key(owner, &path::join(top, ""))).next();
-        Ok(below.transpose()?.is_some() || store.get(&ephemeral_key(owner, top))?.is_some())
+        Ok(any_below(store, owner, top, &[])? || store.get(&ephemeral_key(owner, top))?.is_some())
+    }
+
+    /// It looks only from the path `first` on, and so passes no tombstone before that.
+    pub fn any_below(
+        store: &impl Read,
+        owner: SessionId,
+        top: &str,
+        first: &[u8],
+    ) -> Result<bool, Fault> {
+        let prefix = ephemeral_key(owner, &path::join(top, ""));
+        let from = key(&[&ephemeral_key(owner, ""), first]).max(prefix.clone());
+        let until = after_prefix(&prefix);
+        Ok(from.starts_with(&prefix)
+            && store.skim(&from, until.as_deref()).next().transpose()?.is_some())
     }
 
     /// In order, from the path `first` on.

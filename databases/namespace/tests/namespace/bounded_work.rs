@@ -239,7 +239,6 @@ fn a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile(
 }
 
 #[test]
-#[should_panic = "its session has ended"] // known issue
 fn a_write_meets_no_node_of_a_session_that_has_ended() {
     simulate(async |cluster| {
         let (mut owner, mut heir) = (cluster.client(2).await, cluster.client(1).await);
@@ -248,6 +247,37 @@ fn a_write_meets_no_node_of_a_session_that_has_ended() {
         owner.send([call(CLOSE_SESSION, ())]).await;
         heir.next().await.unwrap();
         assert!(heir.ask(create("/e/999", EPHEMERAL)).await.is_ok(), "its session has ended");
+    });
+}
+
+#[test]
+fn a_write_that_waits_for_a_sessions_end_sees_all_of_it_and_keeps_its_place() {
+    simulate(async |cluster| {
+        let (mut heir, mut bystander) = (cluster.client(1).await, cluster.client(1).await);
+        heir.ok(multi(MULTI, ["/own", "/own/child"].map(|it| create(it, PERSISTENT)))).await;
+        for (write, children_told) in [
+            (set("/e/999", ""), Err(Code::NoNode)),
+            (delete("/e/999"), Err(Code::NoNode)),
+            (create("/e/999/child", PERSISTENT), Err(Code::NoNode)),
+            (set("/e", ""), Ok(Some(0))),
+            (delete("/e"), Ok(None)),
+        ] {
+            let mut owner = cluster.client(2).await;
+            create_ephemerals(&mut owner).await;
+            heir.ok(get_and_watch("/e/0")).await;
+            owner.send([call(CLOSE_SESSION, ())]).await;
+            heir.next().await.unwrap();
+            heir.send([write, set("/own", "")]).await;
+            let passing = bystander.ok(set("/own", "")).await.version();
+            match (heir.reply().await.unwrap(), children_told) {
+                (reply, Err(code)) => assert_eq!(reply, refused(code)),
+                (reply, Ok(told)) => {
+                    assert_eq!(reply.unwrap().stat.map(|it| it.num_children), told)
+                }
+            }
+            assert_eq!(heir.reply().await.unwrap().unwrap().version(), passing + 1);
+            let _ = heir.ask(delete("/e")).await;
+        }
     });
 }
 

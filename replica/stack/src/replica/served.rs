@@ -92,10 +92,12 @@ impl<'a, D: Database> Encoded<'a, D> {
         let response_bytes = wire::size(&response);
         let _ = txn.spend(work::of_bytes(encoded.len() + response_bytes));
         let overrun = txn.meter.end_command().err();
+        let deferral = txn.deferral.take().map(|why| FailureKind::Overloaded.because(why));
         let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
         let effect =
             Effect { database: D::NAME, tag: const { Tag::of(D::NAME) }, txn, since: mark };
         let veto = review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err());
+        let veto = deferral.or(veto);
         if !is_accepted || veto.is_some() {
             txn.roll_back(mark);
             events.truncate(earlier_events);

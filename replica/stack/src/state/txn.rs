@@ -44,6 +44,8 @@ pub struct Txn {
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     /// Those that the current command has put in a change log.
     pub(crate) logged_keys: Vec<Bytes>,
+    /// Why the current command is to be sent again later.
+    pub(crate) deferral: Option<String>,
     /// While the step of a job is being applied.
     pub(crate) job_rows: Option<JobRows>,
     position: Position,
@@ -180,6 +182,14 @@ impl Txn {
         self.meter.spent_by_command() >= work::STEP
     }
 
+    /// Return the result from `apply`. The command then changes nothing, uses up no number of its
+    /// session, and fails as [`Overloaded`](crate::FailureKind::Overloaded) with this message.
+    /// It is only for commands that have a proposer, which can send them again.
+    pub fn defer(&mut self, why: String) -> Fault {
+        self.deferral = Some(why);
+        Fault::OverBudget
+    }
+
     /// For a command that may have thousands of small parts, such as the rows of a write. What it
     /// does from here to its next part counts towards rejection only beyond `allowance`. All
     /// parts together get at most ten times a command's own limit, and may write no more bytes.
@@ -240,6 +250,7 @@ impl Txn {
             cold_rows: Cell::new(0),
             asks: Vec::new(),
             logged_keys: Vec::new(),
+            deferral: None,
             job_rows: None,
             now: WallTime::default(),
             now_at_most: WallTime::default(),

@@ -11,6 +11,7 @@ use stratum_frontend::COPIES;
 use super::Connection;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Mode, Posted, Restrictions};
+use crate::machine::Notice;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid, path};
 use crate::protocol::jute::Encode;
@@ -116,7 +117,7 @@ impl Connection<'_> {
         if has_input || is_relieved {
             self.take_requests()?;
         }
-        self.retry_writes_when_due(context);
+        self.retry_writes_when_due(context)?;
         self.charge();
         self.check_congestion(context)?;
         let is_fresh = self.barriers.advance(&self.pinned, context);
@@ -194,7 +195,7 @@ impl Connection<'_> {
     }
 
     pub(super) fn notify_up_to(&mut self, zxid: Zxid) -> Result<(), Hangup> {
-        while self.notify_once(zxid)? {}
+        while self.notify_once(zxid, |_| ())? {}
         Ok(())
     }
 
@@ -203,11 +204,16 @@ impl Connection<'_> {
         // A player on another thread shows a run before it answers the writes in it. So a notice
         // may be newer than a reply that is still to come, and then that reply must go first.
         let must_wait = |this: &Self| this.socket.is_congested() || this.writes.are_under_way();
-        while self.notify_once(if must_wait(self) { Zxid::default() } else { LATEST })? {}
+        while self.notify_once(if must_wait(self) { Zxid::default() } else { LATEST }, |_| ())? {}
         Ok(())
     }
 
-    fn notify_once(&mut self, up_to: Zxid) -> Result<bool, Hangup> {
+    /// Says whether there was a notice. `on_told` sees it, if the client is sent it.
+    pub(super) fn notify_once(
+        &mut self,
+        up_to: Zxid,
+        on_told: impl FnOnce(&Notice),
+    ) -> Result<bool, Hangup> {
         let Some((label, posted)) = self.mailbox.take_notice(up_to, self.is_closing)? else {
             return Ok(false);
         };
@@ -223,6 +229,7 @@ impl Connection<'_> {
             let zxid = if self.takes_event_zxids { notice.zxid } else { Zxid(-1) };
             reply::notification_at(self.socket.output(), zxid, notice.change, &notice.path);
             self.frontend.traffic.sent.inc();
+            on_told(notice);
         }
         Ok(true)
     }

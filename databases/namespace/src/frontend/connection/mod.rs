@@ -40,7 +40,6 @@ use crate::machine::Notice;
 use crate::model::acl::Credentials;
 use crate::model::{Code, ConnectionEpoch, Zxid};
 use crate::protocol::{Kind, Request, Shape, Tagged, opcode};
-use crate::tree::Session;
 
 /// About what a request, or an item of one, takes besides its bytes.
 const ITEM_BYTES: usize = 128;
@@ -272,7 +271,7 @@ impl<'a> Connection<'a> {
                 self.write(xid, Box::default(), shape, None);
                 self.until(Self::is_settled).await?;
                 if let Some(zxid) = self.closed_at {
-                    Box::pin(self.until_cleared()).await?;
+                    Box::pin(self.meanwhile(self.until_cleared(self.epoch.session))).await??;
                     self.reply(xid, zxid, Ok(()))?;
                 }
                 Err(Hangup::Finished)
@@ -283,13 +282,6 @@ impl<'a> Connection<'a> {
                 Err(Hangup::Finished)
             }
         }
-    }
-
-    /// A session of very many ephemeral nodes loses them in steps, and its close is answered after.
-    async fn until_cleared(&mut self) -> Result<(), Hangup> {
-        let (pinned, session) = (self.pinned.clone(), self.epoch.session);
-        let cleared = move |view: &_| Ok((!Session::is_ending(view, session)?).then_some(()));
-        Ok(self.meanwhile(pinned.read_until(cleared)).await??)
     }
 
     /// Replies in turn, but with no zxid: a client that logs in on a new connection has yet to

@@ -181,10 +181,17 @@ impl Connection<'_> {
         Ok(missed)
     }
 
+    /// What one watch has missed, another that was set a moment sooner may have heard. That is told once.
     fn tell_missed(&mut self, missed: Vec<Missed>) -> Result<(), Hangup> {
-        for (zxid, change, path) in missed {
-            self.notify_up_to(zxid)?;
-            reply::notification(self.socket.output(), change, &path);
+        let mut told = HashSet::default();
+        for event @ (zxid, change, path) in &missed {
+            while self
+                .notify_once(*zxid, |it| _ = told.insert((it.zxid, it.change, it.path.clone())))?
+            {
+            }
+            if !told.contains(event) {
+                reply::notification(self.socket.output(), *change, path);
+            }
         }
         Ok(())
     }

@@ -4,31 +4,35 @@
 //! its turn in the replica's queue, however long that is, and is dropped there if its client leaves.
 //! Those that came too early, because one before them was much work and was postponed, are sent again
 //! at once. If nearly full disks refuse the first, none of the rest took effect, and all go again later.
+//! The same holds if the first is [deferred](Deferral) until a session has lost its nodes.
 //!
 //! Large writes give way to other clients' small ones, in a lane of their own. A connection's
 //! writes in flight are all in one lane, so that none overtakes another.
 
 use std::collections::VecDeque;
-use std::task::Context;
+use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_access::SMALL_BYTES_MAX;
 use stratum_layers::sessions::InOrder;
-use stratum_stack::{Answer, Caller, Failure, FailureKind};
+use stratum_stack::{Answer, Caller, Failure, FailureKind, View};
 
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
-use crate::machine::{Command, Rejection, Reply, Step, TtlQuota};
+use crate::machine::{Command, Deferral, Effect, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
-use crate::model::{Code, Zxid};
+use crate::model::{Code, SessionId, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode, reply};
+use crate::tree::Session;
 
 const CLIENTS_TO_FILL_QUOTA: u64 = 4;
 
 const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
+/// The end of a session with fewer ephemeral nodes normally takes one step.
+const MANY_EPHEMERALS: usize = 500;
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -40,9 +44,11 @@ pub(super) struct Writes {
     /// The latest that the client has been sent in a reply, or may have been before it connected.
     pub last_zxid: Zxid,
     /// Runs out when those in flight are to be sent again.
-    pause: Option<BoxFuture<'static, ()>>,
+    pause: Option<BoxFuture<'static, Result<(), Failure>>>,
     /// What `first` was when they last were.
     last_retried: Option<u64>,
+    /// About how many ephemeral nodes the connection has made, and not deleted.
+    ephemerals: usize,
 }
 
 struct Write {
@@ -149,6 +155,13 @@ impl Writes {
             Err(Failure { kind: FailureKind::Denied, .. }) => refuse(Code::NoAuth),
             outcome => outcome,
         });
+        for effect in answer.iter().flatten().flatten().flat_map(|reply| &reply.effects) {
+            self.ephemerals = match effect {
+                Effect::Created(_, stat) if stat.ephemeral_owner != 0 => self.ephemerals + 1,
+                Effect::Done => self.ephemerals.saturating_sub(1),
+                _ => self.ephemerals,
+            };
+        }
         Ok(answer.transpose()?.map(|answer| (write, answer)))
     }
 }
@@ -182,6 +195,14 @@ impl Connection<'_> {
             Command::Close(self.epoch)
         } else {
             let steps = steps.unwrap_or_else(|| write.decode());
+            // Large sessions must not grow faster than they are cleared. Or else their ends would
+            // overlap for ever, and what waits for a moment between them would starve.
+            if self.writes.ephemerals >= MANY_EPHEMERALS
+                && steps.iter().any(Step::makes_ephemeral)
+                && let Some(ending) = self.frontend.hub.any_ending_session()
+            {
+                return mailbox.answer((sequence, Err(Deferral(ending).failure())));
+            }
             let nodes_max = self.frontend.settings.ttl_nodes_max;
             let ttl_quota = steps.iter().any(Step::has_ttl).then(|| TtlQuota {
                 client: self.socket.account().client_name().into(),
@@ -230,21 +251,39 @@ impl Connection<'_> {
             self.writes.in_flight.shrink_to(4);
         } else if self.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
             self.frontend.host().mark("namespace.overloaded");
-            self.writes.pause = Some(match self.writes.in_flight[0].was_early {
-                true => std::future::ready(()).boxed(),
-                false => self.pinned.until_disks_may_have_room().boxed(),
+            let first = &self.writes.in_flight[0];
+            let failure = first.outcome.as_ref().and_then(|outcome| outcome.as_ref().err());
+            self.writes.pause = Some(match failure.and_then(Deferral::in_failure) {
+                Some(Deferral(session)) => self.until_cleared(session).boxed(),
+                None if first.was_early => std::future::ready(Ok(())).boxed(),
+                None => self.pinned.until_disks_may_have_room().map(Ok).boxed(),
             });
         }
         Ok(())
     }
 
-    pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) {
-        if self.writes.pause.take_if(|pause| pause.poll_unpin(context).is_ready()).is_some() {
+    /// A session of very many ephemeral nodes loses them in steps. This ends after the last.
+    pub(super) fn until_cleared(
+        &self,
+        session: SessionId,
+    ) -> impl Future<Output = Result<(), Failure>> + Send + use<> {
+        let pinned = self.pinned.clone();
+        let cleared = move |view: &View| Ok((!Session::is_ending(view, session)?).then_some(()));
+        async move { pinned.read_until(cleared).await }
+    }
+
+    pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) -> Result<(), Hangup> {
+        if let Some(Poll::Ready(waited)) =
+            self.writes.pause.as_mut().map(|it| it.poll_unpin(context))
+        {
+            self.writes.pause = None;
+            waited?;
             // The others wait for the first, so while that is refused they would only add load.
             let Writes { first, last_retried, in_flight, .. } = &mut self.writes;
             let count =
                 if last_retried.replace(*first) == Some(*first) { 1 } else { in_flight.len() };
             (0..count).for_each(|index| self.propose(index, None));
         }
+        Ok(())
     }
 }

@@ -164,6 +164,11 @@ impl Hub {
         });
     }
 
+    /// One of those that have ended, and still own nodes.
+    pub fn any_ending_session(&self) -> Option<SessionId> {
+        self.moment().ok()?.ending.pop()
+    }
+
     pub fn session_count(&self) -> usize {
         self.hub.with(|rules, _| rules.by_session.len())
     }

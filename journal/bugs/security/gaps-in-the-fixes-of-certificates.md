@@ -10,4 +10,4 @@ An independent tester (a model) found these at e694e485. Each is named for its s
 | `python_misses_revoked_upper_intermediate` | OpenSSL's chain ends at the first certificate that is in `ca.pem`. | [Fixed later](clients-missed-a-revoked-intermediate.md). |
 | `python_writes_to_expired_node` | Nothing looks at a node's certificate after the handshake. | [Fixed later](clients-outlived-certificates.md). |
 | `import_needs_every_shard` | A fence is raised on all of a table's shards. | [Fixed later](../clients/imports-fence-too-wide-or-lost.md). |
-| `zk_overlapping_watches_hear_twice` | Not traced. Each watch is set again at a moment of its own. | **Open**, and not tried. |
+| `zk_overlapping_watches_hear_twice` | Each watch is set again at a moment of its own. | [Mended later.](../databases/overlapping-watches-heard-twice.md) |

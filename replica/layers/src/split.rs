@@ -167,6 +167,13 @@ impl Split {
         slices: Vec<Slice>,
     ) -> Result<(), Fault> {
         let fork = Fork { child, start: txn.position() + 1, slices, first_segment: None };
+        // A store that stands at a fork has ceded those rows, and has swept none of them yet.
+        if let Some((_, after)) = txn.get_value::<(Fork, Position)>(FORK)?
+            && after == txn.position()
+        {
+            txn.put_value(FORK, &(fork, after));
+            return Ok(());
+        }
         Self::record_fork(txn, &fork, txn.position()).map_err(|why| Fault::Fatal(why.message))
     }
 

@@ -45,8 +45,8 @@ pub trait Log: Send + Sync {
     /// Whether an operator's recovery has yet to choose the store that the shard goes on from.
     fn is_recovering(&self) -> bool;
 
-    /// Says why no snapshot may replace this node's store just now, if none may.
-    async fn check_store_may_go(&self) -> Result<(), String> {
+    /// Says why no snapshot from that donor may replace this node's store just now, if none may.
+    async fn check_store_may_go(&self, _donor: NodeId) -> Result<(), String> {
         Ok(())
     }
 

@@ -219,9 +219,7 @@ fn a_donor_with_a_stray_row_may_refuse_its_snapshot_before_it_is_outvoted() {
     assert_reached(&report, "checksum", "copy_refused");
 }
 
-/// About one seed in 700 shows this. If a change of timing spoils this one, pin another.
 #[test]
-#[should_panic = "to answer; to go on without them"] // known issue
-fn a_seal_ends_though_one_server_has_damaged_records() {
+fn a_relayed_log_goes_on_after_damage_and_a_loss_of_power() {
     run_range(stratum_sim::log::simulate_relayed, 310_000_336..310_000_337);
 }

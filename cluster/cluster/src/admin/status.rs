@@ -148,7 +148,7 @@ impl Node {
         let (mut meta_store_down, mut surviving_map) = (None, None);
         if !meta_store.caught_up {
             // A node that has just started has no map, so it shows what the members' disks hold.
-            let recovery_survey = self.meta().recovery_survey(&[], survey_wait).await;
+            let recovery_survey = self.recovery_survey(&[], survey_wait).await;
             meta_store_down = recovery_survey.outage();
             if meta_store.awaited.is_empty() {
                 meta_store.awaited = recovery_survey.awaited();

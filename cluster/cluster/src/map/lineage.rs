@@ -43,6 +43,28 @@ impl Map {
             && slices.iter().all(|&slice| store.ownership.can_cede(slice))
     }
 
+    /// Whether `store` can stand in for `descendant`, or may stand at the fork that took its rows.
+    pub fn holds_rows_of(&self, ancestor: LogId, store: &StoredState, descendant: LogId) -> bool {
+        let takes_them = |child| child == descendant || self.inherits_through(child, descendant);
+        self.ancestors(descendant).any(|it| it == ancestor)
+            && (store.ownership.dependant().is_some_and(takes_them)
+                || self.can_stand_in(ancestor, store, descendant))
+    }
+
+    /// Whether `heir` is `child` or has a part of what that was given, and its own split is finished.
+    pub fn inherits_through(&self, child: LogId, heir: LogId) -> bool {
+        let has_part = |parent| {
+            self.ancestors(heir).any(|it| it == child)
+                && !self.inheritance_from(parent, heir).is_empty()
+        };
+        self.has_its_own_stores(heir)
+            && (heir == child || self.ancestors(child).next().is_some_and(has_part))
+    }
+
+    pub fn has_its_own_stores(&self, child: LogId) -> bool {
+        self.shards.contains_key(&child) && self.split_making(child).is_none()
+    }
+
     /// What a finished split gave to `child`.
     pub fn inheritance_of(&self, child: LogId) -> Vec<Slice> {
         self.ancestors(child).next().map_or(Vec::new(), |it| self.inheritance_from(it, child))

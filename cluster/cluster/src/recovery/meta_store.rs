@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stratum_meta::RecoverySurvey;
-use stratum_types::LogId;
+use stratum_types::{LogId, NodeId};
 
 use super::consent::GivenUp;
 use super::plan::{affected_shards, full_gap};
@@ -36,11 +36,27 @@ pub(super) fn check_no_restore(map: &Map) -> Result<(), AdminError> {
 }
 
 impl Node {
+    /// A seed that the surviving map lacks was drained, and is not waited for.
+    pub(crate) async fn recovery_survey(
+        &self,
+        others: &[NodeId],
+        wait: Duration,
+    ) -> RecoverySurvey {
+        let mut survey = self.meta().recovery_survey(others, wait).await;
+        if survey.members().next().is_none() {
+            let map = self.map_of(&survey.registers());
+            if self.check_seeds(&map).is_ok() {
+                survey.presume_no_member_that(|node| !map.nodes.contains_key(&node));
+            }
+        }
+        survey
+    }
+
     /// Asks every node that any other knows of, since the members' own map may be an old one.
     pub(super) async fn survey_meta_store(&self) -> RecoverySurvey {
         let mut nodes = Vec::new();
         loop {
-            let recovery_survey = self.meta().recovery_survey(&nodes, RECOVERY_SURVEY_WAIT).await;
+            let recovery_survey = self.recovery_survey(&nodes, RECOVERY_SURVEY_WAIT).await;
             let known = Vec::from_iter(self.map_of(&recovery_survey.registers()).nodes.into_keys());
             if without(&known, &nodes).is_empty() {
                 return recovery_survey;

@@ -72,17 +72,20 @@ impl Node {
         Ok(Done::Plainly)
     }
 
-    /// A parent that serves is not told to play out, so its child has to wait for it.
-    async fn check_no_fork_is_due(&self, child: &Replica) -> Result<(), AdminError> {
-        let parent = self.map().ancestors(child.shard()).next();
-        let due = parent.and_then(|it| self.replica(it)?.layer::<Split>()?.child_due());
-        let serves = parent.is_some_and(|it| !self.map().is_recovering(it));
-        if serves
-            && due == Some(child.shard())
-            && child.stored_position().await.is_ok_and(|it| it == Position::ZERO)
+    /// An ancestor that serves is not told to play out, so its heir has to wait for it.
+    async fn check_no_fork_is_due(&self, heir: &Replica) -> Result<(), AdminError> {
+        let is_due = {
+            let (map, shard) = (self.map(), heir.shard());
+            let serving = map.ancestors(shard).filter(|&it| !map.is_recovering(it));
+            let mut due = serving.filter_map(|it| self.replica(it)?.layer::<Split>()?.child_due());
+            due.any(|child| map.inherits_through(child, shard))
+        };
+        if is_due
+            && heir.stored_position().await.is_ok_and(|it| it == Position::ZERO)
+            && self.any_store_of(heir.shard()).await.map_err(unavailable)?.is_none()
         {
             return Err(unavailable(format!(
-                "{} has yet to split it off its parent's store. Repeat this command, or stop that \
+                "{} has yet to split it off an ancestor's store. Repeat this command, or stop that \
                  node to go on without those rows",
                 self.id()
             )));
@@ -111,16 +114,12 @@ impl Node {
                 if !self.map().shards.contains_key(&child) {
                     return Ok(true);
                 }
-                if !self.replicas_of(child).await?.contains(&self.id()) {
-                    self.check_has_store(child).await.map_err(unavailable)?;
-                }
-                if self.must_keep_unusable_store(child).await {
-                    return Err(unavailable(format!(
-                        "{} cannot use its store of {child}, which may be the last copy. Mend what \
-                         its log names, or give up that store: stop the node, move stores/{child} \
-                         away and start it. Then give this command again",
-                        self.id()
-                    )));
+                self.check_store_is_usable(child).await?;
+                for heir in self.storeless_at_fork(child).await.map_err(unavailable)? {
+                    if !self.replicas_of(heir).await?.contains(&self.id()) {
+                        return Err(unavailable(self.keep_rows_of(heir)));
+                    }
+                    self.check_store_is_usable(heir).await?;
                 }
                 self.host().sleep(FORK_CHECK).await;
             }
@@ -132,7 +131,19 @@ impl Node {
         }
     }
 
-    async fn stand_in(
+    async fn check_store_is_usable(&self, shard: LogId) -> Result<(), AdminError> {
+        if self.must_keep_unusable_store(shard).await {
+            return Err(unavailable(format!(
+                "{} cannot use its store of {shard}, which may be the last copy. Mend what its log \
+                 names, or give up that store: stop the node, move stores/{shard} away and start \
+                 it. Then give this command again",
+                self.id()
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn stand_in(
         &self,
         replica: &Replica,
         ancestor: LogId,

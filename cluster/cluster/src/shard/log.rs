@@ -75,18 +75,13 @@ impl Log for ShardLog {
         self.node.is_recovering(self.shard, &self.log.chain())
     }
 
-    async fn check_store_may_go(&self) -> Result<(), String> {
+    async fn check_store_may_go(&self, donor: NodeId) -> Result<(), String> {
         let replica = self.node.replica(self.shard).ok_or("the replica is starting or leaving")?;
         let Ok(store) = replica.stored_state().await else { return Ok(()) };
         if store.position == Position::ZERO {
             return Ok(());
         }
-        // A node that was paused may have heard of the trim, and not yet of a split.
-        let record = self.node.read_shard(self.shard).await.map_err(|why| why.to_string())?;
-        if record.is_some_and(|it| !it.lineage.children.is_empty()) {
-            self.node.refresh_own_map().await.map_err(|why| why.to_string())?;
-        }
-        self.node.check_descendants_have_stores(self.shard, &store).await
+        self.node.check_snapshot_may_replace(self.shard, &store, donor).await
     }
 
     fn committed(&self) -> Position {

@@ -8,7 +8,6 @@ use stratum_stack::Replica;
 use stratum_types::{LogId, Position};
 
 use crate::Node;
-use crate::map::Map;
 
 /// How long one try waits for the child shard's replica, which may leave this node meanwhile.
 const TRY_MAX: Duration = Duration::from_secs(1);
@@ -19,13 +18,17 @@ impl Node {
         let Some(layer) = replica.layer::<Split>() else { return };
         loop {
             let (fork, position) = layer.until_forking().await;
-            match self.hand_over(replica, &fork, position).await {
-                true => {
-                    layer.go_on(position);
-                    tracing::info!("{} has half of {} on this node", fork.child, replica.shard());
-                    self.host().mark("split.handed_over");
-                }
-                false => self.host().sleep(RETRY_PAUSE).await,
+            if !self.hand_over(replica, &fork, position).await {
+                self.host().sleep(RETRY_PAUSE).await;
+            } else if let Err(why) = self.secure_heirs(replica, fork.child, position).await {
+                tracing::warn!("the replica of {} waits: {why}", replica.shard());
+                replica.set_waiting_at_fork(Some(position));
+                self.host().sleep(TRY_MAX).await;
+            } else {
+                replica.set_waiting_at_fork(None);
+                layer.go_on(position);
+                tracing::info!("{} has half of {} on this node", fork.child, replica.shard());
+                self.host().mark("split.handed_over");
             }
         }
     }
@@ -37,7 +40,7 @@ impl Node {
         loop {
             let child = *unreleased.borrow_and_update();
             if let Some(child) = child {
-                self.until_map(|map| has_its_own_stores(map, child)).await;
+                self.until_map(|map| map.has_its_own_stores(child)).await;
                 while layer.release(child).await.is_err() {
                     self.host().sleep(TRY_MAX).await;
                 }
@@ -46,28 +49,45 @@ impl Node {
         }
     }
 
-    /// Says whether the replica may go on. Until a split is finished, its store and log may be
+    /// Says whether the child needs no copy here. Until a split is finished, its store and log may be
     /// the only source of the child shard's state, so it passes the child shard by only after that.
     async fn hand_over(&self, replica: &Replica, fork: &Fork, position: Position) -> bool {
         let Ok(replicas) = self.replicas_of(fork.child).await else { return false };
         if !replicas.contains(&self.id()) {
             // Until then the child shard is wherever the parent is, so this node's map must be
             // behind.
-            let is_finished = has_its_own_stores(&self.map(), fork.child);
-            if is_finished && let Err(why) = self.check_has_store(fork.child).await {
-                tracing::warn!("the replica of {} waits: {why}", replica.shard());
-                self.host().sleep(TRY_MAX).await;
-                return false;
-            }
-            return is_finished;
+            return self.map().has_its_own_stores(fork.child);
         }
         let Some(child) = self.replica(fork.child) else { return false };
         if self.host().timeout(TRY_MAX, child.until_needs_snapshot_or_at(fork.start)).await.is_err()
         {
-            return has_its_own_stores(&self.map(), fork.child);
+            return self.map().has_its_own_stores(fork.child);
         }
         !self.must_keep_unusable_store(fork.child).await
             && replica.fork(position, &child, fork.starting_mark()).await
+    }
+
+    /// Fails until every shard that has rows of this fork has a store. One that is being recovered
+    /// on this node gets a stand-in.
+    async fn secure_heirs(
+        &self,
+        replica: &Replica,
+        child: LogId,
+        position: Position,
+    ) -> Result<(), String> {
+        let mut outcome = Ok(());
+        for shard in self.storeless_at_fork(child).await? {
+            if let Some(heir) = self.replica(shard)
+                && self.map().is_recovering(shard)
+                && heir.stored_state().await.is_ok_and(|it| it.position == Position::ZERO)
+                && self.stand_in(&heir, replica.shard(), position).await.is_ok()
+            {
+                self.host().mark("split.stand_in_at_fork");
+            } else {
+                outcome = Err(self.keep_rows_of(shard));
+            }
+        }
+        outcome
     }
 
     /// Whether this node cannot use its store of a shard that is down. It may be the last with the
@@ -77,8 +97,4 @@ impl Node {
         replica.stored_state().await.is_err()
             && (log.barrier().await.is_err() || self.is_recovering(shard, &log.chain()))
     }
-}
-
-fn has_its_own_stores(map: &Map, child: LogId) -> bool {
-    map.shards.contains_key(&child) && map.split_making(child).is_none()
 }

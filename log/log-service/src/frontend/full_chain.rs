@@ -226,6 +226,14 @@ fn a_crowded_log_takes_no_entries_and_so_outlives_any_number_of_failovers() {
     });
 }
 
+/// A known issue. The chain is one register, which failovers fill.
+#[test]
+#[should_panic(expected = "trim the log")] // known issue
+fn a_log_that_is_never_trimmed_takes_entries_after_any_number_of_failovers() {
+    let sim = Sim::new(0);
+    sim.run(async { assert_eq!(OneLog::crowded(sim.host()).await.append().await, Ok(3)) });
+}
+
 #[test]
 fn a_log_that_is_down_with_a_full_chain_is_trimmed_and_serves_again() {
     let sim = Sim::new(0);

@@ -15,6 +15,8 @@ use crate::wording::list;
 
 const FETCH_BYTES_MAX: usize = 4 << 20;
 const FETCH_TIME_MAX: Duration = Duration::from_secs(15);
+/// A node that has found a record damaged says so again without its disk.
+const MISS_TIME_MAX: Duration = Duration::from_secs(2);
 /// One spare call gets past a holder that is paused. More would only choke a link that is slow.
 const CALLS_MAX: usize = 2;
 
@@ -100,6 +102,19 @@ impl Copies {
         holders
     }
 
+    /// Whether `node` answers that it cannot read this record, though it has not freed it.
+    pub async fn has_lost(&self, node: NodeId, loglet: LogletId, offset: Offset) -> bool {
+        let (range, fingerprint) = (offset..offset + 1, self.chained_fingerprint(loglet));
+        let request = Fetch::<false> { loglet, range, bytes_max: 1, fingerprint };
+        let reply = self.peers.call(node, &request, MISS_TIME_MAX).await;
+        reply.is_ok_and(|records| records.is_empty()) && !self.has_freed(node, loglet, offset).await
+    }
+
+    fn chained_fingerprint(&self, loglet: LogletId) -> Option<u32> {
+        let chain = self.chain(loglet.log)?;
+        chain.segment(loglet.segment).filter(|it| it.salt != Salt::NONE).map(Segment::fingerprint)
+    }
+
     /// Asks `holders` in turn, without waiting long for any before asking the next as well.
     pub async fn fetch<const BULK: bool>(
         &self,
@@ -109,9 +124,7 @@ impl Copies {
         bytes_max: usize,
     ) -> Result<Vec<Record>, Unavailable> {
         let patience = Duration::from_millis(if BULK { 1000 } else { 100 });
-        let chain = self.chain(loglet.log);
-        let segment = chain.as_ref().and_then(|chain| chain.segment(loglet.segment));
-        let fingerprint = segment.filter(|it| it.salt != Salt::NONE).map(Segment::fingerprint);
+        let fingerprint = self.chained_fingerprint(loglet);
         let request = Fetch::<BULK> { loglet, range, bytes_max, fingerprint };
         let mut unasked = holders.iter().copied();
         let mut calls = FuturesUnordered::new();

@@ -34,8 +34,21 @@ impl Membership {
         sealed: impl Iterator<Item = (NodeId, &'a Witness)> + Clone,
         without: Option<&BTreeSet<NodeId>>,
     ) -> bool {
+        self.is_settled_beside(&BTreeSet::new(), sealed, without)
+    }
+
+    /// The same, if the `damaged` servers are sealed too, and have said that they cannot read their
+    /// records. They count as lost, just as if they had answered from empty disks.
+    pub fn is_settled_beside<'a>(
+        &self,
+        damaged: &BTreeSet<NodeId>,
+        sealed: impl Iterator<Item = (NodeId, &'a Witness)> + Clone,
+        without: Option<&BTreeSet<NodeId>>,
+    ) -> bool {
+        let sealed = sealed.filter(|(node, _)| !damaged.contains(node));
         let is_vouched = sealed.clone().any(|(node, it)| self.is_sequencer(node, it.incarnation));
-        let Unsure { silent, suspects, lost, rolled_back } = self.unsure(sealed);
+        let Unsure { mut silent, suspects, mut lost, rolled_back } = self.unsure(sealed);
+        lost.extend(damaged.iter().filter(|node| silent.remove(node)));
         let minority = self.servers.len() - self.majority();
         let missing = silent.len() + lost.len();
         let all_are_counted = match without {

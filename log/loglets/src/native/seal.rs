@@ -84,10 +84,12 @@ impl Native {
         if !self.membership.contains(me.node) || is_believed(me.node, me.incarnation) {
             committed = self.copy.committed();
         }
+        // The servers that did not supply a record, as if they ended below it.
+        let (mut discounted, mut damaged) = (Vec::new(), BTreeSet::new());
         loop {
             let enough = match evidence {
                 Evidence::Conclusive { without } => {
-                    self.membership.is_settled_by(witnesses(&sealed), without)
+                    self.membership.is_settled_beside(&damaged, witnesses(&sealed), without)
                 }
                 Evidence::WhateverIsLeft { .. } => {
                     replies.is_empty() && answers >= self.membership.majority()
@@ -109,6 +111,9 @@ impl Native {
                             {
                                 return Err(needed);
                             }
+                            damaged.remove(&node);
+                            let (witness, progress) = sealed[&node].clone();
+                            discounted.push((node, witness, Progress { tail: offset, ..progress }));
                         }
                         sealed.retain(|_, (_, progress)| progress.tail <= offset);
                         continue;
@@ -125,7 +130,16 @@ impl Native {
                     sealed.insert(node, (witness, progress));
                 }
                 Some((node, Err(why))) => evidence.check_dispensable(node, why)?,
-                None => return Err(self.explain(&self.membership.awaited(witnesses(&sealed)))),
+                None => {
+                    let Some((node, witness, progress)) = discounted.pop() else {
+                        return Err(self.explain(&self.membership.awaited(witnesses(&sealed))));
+                    };
+                    if self.copies.has_lost(node, self.copy.id, progress.tail).await {
+                        self.host().mark("native.damaged_disk_counted_as_lost");
+                        damaged.insert(node);
+                        sealed.insert(node, (witness, progress));
+                    }
+                }
             }
         }
     }

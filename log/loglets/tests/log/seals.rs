@@ -1,7 +1,7 @@
 //! The ways in which others' seals went wrong, tried on the native loglet.
 
 use futures::future::join_all;
-use stratum_log::{Change, Offset, SegmentNumber};
+use stratum_log::{Change, LogletConfig, Offset, SegmentNumber};
 use stratum_loglets::native;
 use stratum_types::Position;
 
@@ -105,6 +105,47 @@ fn a_server_that_cannot_supply_its_tail_is_discounted_and_another_awaited() {
         cluster.machine(2).kill();
         assert_eq!(end.await.unwrap(), Ok(Offset::ZERO));
         assert_eq!(durably(cluster, |sealed, _| sealed), [2, 3, 4, 5]);
+    });
+}
+
+/// Only n1 stores a record, and then every machine loses power. So each may have forgotten.
+async fn leave_a_record_on_one_of_five_suspects(cluster: &Cluster) -> LogletConfig {
+    let config = cluster.plan(native::KIND, &FIVE).await;
+    cluster.cut(&[1], &[2, 3, 4, 5]);
+    let mut large = records(0, 0..1);
+    large[0].payload = vec![7; 50_000].into();
+    cluster.loglet(1, &config).append(large);
+    cluster.eventually("n1 stores it", || durably(cluster, |_, tail| tail.0 == 1) == [1]).await;
+    FIVE.into_iter().for_each(|node| cluster.machine(node).lose_power());
+    cluster.sim.heal_all();
+    cluster.boot(&FIVE).await;
+    cluster.sim.sleep(ms(1000)).await;
+    config
+}
+
+#[test]
+fn a_seal_ends_though_one_server_has_damaged_records() {
+    simulate(&["native.damaged_disk_counted_as_lost"], async |cluster| {
+        let config = leave_a_record_on_one_of_five_suspects(cluster).await;
+        for (file, _) in cluster.machine(1).files().iter().filter(|(_, bytes)| *bytes > 50_000) {
+            cluster.machine(1).flip_bit(file, 45_000);
+        }
+        assert_eq!(cluster.loglet(3, &config).seal(None).await, Ok(Offset::ZERO));
+    });
+}
+
+/// Two of the others may have held that record too, and gone back.
+#[test]
+fn a_server_that_dies_during_a_seal_is_not_taken_for_damaged() {
+    simulate(&["native.seal_reply_discounted"], async |cluster| {
+        let config = leave_a_record_on_one_of_five_suspects(cluster).await;
+        cluster.delay(&[5], 3, ms(300));
+        let sealer = cluster.loglet(3, &config);
+        let end = cluster.on(3, async move { sealer.seal(None).await });
+        cluster.sim.sleep(ms(150)).await;
+        cluster.machine(1).kill();
+        let refusal = end.await.unwrap().unwrap_err();
+        assert!(refusal.0.contains("needs more of n1"), "{refusal}");
     });
 }
 

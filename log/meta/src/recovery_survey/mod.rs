@@ -74,6 +74,8 @@ pub struct RecoverySurvey {
     term: u64,
     /// `None` for a node that did not answer.
     replies: BTreeMap<NodeId, Option<ProbeReply>>,
+    /// Those that this node last heard of, or else its first seeds.
+    presumed_members: Nodes,
     has_no_log: bool,
 }
 
@@ -87,6 +89,7 @@ impl RecoverySurvey {
             survey,
             term,
             replies: BTreeMap::new(),
+            presumed_members: Nodes::new(),
             has_no_log: false,
         };
         let mut nodes = client.directory.view().nodes();
@@ -122,6 +125,7 @@ impl RecoverySurvey {
             members.extend(client.seeds.iter().take(MEMBERS_MAX));
         }
         recovery_survey.has_no_log = recovery_survey.presume_empty_log(&members).is_some();
+        recovery_survey.presumed_members = members;
         recovery_survey
     }
 

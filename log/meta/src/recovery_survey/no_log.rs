@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use stratum_types::NodeId;
+
 use super::{RecoverySurvey, SurvivingState};
 use crate::raft::{Ballot, LogId, MemberId, Members, Membership};
 use crate::refounding::Nodes;
@@ -14,6 +16,12 @@ impl RecoverySurvey {
     /// The store may then be at work on any nodes that did not answer.
     pub fn has_no_log(&self) -> bool {
         self.has_no_log
+    }
+
+    /// Takes no node that `has_left` the cluster for a member. Only the registers' reader can tell.
+    pub fn presume_no_member_that(&mut self, has_left: impl Fn(NodeId) -> bool) {
+        let members = self.presumed_members.iter().copied().filter(|&it| !has_left(it)).collect();
+        self.has_no_log = self.has_no_log || self.presume_empty_log(&members).is_some();
     }
 
     /// `None` if a node has a log, one of `members` is silent, or nothing is left of the registers.

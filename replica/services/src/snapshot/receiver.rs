@@ -140,12 +140,15 @@ impl Snapshot {
     async fn fetch_from_any(&self, reason: Reason, at_least: Position) -> Result<(), NoSnapshot> {
         let (log, mut refusals, mut has_donor) = (self.context.log(), Vec::new(), false);
         let mut lacks_room = false;
-        let kept = |why| NoSnapshot { why, may_have_donor: true, lacks_room: false };
-        log.check_store_may_go().await.map_err(kept)?;
         let mut awaited = log.members().replicas;
         let replicas = awaited.len();
         awaited.retain(|&node| node != self.context.me() && !log.is_given_up(node));
         for donor in self.donors() {
+            if let Err(why) = log.check_store_may_go(donor).await {
+                has_donor = true;
+                refusals.push(why);
+                continue;
+            }
             let borrow = Borrow(log.trimmed().max(at_least), self.room_at_best(reason));
             let answer = self.context.peers().call(donor, &borrow, BORROW_WAIT).await;
             lacks_room |= matches!(&answer, Ok(Err(why)) if why == NO_ROOM);
@@ -165,6 +168,7 @@ impl Snapshot {
             }
         }
         refusals.sort();
+        refusals.dedup();
         let why = format!("no other replica could give one ({})", refusals.join("; "));
         Err(NoSnapshot {
             why,

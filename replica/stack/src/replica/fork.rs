@@ -53,6 +53,15 @@ impl Replica {
         if descendant.flush_store().await?.mark() == start { Ok(()) } else { Err(changed()) }
     }
 
+    /// While it stands at `position`, this replica refuses reads and commands, so that its clients
+    /// are served by another. It can still fork.
+    pub fn set_waiting_at_fork(&self, position: Option<Position>) {
+        self.shared.tell(Event::WaitsAtFork(position));
+        if position.is_some() {
+            self.shared.inbox.abandon_in_flight();
+        }
+    }
+
     /// A new child shard needs a snapshot as soon as it has looked at its log, and can then be
     /// forked into.
     pub async fn until_needs_snapshot_or_at(&self, start: Position) {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::mem::replace;
 
 use serde::{Deserialize, Serialize};
-use stratum_types::Mark;
+use stratum_types::{Mark, Position};
 
 use crate::{Failure, FailureKind, Fault, View};
 
@@ -14,6 +14,8 @@ pub struct Status {
     is_unaudited: bool,
     is_stepped_down: bool,
     is_leaving: bool,
+    /// It counts only while the player is at that position.
+    waits_at_fork: Option<Position>,
     /// Found outside the player, which stops for it after its apply batch.
     fault: Option<Fault>,
 }
@@ -71,6 +73,7 @@ pub(crate) enum Event {
     Halted(String),
     Unaudited(bool),
     SteppedDown(bool),
+    WaitsAtFork(Option<Position>),
     Leaving,
 }
 
@@ -100,6 +103,7 @@ impl Status {
             }
             (Event::Unaudited(now), _) => return replace(&mut self.is_unaudited, now) != now,
             (Event::SteppedDown(now), _) => return replace(&mut self.is_stepped_down, now) != now,
+            (Event::WaitsAtFork(now), _) => return replace(&mut self.waits_at_fork, now) != now,
             (Event::Leaving, _) => return !replace(&mut self.is_leaving, true),
             // These are about a store that the replica has since left, or taken up.
             (Event::Faulted(_) | Event::LacksRoom(_) | Event::Rescued, _) => return false,
@@ -167,6 +171,11 @@ impl Status {
             Self { is_unaudited: true, .. } => Self::AWAITS_AUDIT,
             Self { is_stepped_down: true, .. } => {
                 "this replica is stuck, or its disk hangs; try another node"
+            }
+            Self { waits_at_fork: Some(fork), condition: Condition::Playing(view), .. }
+                if view.position() == *fork =>
+            {
+                "this replica keeps the rows of a shard that is down; try another node"
             }
             _ => return Ok(()),
         };

@@ -40,6 +40,9 @@ pub struct Bounds {
     /// Restarts on an empty disk.
     #[arg(long, default_value_t = 0)]
     pub wipes: u8,
+    /// Servers that lose their records to damage while they run, and still report their tails.
+    #[arg(long, default_value_t = 0)]
+    pub damages: u8,
     /// Whether a server may come back on the boot of its machine that saw it acknowledge.
     #[arg(long)]
     pub proofs: bool,
@@ -79,6 +82,8 @@ pub enum Weakening {
     KnownRollbackCounts,
     /// An empty disk counts as one that has forgotten nothing.
     EmptyDiskCounts,
+    /// A server that cannot supply its records counts as one that never had them.
+    DamagedDiskCounts,
     /// The end is recorded without copying the tail to a majority.
     NoRepair,
     /// Repair tells servers that the tail it found is committed.
@@ -126,6 +131,7 @@ pub enum Step {
     Restart { server: usize, same_boot: bool },
     RollBack { server: usize, tail: Offset, same_boot: bool },
     Wipe { server: usize },
+    Damage { server: usize },
 }
 
 pub struct Log {
@@ -140,6 +146,7 @@ impl Log {
 
     fn is_readable(&self, state: &State) -> bool {
         let lost = self.bounds.rollbacks + self.bounds.wipes - state.rollbacks - state.wipes;
+        let lost = lost + self.bounds.damages - state.damages;
         (0..state.committed()).all(|offset| {
             state.count(|server| server.disk.held.contains(offset)) + usize::from(lost) >= MAJORITY
         })
@@ -168,7 +175,7 @@ impl Model for Log {
             }
         }
         for server in 0..SERVERS {
-            steps.push(Step::Wipe { server });
+            steps.extend([Step::Wipe { server }, Step::Damage { server }]);
             let may_be =
                 |&same: &bool| if same { self.bounds.proofs } else { !self.bounds.no_reboots };
             for same_boot in [false, true].into_iter().filter(may_be) {
@@ -211,6 +218,7 @@ impl Model for Log {
                 self.roll_back(state, server, tail, same_boot)
             }
             Step::Wipe { server } => self.wipe(state, server),
+            Step::Damage { server } => self.damage(state, server),
         }?;
         state.forget_spent_acks();
         Some(next)

@@ -14,6 +14,13 @@ impl Log {
         let is_asked = server.standing != Standing::Absent;
         server.disk.sealed |= is_asked;
         match &mut state.recoveries[recoverer] {
+            // It has said that it cannot supply its records, so its tail is left out.
+            Recovery::Sealing(replies)
+                if is_asked && self.bounds.damages > 0 && server.disk.is_damaged() =>
+            {
+                replies.lost += u8::from(!self.has(DamagedDiskCounts));
+                replies.commit = replies.commit.max(server.disk.commit);
+            }
             Recovery::Sealing(replies) if is_asked => {
                 match server.standing {
                     Standing::OtherDisk if self.has(EmptyDiskCounts) => {}

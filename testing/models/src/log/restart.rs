@@ -43,6 +43,15 @@ impl Log {
         Some(())
     }
 
+    /// It takes no restart, so the server goes on taking appends.
+    pub(super) fn damage(&self, state: &mut State, server: usize) -> Option<()> {
+        spend(&mut state.damages)?;
+        let disk = &mut state.servers[server].disk;
+        require(disk.tail > 0)?;
+        disk.held = disk.held.below(0);
+        Some(())
+    }
+
     fn judge(&self, server: &mut Server, same_boot: bool) {
         let is_proven = server.disk.tail >= server.watermark
             || self.has(ProofOfIdentityOnly)

@@ -34,6 +34,7 @@ pub struct State {
     pub restarts: u8,
     pub rollbacks: u8,
     pub wipes: u8,
+    pub damages: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -109,9 +110,11 @@ pub enum Barrier {
 }
 
 impl State {
-    pub fn new(Bounds { recoverers, absent, restarts, rollbacks, wipes, .. }: Bounds) -> Self {
+    pub fn new(
+        Bounds { recoverers, absent, restarts, rollbacks, wipes, damages, .. }: Bounds,
+    ) -> Self {
         assert!(recoverers <= RECOVERERS_MAX, "the model holds {RECOVERERS_MAX} recoverers");
-        let mut state = Self { restarts, rollbacks, wipes, ..Self::default() };
+        let mut state = Self { restarts, rollbacks, wipes, damages, ..Self::default() };
         state.servers[..absent].iter_mut().for_each(|server| server.standing = Standing::Absent);
         state
     }
@@ -136,6 +139,10 @@ impl State {
 }
 
 impl Disk {
+    pub fn is_damaged(&self) -> bool {
+        (self.commit..self.tail).any(|offset| !self.held.contains(offset))
+    }
+
     pub fn write(&mut self, offset: Offset, committed: Offset) {
         self.held.insert(offset);
         self.tail = self.tail.max(offset + 1);

@@ -8,6 +8,7 @@ const BASE: Bounds = Bounds {
     restarts: 0,
     rollbacks: 1,
     wipes: 0,
+    damages: 0,
     proofs: false,
     no_reboots: false,
     without: 0,
@@ -41,6 +42,9 @@ cases! { Log:
     }
     every_kind_of_restart = Bounds { restarts: 1, wipes: 1, ..BASE } => {
         empty_disk_counts: EmptyDiskCounts breaks INSIDE_END,
+    }
+    damaged_records = Bounds { damages: 1, restarts: 2, ..BASE } => {
+        damaged_disk_counts: DamagedDiskCounts breaks INSIDE_END,
     }
     absent_server = Bounds { absent: 1, barrier: true, ..BASE } => {
         absent_takes_appends: AbsentTakesAppends breaks INSIDE_END | FRESH_BARRIER,

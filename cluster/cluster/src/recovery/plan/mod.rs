@@ -154,7 +154,9 @@ impl ShardPlan {
         let ancestors = Vec::from_iter(map.ancestors(shard).filter(|it| down.contains(it)));
         let has_unusable =
             survey.values().any(|disk| matches!(disk.stores.get(&shard), Some(None)));
-        let searched = map.ancestors(shard).filter(|it| down.contains(it) || stores.is_empty());
+        let has_better =
+            |it| sources_for(map, survey, shard, &[it]).iter().any(|it| it.position > furthest);
+        let searched = map.ancestors(shard).filter(|&it| down.contains(&it) || has_better(it));
         let mut sources = sources_for(map, survey, shard, &Vec::from_iter(searched));
         let is_storeless = has_unusable && stores.is_empty()
             || furthest <= sources.first().map(|it| it.position).unwrap_or_default();
@@ -169,13 +171,13 @@ impl ShardPlan {
         // A fork needs a replica of both shards on one node.
         replicas = union(&replicas, &Vec::from_iter(sources.iter().map(|it| it.node)));
         let mut old_stores = Vec::from_iter(sources.iter().map(|it| (it.ancestor, it.node)));
-        if let Some(parent) = record.lineage.parent.filter(|_| stores.is_empty()) {
-            let mut at_fork = eligible_stores(map, survey, parent);
-            at_fork.retain(|(_, store)| store.ownership.dependant() == Some(shard));
-            old_stores.extend(at_fork.iter().map(|&(node, _)| (parent, node)));
+        for ancestor in map.ancestors(shard).filter(|_| stores.is_empty()) {
+            let mut holding = eligible_stores(map, survey, ancestor);
+            holding.retain(|(_, store)| map.holds_rows_of(ancestor, store, shard));
+            old_stores.extend(holding.iter().map(|&(node, _)| (ancestor, node)));
         }
-        old_stores.retain(|(ancestor, _)| !down.contains(ancestor));
         replicas = union(&replicas, &Vec::from_iter(old_stores.iter().map(|it| it.1)));
+        old_stores.retain(|(ancestor, _)| !down.contains(ancestor));
         if let Some(&parent) = awaits.first().filter(|_| is_storeless) {
             replicas = union(
                 &union(&replicas, &map.shards[&parent].replicas),

@@ -67,6 +67,40 @@ pub fn recover_takes_a_lost_childs_rows_from_a_serving_parents_replica_at_the_fo
     after_losing_a_child(sim, async |_| {})
 }
 
+/// The survivor waits at the fork of the lost shard's parent, which it may or may not have a replica
+/// of. Meanwhile its log may be trimmed, it may restart, and its peers may lose their disks too.
+pub fn recover_takes_a_lost_grandchilds_rows_from_a_replica_at_the_fork(
+    sim: &Sim,
+) -> Result<(), String> {
+    let story = async |scene: Scene| {
+        let (child, admin) = (scene.split_without_the_survivor().await, scene.node(MEMBERS[0]));
+        let lost = admin.split_shard(child).await.expect("a majority runs");
+        let maybe = || *sim.pick(&[false, true]);
+        if maybe() {
+            admin.move_shard(child, MEMBERS.into()).await.expect("a majority runs");
+        }
+        admin.move_shard(lost, THIRD_FIVE.into()).await.expect("a majority runs");
+        sim.sleep(ms(15_000)).await;
+        THIRD_FIVE.iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.cluster.release_all();
+        if maybe() {
+            sim.sleep(ms(15_000)).await;
+            scene.flush_and_trim_all().await;
+            sim.sleep(ms(5000)).await;
+            if maybe() {
+                scene.kill(SURVIVOR);
+            }
+            if maybe() {
+                SECOND_FIVE[..4].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+            }
+            scene.cluster.release_all();
+        }
+        scene.recover().await;
+        scene.assert_rows().await;
+    };
+    Scene::play_with(sim, 15, |it| it.trim.flush_every = ms(3_600_000), story)
+}
+
 fn after_losing_a_child(sim: &Sim, meanwhile: impl AsyncFnOnce(&Scene)) -> Result<(), String> {
     let story = async |scene: Scene| {
         let child = scene.split_without_the_survivor().await;

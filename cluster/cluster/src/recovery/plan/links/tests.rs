@@ -83,6 +83,15 @@ fn records_with_no_header_are_reported() {
     assert!(caveats[0].contains("an earlier release wrote those"), "{caveats:?}");
 }
 
+/// A known issue. a142a9c6 stored nothing on a server that says where a segment starts.
+#[test]
+#[should_panic(expected = "its records are given up")] // known issue
+fn records_with_no_header_are_placed() {
+    let mut survey = survey_of(&[&founded()]);
+    survey.get_mut(&NodeId(1)).unwrap().logs.get_mut(&LOG).unwrap().last_written = SegmentNumber(1);
+    assert_eq!(linked(&founded(), &survey).0.len(), 2, "its records are given up");
+}
+
 #[test]
 fn a_segment_that_turns_up_late_goes_before_the_gap_of_an_unfinished_attempt() {
     let mut doubted = founded();

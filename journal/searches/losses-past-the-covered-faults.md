@@ -7,7 +7,7 @@ Each was looked at again, for a rule that would mend it. A test in the last colu
 | The first node of a grown cluster goes back with its whole machine, and serves alone. | [The argument](../bugs/meta-store/a2-grown-first-node.md) holds. The node could wait for `resume` after every reboot, but so would every cluster of one, for good. | `grown_first_node_serves_alone` |
 | A majority that `recover` left out is resumed, after one of its disks went back unseen. | Those three disks are exactly what they were before the recovery, when that `resume` was right. Only the silent nodes know better. | `a_core_that_an_operator_went_on_without_is_not_resumed_after_an_unseen_rollback` |
 | An outdated node stays controller. | It runs the older build, which no change to this one reaches. The others would have to depose it. That was not tried. | none |
-| `recover` cannot place some segments of a142a9c6, an unsalted store of a lost history plays on, and an upgrade from that release waits beside two dead nodes. | That release did not store what would tell: headers, salts, and whether a member may have forgotten. | `upgrade_beside_two_dead`, for the last |
+| `recover` cannot place some segments of a142a9c6, an unsalted store of a lost history plays on, and an upgrade from that release waits beside two dead nodes. | That release did not store what would tell: headers, salts, and whether a member may have forgotten. | `records_with_no_header_are_placed`, `upgrade_beside_two_dead` |
 
 Four more were on this list, and were then mended: [a lost child's rows](../bugs/recovery/serving-parent-destroyed-a-childs-last-rows.md), [falling tokens](../bugs/recovery/tokens-fell-after-two-missed-recoveries.md),
 [no member's disk](../bugs/recovery/no-members-disk-left.md) and [a dropped seed](../bugs/meta-store/seed-dropped-with-a-last-copy.md).
@@ -40,3 +40,10 @@ or it could not follow a loss of disks. The fourth may be an empty stand-in for 
 - *Run B.* One of them went back unseen under a142a9c6, and kept its ID, as [that release's rule sometimes allowed](../decisions/log/a-voter-is-one-life.md). A write is left only on the two that are dead.
 
 That release's file does not tell these apart. So the store waits, and `resume` ends the wait. To trust the file would turn this wait into a lost write.
+
+## Why a segment of a142a9c6 cannot be placed
+Server c missed the end of segment 0, of which it holds ten records. It then took part in segment 1. Every other disk is lost, with every map that has the seal.
+- *Run A.* Segment 0 ended at 10. Segment 1 follows on, and could be played.
+- *Run B.* The others committed five more first. To play segment 1 after the ten gives a state that never was, such as a conditional write that succeeds though it was refused.
+
+That release wrote neither a segment's start nor its predecessor's end on a server, so c's disk is the same in both. A guess would turn a loss that `recover` reports into wrong rows that it does not.

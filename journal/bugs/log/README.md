@@ -23,3 +23,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A former server with a new disk owed a moved log at every start](new-disk-owed-a-moved-log.md)
 - [A log whose servers all went back past its trim point gave positions out again](all-servers-back-past-the-trim.md)
 - [A sequencer with a wrong MTU stalled its shard for 10 s](wrong-mtu-stalled-for-ten-seconds.md)
+- [A seal waited for a server that was up, and had damaged records](seal-awaited-a-damaged-server.md)

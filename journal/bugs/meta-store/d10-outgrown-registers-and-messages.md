@@ -46,3 +46,7 @@ any of the MetaStore. It changes nothing, and with 4 MB it works. Both its probe
 - Read: only a halted segment is sealed without a check of room. A shard is never refused entries for its chain. But one that went
   untrimmed for all of its 7,000 seals would be down, and nothing here could trim it ([since mended](../log/full-chain-of-a-shard.md)). Nor is a loglet's config bounded: one of
   hundreds of kilobytes fills a chain in a few failovers. That was not run.
+
+## What is left
+`a_log_that_is_never_trimmed_takes_entries_after_any_number_of_failovers` is expected to fail. Servers file records by segment, so a chain cannot merge old ones.
+It would have to span several registers, which changes what every seal swaps. That was not built.

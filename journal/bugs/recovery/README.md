@@ -61,3 +61,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A serving parent's old store was replaced, though it had the last rows of a lost child](serving-parent-destroyed-a-childs-last-rows.md)
 - [Tokens fell after a recovery that missed two others](tokens-fell-after-two-missed-recoveries.md)
 - [Open: an unsalted store of a lost history plays on while the checksum layer is off](unsalted-store-of-a-lost-history.md)
+- [A replica went past a fork, and swept out the last rows of a lost grandchild](fork-swept-a-lost-grandchild.md)
+- [`recover` waited for a seed that was drained](recover-awaited-a-drained-seed.md)

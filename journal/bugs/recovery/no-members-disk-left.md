@@ -19,6 +19,5 @@ No saved map has the hash of the founding request. By reading, a member that ret
 ## Test
 `recover_ends_though_no_members_disk_is_left`.
 
-## What is left
-An independent tester (a model) found `recover_awaits_drained_seed`. A restarted survivor presumes its first seeds to be the members, even one that was drained and switched off.
-Start an empty node at that address. The mend is to take the members from the saved map's nodes, which was not built.
+## Attacked
+[It waited for a seed that was drained](recover-awaited-a-drained-seed.md).

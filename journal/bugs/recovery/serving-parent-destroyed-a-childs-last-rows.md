@@ -28,7 +28,6 @@ There is no new message: the question is that of a recovery's survey.
 
 ## Attacked
 An independent tester (a model) found three faults.
-- **Mended:** `woken_node_replaces_childs_last_copy`. A paused node's map knew of no split. It now reads the shard's record first, so a sound store that is not empty is replaced only while the MetaStore is up.
-- **Open:** `fork_sweeps_lost_grandchild`. At a fork only the child is asked about. To wait for a grandchild too is easy, but `recover` cannot copy from a store that has played the fork's entry. That was not built.
-- **Open, and caused by this fix:** `replica_at_fork_refuses_clients`. A replica that waits at a fork counts as stalled, so its node is unhealthy and does not relay etcd's and ZooKeeper's clients.
-  It takes every replica of the child to be down. The wait stays, since the lost rows were worse.
+- `woken_node_replaces_childs_last_copy`. A paused node's map knew of no split. It now reads the shard's record first, [or asks the donor](../replica/trimmed-replica-waited-for-the-meta-store.md).
+- [A grandchild's rows were swept out at the fork](fork-swept-a-lost-grandchild.md).
+- [A replica that waited at a fork failed its clients](../replica/replica-at-a-fork-failed-its-clients.md). This fix caused that.

@@ -56,3 +56,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [With over a second of round trip, no write was taken](poll-refused-far-servers.md)
 - [The expiry of a suspended session was proposed without pause](suspended-watch-spun-the-log.md)
 - [A node whose steady clock stood still used one poll for ever](still-steady-clock-kept-a-poll.md)
+- [A replica that waited at a fork failed its ZooKeeper and etcd clients](replica-at-a-fork-failed-its-clients.md)
+- [A replica behind a trim took no snapshot while the MetaStore was down](trimmed-replica-waited-for-the-meta-store.md)

@@ -5,7 +5,7 @@
 //! Each node therefore saves the map when its own shards change. It never acts on that copy.
 //! The grants and the backup's plan are saved with it, or a revoked right would come back, and a backup end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ pub(crate) struct Gist {
     /// This node's, with the versions of their records, and their live segments.
     shards: BTreeMap<LogId, (Version, SegmentNumber)>,
     catalog_changes: u64,
+    draining: BTreeSet<NodeId>,
 }
 
 impl Map {
@@ -47,6 +48,7 @@ impl Map {
             let record = self.registers.get(&Key::Shard(shard).to_string())?;
             gist.shards.insert(shard, (record.version, self.chains.get(&shard)?.live().number));
             gist.catalog_changes = self.catalog_changes;
+            gist.draining.clone_from(&self.roll.draining);
         }
         Some(gist)
     }

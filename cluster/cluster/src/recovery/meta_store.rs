@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stratum_meta::RecoverySurvey;
+use stratum_meta::{MEMBERS_MAX, RecoverySurvey};
 use stratum_types::{LogId, NodeId};
 
 use super::consent::GivenUp;
@@ -35,8 +35,16 @@ pub(super) fn check_no_restore(map: &Map) -> Result<(), AdminError> {
     map.restoring_to().map_or(Ok(()), |_| Err(AdminError::Invalid(why.into())))
 }
 
+/// The silent nodes that an operator has drained. The map does not say whether they have left the
+/// MetaStore yet, so there are none if they could be a majority of it.
+fn retired_nodes(map: &Map, survey: &RecoverySurvey) -> Vec<NodeId> {
+    let silent =
+        Vec::from_iter(map.roll.draining.iter().copied().filter(|&it| !survey.has_answered(it)));
+    let staying = map.nodes.len().saturating_sub(map.roll.draining.len());
+    if staying >= MEMBERS_MAX && silent.len() * 2 < MEMBERS_MAX { silent } else { Vec::new() }
+}
+
 impl Node {
-    /// A seed that the surviving map lacks was drained, and is not waited for.
     pub(crate) async fn recovery_survey(
         &self,
         others: &[NodeId],
@@ -45,9 +53,7 @@ impl Node {
         let mut survey = self.meta().recovery_survey(others, wait).await;
         if survey.members().next().is_none() {
             let map = self.map_of(&survey.registers());
-            if self.check_seeds(&map).is_ok() {
-                survey.presume_no_member_that(|node| !map.nodes.contains_key(&node));
-            }
+            survey.presume_members_without(&retired_nodes(&map, &survey));
         }
         survey
     }
@@ -78,11 +84,12 @@ impl Node {
         check_no_restore(&map)?;
         let nodes = map.nodes.keys().copied().chain(recovery_survey.members());
         let absent = Vec::from_iter(nodes.filter(|&node| !recovery_survey.has_answered(node)));
-        if recovery_survey.has_no_log() && !absent.is_empty() {
+        let needed = without(&absent, &retired_nodes(&map, &recovery_survey));
+        if recovery_survey.has_no_log() && !needed.is_empty() {
             return Err(unavailable(format!(
                 "no running node has the MetaStore's log, so it may be at work on the others; start \
                  {}, if only empty",
-                list_nodes(&absent)
+                list_nodes(&needed)
             )));
         }
         given_up.note_survey(absent);

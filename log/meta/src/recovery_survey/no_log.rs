@@ -18,9 +18,10 @@ impl RecoverySurvey {
         self.has_no_log
     }
 
-    /// Takes no node that `has_left` the cluster for a member. Only the registers' reader can tell.
-    pub fn presume_no_member_that(&mut self, has_left: impl Fn(NodeId) -> bool) {
-        let members = self.presumed_members.iter().copied().filter(|&it| !has_left(it)).collect();
+    /// For the nodes that the registers show to have left the cluster.
+    pub fn presume_members_without(&mut self, retired: &[NodeId]) {
+        let mut members = self.presumed_members.clone();
+        members.retain(|it| !retired.contains(it));
         self.has_no_log = self.has_no_log || self.presume_empty_log(&members).is_some();
     }
 

@@ -63,3 +63,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Open: an unsalted store of a lost history plays on while the checksum layer is off](unsalted-store-of-a-lost-history.md)
 - [A replica went past a fork, and swept out the last rows of a lost grandchild](fork-swept-a-lost-grandchild.md)
 - [`recover` waited for a seed that was drained](recover-awaited-a-drained-seed.md)
+- [A `recover` that woke from a pause recovered a shard that served again](woken-recover-recovered-a-serving-shard.md)

@@ -14,6 +14,8 @@ A copy in the child's store on the same node will do, since the same rule guards
 
 A store at a fork has swept nothing yet. `recover` gives the lost shard a replica beside each such store, and the waiting replica makes the stand-in itself.
 
+The first version failed one seed in 40. A replica whose log is trimmed while it waits stops playing, and made no stand-in, so `recover` refused. It now makes that copy itself.
+
 ## Options not taken
 - *Stop before the fork's entry.* The player does not know an entry's kind until it applies it.
 - *Let the plan name that store as a source.* A survey cannot tell a store at the fork from one that has begun to sweep, without a new message.

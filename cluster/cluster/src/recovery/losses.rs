@@ -1,17 +1,20 @@
 //! Finds the shards that do not serve.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
-use stratum_log::Chain;
+use stratum_log::{Chain, SegmentNumber};
 use stratum_types::{LogId, NodeId};
 
 use super::meta_store::RECOVERY_SURVEY_WAIT;
 use super::{PROBE_WAIT, SERVE_WAIT};
 use crate::admin::{Order, Task, unavailable};
 use crate::{AdminError, Node, Overview, ShardStatus};
+
+/// What any recovery changes of a shard: its live segment, or that it is being recovered.
+type RecoveryTraces = BTreeMap<LogId, (SegmentNumber, bool)>;
 
 impl Node {
     /// An overview of only the shards that [`recover`](Self::recover) would act on.
@@ -42,6 +45,30 @@ impl Node {
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
         shards.iter().filter(is_stuck).for_each(|stuck| _ = down.remove(&stuck.id));
         (meta_store_down.is_some(), down)
+    }
+
+    pub(super) fn recovery_traces(&self) -> RecoveryTraces {
+        let map = self.map();
+        map.chains.iter().map(|(&id, it)| (id, (it.live().number, map.is_recovering(id)))).collect()
+    }
+
+    /// This node may have been paused since its probes, while another attempt succeeded.
+    pub(super) async fn leave_out_recovered(
+        &self,
+        down: &mut BTreeSet<LogId>,
+        before_probes: &RecoveryTraces,
+    ) -> Result<(), AdminError> {
+        self.refresh_map_and_chains().await?;
+        let now = self.recovery_traces();
+        let has_changed = |it: &LogId| down.contains(it) && now.get(it) != before_probes.get(it);
+        if down.iter().any(has_changed) {
+            let shards = self.overview().await.shards.into_iter().filter(|it| has_changed(&it.id));
+            let serving = async |it: ShardStatus| self.probe(&it, PROBE_WAIT).await.map(|()| it.id);
+            for shard in join_all(Vec::from_iter(shards.map(serving))).await.into_iter().flatten() {
+                down.remove(&shard);
+            }
+        }
+        Ok(())
     }
 
     /// The shards that do not serve, though the members' map did not show that.

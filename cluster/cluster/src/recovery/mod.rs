@@ -125,7 +125,8 @@ impl Node {
     }
 
     async fn attempt_recovery(&self, progress: &mut Progress) -> Result<(), AdminError> {
-        let (is_meta_store_down, down) = self.find_losses().await;
+        let before = self.recovery_traces();
+        let (is_meta_store_down, mut down) = self.find_losses().await;
         self.check_builds().await?;
         if is_meta_store_down {
             self.rebuild_meta_store(&down, &mut progress.given_up).await?;
@@ -135,6 +136,12 @@ impl Node {
             meta_store::check_no_restore(&self.map())?;
             let attempt = self.begin_attempt().await?;
             let recovering = async {
+                if !is_meta_store_down {
+                    self.leave_out_recovered(&mut down, &before).await?;
+                }
+                if down.is_empty() {
+                    return Ok(());
+                }
                 let plan = self.seal_and_play_out(down, progress).await?;
                 let floor =
                     self.raise_token_floor(plan.token_floor, progress.consent.floor).await?;

@@ -43,6 +43,7 @@ impl Node {
         match step {
             RecoveryStep::PlayOut => {
                 log.barrier().await.map_err(unavailable)?;
+                self.copy_from_trimmed_forks(replica.shard()).await;
                 self.check_no_fork_is_due(&replica).await?;
                 if self.play_across_forks(&replica).await?
                     && let Ok(view) = replica.stored_view().await
@@ -70,6 +71,20 @@ impl Node {
             }
         }
         Ok(Done::Plainly)
+    }
+
+    /// A replica whose log was trimmed while it waited at a fork no longer plays, or hands over.
+    async fn copy_from_trimmed_forks(&self, heir: LogId) {
+        let ancestors = Vec::from_iter(self.map().ancestors(heir));
+        for ancestor in ancestors {
+            if let Some(source) = self.replica(ancestor)
+                && let Some(child) = source.layer::<Split>().and_then(|it| it.child_due())
+                && let Ok(store) = source.stored_state().await
+                && self.log(ancestor).is_some_and(|log| store.position < log.trimmed())
+            {
+                let _checked_next = self.secure_heirs(&source, child, store.position).await;
+            }
+        }
     }
 
     /// An ancestor that serves is not told to play out, so its heir has to wait for it.

@@ -69,7 +69,7 @@ impl Node {
 
     /// Fails until every shard that has rows of this fork has a store. One that is being recovered
     /// on this node gets a stand-in.
-    async fn secure_heirs(
+    pub(crate) async fn secure_heirs(
         &self,
         replica: &Replica,
         child: LogId,

@@ -28,27 +28,29 @@ impl Native {
         let (request, majority) = (CheckTail(self.copy.id), self.membership.majority());
         let ask = |node| self.peers().call_unlimited(node, &request).map(move |it| (node, it));
         let (mut unasked, mut replies) = (self.peers_to_ask().into_iter(), FuturesUnordered::new());
-        let (mut alarm, mut has_hedged) = (self.host().sleep(HEDGE_AFTER), false);
+        let (mut alarm, mut alarms) = (self.host().sleep(HEDGE_AFTER), 0);
 
-        let (mut open, mut sealed) = (Vec::new(), 0);
+        let (mut open, mut sealed) = (Vec::<(NodeId, Progress)>::new(), Vec::new());
         // Storage is reopened by a control task too, so no new incarnation begins between these.
         let own = (self.peers().identity().incarnation, self.copy.progress_if_open());
         let mut next = Some((self.peers().me(), Ok(own)));
         while let Some((node, reply)) = next {
             match reply {
+                // It was asked twice.
+                _ if sealed.contains(&node) || open.iter().any(|it| it.0 == node) => {}
                 Ok((incarnation, Some(progress)))
                     if self.membership.standing(node, incarnation) == Standing::Trusted =>
                 {
                     open.push((node, progress));
                 }
-                Ok((_, None)) if self.membership.contains(node) => sealed += 1,
+                Ok((_, None)) if self.membership.contains(node) => sealed.push(node),
                 Ok(_) | Err(_) => {}
             }
             if open.len() >= majority {
                 *self.last_confirmers.lock() = open.iter().map(|(node, _)| *node).collect();
                 return Ok(self.commit_bound(&open));
             }
-            if self.membership.servers.len() - sealed < majority {
+            if self.membership.servers.len() - sealed.len() < majority {
                 self.note_stopped();
                 return Err(Unavailable(format!("segment {} is sealed", self.copy.id.segment)));
             }
@@ -60,8 +62,15 @@ impl Native {
                     reply = replies.next() => break reply,
                     () = &mut alarm => {}
                 }
-                if std::mem::replace(&mut has_hedged, true) {
-                    break None;
+                alarms += 1;
+                if alarms > 1 {
+                    // Where a majority is up, the calls were lost or the links are slow. So it asks
+                    // once more, and still takes the first answers.
+                    let peers = self.peers_to_ask();
+                    if alarms > 2 || peers.len() + 1 < majority {
+                        break None;
+                    }
+                    unasked = peers.into_iter();
                 }
                 alarm = self.host().sleep(CHECK_TIME_MAX);
                 let hedged = unasked.by_ref().inspect(|_| self.host().mark("native.tail_hedged"));

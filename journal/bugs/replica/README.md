@@ -58,3 +58,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A node whose steady clock stood still used one poll for ever](still-steady-clock-kept-a-poll.md)
 - [Feeds, exports and tokens counted from the earliest time](lives-counted-from-the-earliest.md)
 - [After a pause of its machine, a lone node ended lives early](lone-node-ended-lives-early.md)
+- [A replica that waited at a fork failed its ZooKeeper and etcd clients](replica-at-a-fork-failed-its-clients.md)
+- [A replica behind a trim took no snapshot while the MetaStore was down](trimmed-replica-waited-for-the-meta-store.md)

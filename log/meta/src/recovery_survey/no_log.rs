@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use stratum_types::NodeId;
+
 use super::{RecoverySurvey, SurvivingState};
 use crate::raft::{Ballot, LogId, MemberId, Members, Membership};
 use crate::refounding::Nodes;
@@ -14,6 +16,13 @@ impl RecoverySurvey {
     /// The store may then be at work on any nodes that did not answer.
     pub fn has_no_log(&self) -> bool {
         self.has_no_log
+    }
+
+    /// For the nodes that the registers show to have left the cluster.
+    pub fn presume_members_without(&mut self, retired: &[NodeId]) {
+        let mut members = self.presumed_members.clone();
+        members.retain(|it| !retired.contains(it));
+        self.has_no_log = self.has_no_log || self.presume_empty_log(&members).is_some();
     }
 
     /// `None` if a node has a log, one of `members` is silent, or nothing is left of the registers.

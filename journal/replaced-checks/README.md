@@ -46,3 +46,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks of missed events, and of `exists`](missed-events-and-exists.md)
 - [The scene of a delete under a new lock](delete-under-a-new-lock.md)
 - [Checks that changed when writes in doubt came to be refused during an upgrade](writes-in-doubt-during-an-upgrade.md)
+- [A second reading of checks that changed from 19faeba8 to c6f276d1](checks-since-19faeba8.md)

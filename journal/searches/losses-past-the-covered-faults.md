@@ -28,6 +28,8 @@ All that the growth wrote is on a silent node or was undone, so no change to gro
 | A cluster must say at its founding that it may grow, and only such a one waits. | No cluster of one that exists today can grow. |
 | A lone node asks a witness on another machine. | It is no cluster of one. That is what `seeds` already does. |
 
+A second reader (a model) found that this holds only if the machine has rebooted, and that [the script's scene has no reboot](../bugs/meta-store/a2-grown-first-node.md#a-second-reading).
+
 ### A majority that a recovery left out
 - *Run A.* The store serves on a, b and c. They lose power, d and e stay silent, and the operator gives `resume` without d and e. It must go on: that is the command's only purpose.
 - *Run B.* After that loss of power, a, d and e are recovered and serve. They stop, a goes back with its machine, and the same `resume` is given.
@@ -35,8 +37,18 @@ All that the growth wrote is on a silent node or was undone, so no change to gro
 The recovery wrote only on a, d and e. A larger quorum for `recover` looks like a way out, since four of five meet any three in two nodes. But `recover` must count empty nodes,
 or it could not follow a loss of disks. The fourth may be an empty stand-in for b, and the old b then returns as before. A larger quorum for `resume` forbids run A.
 
+A second reader (a model) could not refute this, by reading. The test has the proof's scene: a loses power again after the recovery, so no watermark is left to tell.
+To write the recovery on b or c first would forbid every `recover` beside two dead nodes.
+
 ### An upgrade from a142a9c6 beside two dead nodes
 - *Run A.* Three members were only restarted. They should serve.
 - *Run B.* One of them went back unseen under a142a9c6, and kept its ID, as [that release's rule sometimes allowed](../decisions/log/a-voter-is-one-life.md). A write is left only on the two that are dead.
 
 That release's file does not tell these apart. So the store waits, and `resume` ends the wait. To trust the file would turn this wait into a lost write.
+
+A second reader (a model) found that **this is no proof**, though it found no small fix either.
+- That release did store what would tell. Its `member/proof.rs` accepts a file that reaches the machine's watermark, and whose tokens a majority still holds.
+  With a142a9c6 as the program and `CONTROL=1`, the script passes: those three restart beside two dead nodes.
+- The rest is by reading. To look like the script's scene, run B must have passed that check, and its three must have committed since. The histories have then parted under a142a9c6, and no wait keeps both.
+- So a first start could keep the ID if that check passes, and be as safe as a restart under a142a9c6. That brings back its tokens, its survey and `is_proven_by`, for upgraded peers too, and needs a model.
+- To drop `predates_lives()` from `member/slot.rs` is not sound, nor is it enough that the file has tokens. Under a142a9c6 a member could run on another machine with the same ID, and only its peers know of that.

@@ -80,3 +80,14 @@ and a blank node has no cluster's ID, so none of them is taken for a claim. The 
 be recorded and played back with another ID, but whoever can do that may already do anything. With TLS it takes a node's certificate.
 
 **A second reviewer** read the members file against the model, and the view that tells of a fork. [The view could mislead](forked-first-node-had-the-true-view.md), which is mended.
+
+## A second reading
+A second reader (a model) could not refute the argument for a machine that has rebooted. But **`grown_first_node_serves_alone` does not reboot it**, so the watermarks in `/dev/shm` stay.
+At c6f276d1 the node logged "meta/log is an older or a partial copy", served all the same, and lost 114 writes. A volume that has both the folder and the members file, and is put back on a running machine, does that.
+
+That case has a small fix, which was not built:
+- `Growth` sets a watermark, named by the cluster's ID, whenever it saves or loads a members file.
+- A lone voter whose file `is_rolled_back`, and that finds this watermark, does not lead. It waits for a caller, or for an operator.
+
+A cluster that never grew has no such watermark, and restarts as before. One that is put back to a single node on purpose would need an operator's word, or a reboot.
+The script would then have to clear the watermarks too, and stay an expected failure.

@@ -35,3 +35,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A flood of large rows outlasts its cause](large-rows-outlast-their-flood.md)
 - [One client delayed all expiry](one-client-delayed-all-expiry.md)
 - [On a saturated shard, snapshots might never close the gap](snapshots-never-closed-the-gap.md)
+- [Floods on one port delay reads on another](floods-across-ports.md)
+- [Cold reads take a node past its stated memory](cold-reads-outgrow-memory.md)

@@ -18,6 +18,9 @@ To hand the owner a new password in its welcome needs no name. But a welcome tha
 A writer that comes before the owner gets the session. ZooKeeper's files hold only a session's ID and timeout, and not whose it is. So two sources in which different clients own it give the same files,
 and both clients send the same hello. Any rule admits both, or neither. To admit neither is to import no sessions. `imported_session_taken_first` is expected to fail.
 
+A second reader (a model) could not refute that, by reading. An ACL need not name the owner. To put off a close until the import's minute is over would pass the script, but the intruder would still hold the session.
+Only the operator can add what is missing, as by an option that names who may adopt sessions. To grant the right to write only to those, until they are back, does the same today.
+
 A session that was resumed before format 6 is adopted at its next reconnect.
 
 ## Cost

@@ -47,3 +47,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [The scene of a delete under a new lock](delete-under-a-new-lock.md)
 - [Checks that changed when writes in doubt came to be refused during an upgrade](writes-in-doubt-during-an-upgrade.md)
 - [A second reading of checks that changed from 19faeba8 to c6f276d1](checks-since-19faeba8.md)
+- [`NotBeforeItsTime`, once a row names the latest end of its life](rows-cut-back.md)

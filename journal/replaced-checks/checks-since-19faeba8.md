@@ -9,8 +9,8 @@ By a second reader (a model), who wrote none of those changes. Its own two chang
 | `upgrade_in_doubt_renews_ttl_node_short` | As strict about the refusal, in a narrower scene. | See below. |
 | `scripted_node.rs` | As strict. | By reading: it has no routes unless a test gives some, its sessions are still distinct, and `scripted_failures.rs` lost no line. |
 | `lib/zookeeper_files.py` | As strict. | By reading: `srvr` only moved, with its timeout of 2 s. |
-| the trap `21-watch-misses-change` | As strict: it plants the same bug. | By reading. |
-| the trap `21-watch-replays-change` | It planted a second bug, and **now plants only its own**. | By reading: `zxid + 1` also became the event's zxid, by which events are ordered. |
+| the trap `21-watch-misses-change` | As strict: it plants the same bug. | Planted, it fails seed 7 by `NoMissedChange`. |
+| the trap `21-watch-replays-change` | It planted a second bug, and **now plants only its own**. | By reading: `zxid + 1` also became the event's zxid, by which events are ordered. The new form fails seed 2 by `Linearizable`. |
 
 ## `zk_full_server_ends_kazoo`
 With kazoo it demanded that a client whose node was killed reach the third server, and keep its lock. Its replacement demanded only that each login be answered.

@@ -3,7 +3,8 @@
 //!
 //! - Its seeds may name others. If they do not, it keeps a [`MembersFile`] apart from that disk,
 //!   and writes it before it lets another member vote. It leads alone only with their consent.
-//! - Should the file be lost too, it still listens at each start for nodes that miss it.
+//! - Should the file be lost too, a watermark tells of the growth until the machine reboots.
+//! - Without either, it still listens at each start for nodes that miss it.
 //! - If none runs, it goes on alone. Nodes that know of the growth heed no store of one voter. It
 //!   stops for good as soon as it hears from one, since its history is no longer theirs.
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::{Disk, Host, Instant};
+use stratum_host::{Disk, Host, Instant, Watermark};
 use stratum_net::Peers;
 use stratum_types::{ClusterId, DataOwner, NodeId};
 use tokio::sync::watch;
@@ -87,6 +88,11 @@ fn read_grown_at(disk: &dyn Disk, cluster: ClusterId) -> Option<u64> {
     str::from_utf8(&note).ok()?.strip_prefix(&format!("{cluster} "))?.parse().ok()
 }
 
+/// It holds `grown_at`, on a node that keeps a members file.
+fn watermark(disk: &dyn Disk, cluster: ClusterId) -> Watermark {
+    disk.watermark_of(cluster.0 as u64)
+}
+
 /// Whether an operator's rebuilding lies between two indexes of the log. Nothing else goes so far.
 fn is_rebuilt_between(earlier: u64, later: u64) -> bool {
     later.saturating_sub(earlier) > LEAP / 2
@@ -125,7 +131,12 @@ impl Growth {
             peers.suggest_address(id.node, address);
         }
         let (disk, cluster) = (host.disk(), peers.owner().cluster());
-        let grown_at = host.unblock(move || read_grown_at(&*disk, cluster?)).await;
+        let lacks_file = settings.members_file.is_some() && known.is_none();
+        let reading = move || {
+            let marked = cluster.filter(|_| lacks_file).and_then(|it| watermark(&*disk, it).get());
+            (cluster.and_then(|it| read_grown_at(&*disk, it)), marked)
+        };
+        let (noted, marked) = host.unblock(reading).await;
         Ok(Arc::new(Self {
             started: host.now(),
             host,
@@ -133,8 +144,8 @@ impl Growth {
             known: Mutex::new(known),
             saving: Arc::default(),
             failure: Mutex::default(),
-            grown_at: Mutex::new(grown_at),
-            noted_at_start: grown_at,
+            grown_at: Mutex::new(noted.max(marked)),
+            noted_at_start: noted,
             alone_at: Mutex::default(),
             is_doubted: AtomicBool::new(false),
             has_forked: watch::Sender::new(false),
@@ -190,9 +201,15 @@ impl Growth {
 
     /// Keeps the members file up to date, and begins one for a store that grew without it.
     pub async fn keep_file(self: Arc<Self>, mut views: watch::Receiver<View>) {
-        let mut written = None;
+        let (mut written, mut marked) = (None, None);
         while self.file.is_some() {
             let view = views.borrow_and_update().clone();
+            let growth = view.cluster.zip(*self.grown_at.lock());
+            if let Some((cluster, at)) = growth.filter(|_| growth != marked) {
+                let disk = self.host.disk();
+                self.host.unblock(move || watermark(&*disk, cluster).set(at)).await;
+                marked = growth;
+            }
             let since = view.voters_since;
             if since != written && (view.voters.len() > 1 || self.known.lock().is_some()) {
                 if self.remember_view(view).await.is_err() {

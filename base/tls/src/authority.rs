@@ -7,13 +7,16 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    RevokedCertParams, SerialNumber,
+    RevokedCertParams, SerialNumber, SigningKey,
 };
 use rustls::pki_types::CertificateDer;
 use stratum_types::NodeId;
+use x509_parser::asn1_rs::{Any, BitString, FromDer, Sequence, ToDer};
+use x509_parser::extensions::ParsedExtension;
 
 use crate::lists::{has_listed, key_of, lists_in, parse_certificate, parse_list, serials_on};
 use crate::subject::{INSTANCE_LABEL, NODE_UNIT};
@@ -116,8 +119,23 @@ impl Authority {
         params.is_ca = IsCa::ExplicitNoCa;
         let key = KeyPair::generate().map_err(invalid)?;
         let files = Files::in_folder(&self.folder, name);
-        save(&files, &params.signed_by(&key, &self.issuer).map_err(invalid)?.pem(), &key)?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(invalid)?;
+        save(&files, &pem("CERTIFICATE", &self.under_own_name(certificate.der())?), &key)?;
         Ok(files)
+    }
+
+    /// Signs a certificate or a list again, with this authority's name exactly as its certificate has
+    /// it. rcgen keeps only one attribute of each type, so it would shorten `DC=net, DC=example`.
+    fn under_own_name(&self, signed: &[u8]) -> io::Result<Vec<u8>> {
+        const SEQUENCE: u8 = 0x30;
+        let (own, parts) = (parse_certificate(&self.own)?, fields_of(signed)?);
+        let mut fields = fields_of(parts[0])?;
+        let issuer = fields.iter_mut().filter(|it| it[0] == SEQUENCE).nth(1);
+        *issuer.expect("in both it follows the algorithm") = own.subject().as_raw();
+        let body = sequence_of(&fields)?;
+        let signature = self.issuer.key().sign(&body).map_err(invalid)?;
+        let signature = BitString::new(0, &signature).to_der_vec().map_err(invalid)?;
+        sequence_of(&[&body, parts[1], &signature])
     }
 
     /// Whether `ca.pem` has another authority too, as while one replaces the other.
@@ -166,15 +184,20 @@ impl Authority {
             reason_code: None,
             invalidity_date: None,
         });
+        let key_id = own.extensions().iter().find_map(|it| match it.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0.to_vec()),
+            _ => None,
+        });
         let list = CertificateRevocationListParams {
             this_update: start.into(),
             next_update: end.into(),
             crl_number: SerialNumber::from(unix_seconds() as u64),
             issuing_distribution_point: None,
             revoked_certs: revoked.collect(),
-            key_identifier_method: KeyIdMethod::Sha256,
+            key_identifier_method: key_id.map_or(KeyIdMethod::Sha256, KeyIdMethod::PreSpecified),
         };
-        let pem = list.signed_by(&self.issuer).and_then(|list| list.pem()).map_err(invalid)?;
+        let list = list.signed_by(&self.issuer).map_err(invalid)?;
+        let pem = pem("X509 CRL", &self.under_own_name(list.der())?);
         let path = files.crl.expect("a folder has a place for the list");
         replace(&path, &(pem + &kept), 0o644)?;
         folder.sync_all().map(|()| path)
@@ -187,6 +210,27 @@ fn params(name: &str, hosts: &[String], valid: Validity) -> io::Result<Certifica
     params.distinguished_name.push(DnType::CommonName, name);
     (params.not_before, params.not_after) = (valid.start.into(), valid.end.into());
     Ok(params)
+}
+
+fn fields_of(sequence: &[u8]) -> io::Result<Vec<&[u8]>> {
+    let (mut rest, mut fields) = (Any::from_der(sequence).map_err(invalid)?.1.data, Vec::new());
+    while !rest.is_empty() {
+        let (after, _) = Any::from_der(rest).map_err(invalid)?;
+        fields.push(&rest[..rest.len() - after.len()]);
+        rest = after;
+    }
+    Ok(fields)
+}
+
+fn sequence_of(fields: &[&[u8]]) -> io::Result<Vec<u8>> {
+    Sequence::new(fields.concat().into()).to_der_vec().map_err(invalid)
+}
+
+fn pem(label: &str, der: &[u8]) -> String {
+    const LINE_BYTES: usize = 48;
+    let lines =
+        String::from_iter(der.chunks(LINE_BYTES).map(|it| BASE64_STANDARD.encode(it) + "\n"));
+    format!("-----BEGIN {label}-----\n{lines}-----END {label}-----\n")
 }
 
 fn save(files: &Files, certificate: &str, key: &KeyPair) -> io::Result<()> {

@@ -12,10 +12,11 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{CipherSuite, ClientConfig, InconsistentKeys, RootCertStore, ServerConfig};
+use x509_parser::certificate::X509Certificate;
 
 use crate::callers::Callers;
 use crate::files::Pems;
-use crate::lists::{lists_in, parse_certificate};
+use crate::lists::{has_issued, key_of, lists_in, parse_certificate};
 use crate::revocations::Revocations;
 use crate::version_1::{WithVersion1, parse_version_1};
 use crate::{Subject, invalid, unix_seconds};
@@ -29,6 +30,7 @@ const NOBODY: TrustAnchor = TrustAnchor {
 
 pub(crate) struct Trust {
     pub pems: Pems,
+    /// It expires with whatever vouches for it.
     pub own: Subject,
     /// When the next of its authorities ends, in seconds since 1970. It must then be made anew.
     pub good_until: i64,
@@ -110,8 +112,11 @@ impl Trust {
             io::Result::Ok(Answering { http2: offering(b"h2"), http1: offering(b"http/1.1") })
         };
         let (answering, answering_anyone) = (answering(true)?, answering(false)?);
+        let above = chain[1..].iter().chain(&authorities).flat_map(|it| parse_certificate(it));
+        let above = Vec::from_iter(above);
+        let expires = end_of_path(&parse_certificate(&chain[0])?, &Vec::from_iter(&above));
         Ok(Self {
-            own: Subject::of(&chain[0])?,
+            own: Subject { expires, ..Subject::of(&chain[0])? },
             good_until,
             revocations,
             is_list_readable,
@@ -159,6 +164,15 @@ fn end_of(authority: &CertificateDer) -> i64 {
         .ok()
         .filter(|it| it.subject().as_raw() != it.issuer().as_raw());
     intermediate.map_or(i64::MAX, |it| it.validity().not_after.timestamp())
+}
+
+/// Of the path from `lowest` through the `others` that lasts longest.
+fn end_of_path(lowest: &X509Certificate, others: &[&X509Certificate]) -> i64 {
+    let (issuers, rest): (Vec<_>, Vec<_>) = others.iter().copied().partition(|it| {
+        it.subject().as_raw() == lowest.issuer().as_raw() && has_issued(key_of(it), lowest)
+    });
+    let above = issuers.iter().map(|it| end_of_path(it, &rest)).max();
+    lowest.validity().not_after.timestamp().min(above.unwrap_or(i64::MAX))
 }
 
 fn certified_key(

@@ -291,3 +291,34 @@ async fn a_trusted_intermediate_counts_until_it_expires_even_if_it_is_the_only_a
     assert_eq!(beside.await, [true, false, true, true]);
     assert_eq!(alone.await, [true, false, false, true]);
 }
+
+#[test]
+fn an_authority_whose_name_repeats_an_attribute_issues_and_revokes_under_that_name() {
+    let site = Site::new();
+    site.shell(&format!(
+        "openssl req -x509 {NEW_KEY} -keyout ca.key -out ca.pem -subj /DC=net/DC=example/CN=Example"
+    ));
+    let own = Authority::open(site.folder.path()).unwrap();
+    let [_, eve] = ["ada", "eve"].map(|who| own.issue_client(who, Authority::days(1)).unwrap());
+    own.revoke(&eve.cert).unwrap();
+    let verify = "openssl verify -crl_check -CAfile ca.pem -CRLfile ca.crl";
+    site.shell(&format!("{verify} ada.pem; {verify} eve.pem 2>&1 | grep 'certificate revoked'"));
+}
+
+#[test]
+fn a_certificate_ends_with_the_longest_lasting_path_above_it() {
+    let site = Site::new();
+    site.authority("own", "-subj /CN=Example");
+    site.authority("middle", "-subj /CN=Middle -CA own.pem -CAkey own.key -days 1");
+    let ada = site.issue("middle", "ada");
+    let days_left = || {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        (ada.own().expires.cast_unsigned() - now).div_ceil(24 * 3600)
+    };
+    assert_eq!(days_left(), 1);
+    site.shell(
+        "openssl req -x509 -key middle.key -subj /CN=Middle -CA own.pem -CAkey own.key >> ca.pem",
+    );
+    ada.reload().unwrap();
+    assert_eq!(days_left(), 5);
+}

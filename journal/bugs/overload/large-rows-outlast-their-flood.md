@@ -11,7 +11,7 @@ The Rust client lets 1,024 calls back off and try again until their deadline, wh
 takes in ten seconds. New calls wait behind those, or find no room to back off.
 
 ## What was tried
-Once a call had found no room to back off, only 16 MB of the others were kept. That keeps the promise to callers with fewer calls. In one run the late failures fell from 1,975 to none, but writes still took up to 6.7 s.
+Once a call had found no room to back off, only 16 MB of the others were kept. That keeps the promise to callers with fewer calls. The late failures fell from 1,975 in one run to 0, 459 and 195 in three, but writes still took up to 7 to 11 s.
 We did not trace those. Writes in doubt are exempt from any such limit, as are calls that find the link's 64 MB full. It was undone, since it refuses more of a burst and does not end the bug.
 
 ## What was weighed

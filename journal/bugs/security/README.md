@@ -45,6 +45,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The Python and Go clients kept connections past a certificate's end](clients-outlived-certificates.md)
 - [A certificate of version 1 below a cross-signed intermediate was refused](cross-signed-version-1-refused.md)
 - [The Go and Python clients took a client's certificate for a node's](clients-took-a-client-for-a-node.md)
+- [`stratum certs` misnamed an authority whose name repeats an attribute](authority-misnamed.md)
+- [No alert came before the nodes' intermediate expired](intermediate-expired-unannounced.md)
 - [An expired intermediate in `ca.pem` went on vouching](expired-intermediate-in-ca-file.md)
 - [Logins failed at 0.8 s of round trip](login-over-slow-links.md)
 - [Gaps around the fixes of certificates, imports and missed events](gaps-in-the-fixes-of-certificates.md)

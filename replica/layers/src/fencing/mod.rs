@@ -33,17 +33,6 @@ impl Attachment for Fence {
     }
 }
 
-/// A fence that only its command's shard hears of.
-pub struct ShardLocal(pub Fence);
-
-impl Attachment for ShardLocal {
-    type Layer = Fencing;
-
-    fn into_header(self) -> Fence {
-        self.0
-    }
-}
-
 /// Keeps one row for each lock, until its dataset is dropped: the highest token that it has seen.
 pub struct Fencing {
     /// It works while the layer is switched off, too.
@@ -108,5 +97,16 @@ impl Layer for Fencing {
 
     fn roles(roles: &mut Roles<Self>) {
         roles.switchable();
+    }
+}
+
+/// A fence that only its command's shard hears of.
+pub struct ShardLocal(pub Fence);
+
+impl Attachment for ShardLocal {
+    type Layer = Fencing;
+
+    fn into_header(self) -> Fence {
+        self.0
     }
 }

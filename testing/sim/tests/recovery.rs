@@ -12,6 +12,15 @@ macro_rules! stories {
     )+};
 }
 
+/// See `journal/bugs/recovery/tokens-fall-beside-slow-clocks.md`.
+#[test]
+#[should_panic = "a token has fallen"] // known issue
+fn tokens_rise_though_most_survivors_clocks_are_behind() {
+    let story = stratum_sim::stack::recovery::tokens_rise_though_most_survivors_clocks_are_behind;
+    let report = runner::run(story, 0..1, 1, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}
+
 stories!(
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,
@@ -150,6 +159,7 @@ stories!(
     recover_takes_a_lost_childs_rows_from_a_serving_parents_old_store,
     recover_takes_a_lost_childs_rows_from_a_former_replica_of_a_serving_parent,
     recover_takes_a_lost_childs_rows_from_a_serving_parents_replica_at_the_fork,
+    recover_takes_a_lost_grandchilds_rows_from_a_replica_at_the_fork,
     tokens_rise_after_a_recovery_that_missed_two_recent_ones,
     recover_ends_though_no_members_disk_is_left,
     a_paused_recovery_does_not_make_the_map_forget_a_later_ones_era,

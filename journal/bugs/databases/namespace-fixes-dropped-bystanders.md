@@ -11,3 +11,7 @@ An independent tester (a model) found these before the fixes were released. Each
 | `zk_missed_multi_child_before_parent` | Events of one multi were in the order of their watches. | They go by depth. |
 | `zk_http_look_sees_half_ended` | The fix of half-ended sessions had missed `/v1/tree`. | That waits too. |
 | `zk_session_ends_starve_reads` | A read above the nodes of large sessions waits for a moment at which none is half ended. If their ends keep overlapping, there is none. | [Mended later.](session-ends-starved-reads.md) |
+
+## Cost
+With 300 sessions, `zk_returning_watchers_called_slow` takes 18 to 23 s on four busy cores, where a3b352b3 takes 3.3 s. They are one client's, and so gather their events in turn.
+None was dropped. Another session's read and write, and its own return with two recursive watches, each took under 40 ms meanwhile. At a3b352b3 those took up to 140 ms.

@@ -33,6 +33,8 @@ const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
 /// The end of a session with fewer ephemeral nodes normally takes one step.
 const MANY_EPHEMERALS: usize = 500;
+/// A node counts once for so many bytes of its path.
+const EPHEMERAL_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -157,7 +159,9 @@ impl Writes {
         });
         for effect in answer.iter().flatten().flatten().flat_map(|reply| &reply.effects) {
             self.ephemerals = match effect {
-                Effect::Created(_, stat) if stat.ephemeral_owner != 0 => self.ephemerals + 1,
+                Effect::Created(path, stat) if stat.ephemeral_owner != 0 => {
+                    self.ephemerals + path.len().div_ceil(EPHEMERAL_BYTES)
+                }
                 Effect::Done => self.ephemerals.saturating_sub(1),
                 _ => self.ephemerals,
             };

@@ -9,6 +9,7 @@ import os
 import time
 
 from common import Cluster, fail, need, verdict, wait_for
+from lib.first_node import start_after_reboot
 from lib.ops_cluster import grow, row, value
 
 
@@ -26,7 +27,7 @@ def put_the_first_machine_back(others_run: bool) -> list[str | bool]:
     first.replace_data(copy)
     if os.path.exists(members_file := f"{cluster.dir}/n1.toml.members"):
         os.remove(members_file)
-    first.start()
+    start_after_reboot(first)
 
     seen, acknowledged, deadline, k = [], [], time.monotonic() + 8, 0
     while time.monotonic() < deadline:

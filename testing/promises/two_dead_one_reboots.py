@@ -7,15 +7,10 @@ for 15 s, and status must name the command that ends the wait. After that comman
 from common import Cluster, say, verdict
 from lib import unserved
 from lib.cluster import Node
+from lib.first_node import start_after_reboot
 from lib.log_faults import outage, write_for
 
 SECONDS = 15
-
-
-def start_after_reboot(node: Node) -> None:
-    """Starts the node with an empty /dev/shm, as on a machine that has just booted."""
-    node.entry["argv"] = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh", *node.entry["argv"]]
-    node.start()
 
 
 def wait_and_resume(cluster: Cluster, dead: list[Node]) -> str:

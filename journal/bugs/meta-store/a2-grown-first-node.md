@@ -91,3 +91,9 @@ That case has a small fix, which was not built:
 
 A cluster that never grew has no such watermark, and restarts as before. One that is put back to a single node on purpose would need an operator's word, or a reboot.
 The script would then have to clear the watermarks too, and stay an expected failure.
+
+## The fix for a machine that runs on
+It is simpler than the reader's. A node that keeps a members file also keeps `grown_at` in a watermark, named by the cluster's ID. If the file is missing at a start, it takes `grown_at` from there.
+That is the knowledge which a caller would have brought, so no rule of quorums changes.
+
+`grown_first_node_loses_its_volume` is the old scene, and passes. `grown_first_node_serves_alone` and `grown_first_node_loses_its_whole_machine` now reboot the machine, as their names mean, and demand what they did. The first still fails.

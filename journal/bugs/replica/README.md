@@ -58,3 +58,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A node whose steady clock stood still used one poll for ever](still-steady-clock-kept-a-poll.md)
 - [Feeds, exports and tokens counted from the earliest time](lives-counted-from-the-earliest.md)
 - [After a pause of its machine, a lone node ended lives early](lone-node-ended-lives-early.md)
+- [In a log that was ahead, another node's count ended rows early (partly open)](another-nodes-count-ended-rows.md)

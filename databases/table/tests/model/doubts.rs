@@ -8,6 +8,7 @@ use stratum_stack::testing::TestShard;
 use stratum_stack::{ChangeLog, Format, View};
 use stratum_table::{Partition, Table};
 use stratum_table_api::pb::{Row, value::Kind};
+use stratum_types::NodeId;
 
 use crate::chores::puts;
 use crate::one_shard::{name, open};
@@ -61,6 +62,32 @@ impl Rig {
         versions.end() - versions.start()
     }
 
+    /// The log is `lead_ms` ahead of the wall clocks. Only node 2 counts on through a quiet spell, and then
+    /// both write at once.
+    async fn race_a_count(&mut self, lead_ms: i64, restarts: bool) {
+        let other = self.shard.database::<Table>(2);
+        let put_other =
+            async || other.propose(&puts(1..2, Kind::Integer(0), 0)).await.unwrap().unwrap();
+        (1..=2).for_each(|node| self.shard.machine(node).step_wall_clock(lead_ms));
+        self.put(0).await;
+        (1..=2).for_each(|node| self.shard.machine(node).step_wall_clock(-lead_ms));
+        put_other().await;
+        self.sim.sleep(SECOND * 8).await;
+        if restarts {
+            self.shard.restart(1).await;
+            self.sim.sleep(SECOND).await;
+        }
+        self.shard.log.delay_appends(NodeId(2));
+        let put_first = async {
+            self.sim.sleep(SECOND / 20).await;
+            self.put(3000).await;
+            self.shard.log.land_appends(NodeId(2));
+        };
+        futures::join!(put_other(), put_first);
+        assert!(self.end_after(SECOND * 29 / 10).await.is_some(), "the row has gone early");
+        assert_eq!(self.end_after(SECOND * 5).await, None);
+    }
+
     async fn fall_behind(&self) {
         self.sim.sleep(SECOND * 600).await;
         self.shard.machine(2).step_wall_clock(-600_000);
@@ -77,6 +104,19 @@ fn a_row_names_its_whole_life_beside_a_slow_clock() {
         assert!(rig.end_after(SECOND * 8).await >= Some(due));
         assert_eq!(rig.end_after(SECOND * 3).await, None);
     });
+}
+
+#[test]
+fn another_nodes_count_ends_no_row_early_in_a_log_that_was_ahead() {
+    for lead_ms in [5000, HOUR_MS] {
+        run(async |rig| rig.race_a_count(lead_ms, false).await);
+    }
+}
+
+#[test]
+#[should_panic = "the row has gone early"] // known issue
+fn another_nodes_count_ends_no_row_early_after_a_restart() {
+    run(async |rig| rig.race_a_count(HOUR_MS, true).await);
 }
 
 #[test]

@@ -66,6 +66,8 @@ pub(super) struct Clock {
     restrained_since: Option<Instant>,
     /// The most that the time could be when the last poll began that told it.
     latest: WallTime,
+    /// The log's time, and when this node last applied a stamp.
+    last_stamp: Option<(WallTime, Instant)>,
 }
 
 impl Clock {
@@ -96,6 +98,17 @@ impl Clock {
         self.latest
     }
 
+    /// Like [`latest`](Self::latest), but in a log that is ahead of the wall clocks it allows for how far
+    /// another node may have counted on. Each count [was near the last stamp](Self::follow_stamp).
+    pub fn latest_count(&self) -> WallTime {
+        match (self.last, self.last_stamp) {
+            (Some(last), Some((stamp, applied))) if last.lead > LEAD_NEGLIGIBLE => {
+                last.time.max(stamp + LEAD_NEGLIGIBLE + slowed(last.ended.max(applied) - applied))
+            }
+            _ => self.latest,
+        }
+    }
+
     pub fn is_known(&self) -> bool {
         self.last.is_some_and(|last| last.is_known)
     }
@@ -117,6 +130,7 @@ impl Clock {
     /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would
     /// fire another's timers early. Says whether the count must begin anew, with a poll.
     pub fn follow_stamp(&mut self, stamp: WallTime, now: Instant) -> bool {
+        self.last_stamp = Some((stamp, now));
         let (Some(level), Some(last)) = (self.read_without_lead(), &mut self.last) else {
             return false;
         };
@@ -151,7 +165,11 @@ impl Clock {
                 }
                 let bounds = Bounds { latest, ..vote::count(walls.iter().map(|it| it.1), voters) };
                 // Most clocks were ahead at the last poll. What the log has not got of that is forgotten.
-                if self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE) {
+                let were_ahead = self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE);
+                // So is a lead that the log no longer shows, since no other node would allow for it.
+                let has_hidden_lead = self.last.is_some_and(|it| it.lead > LEAD_NEGLIGIBLE)
+                    && log_time <= bounds.latest + LEAD_NEGLIGIBLE;
+                if were_ahead || has_hidden_lead {
                     reached = log_time;
                     self.counts.clear();
                 }

@@ -196,7 +196,7 @@ impl Time {
 
     /// The most that the time can be, if that is well after `time` and the log has reached `format`.
     fn latest_beside(&self, time: WallTime, format: Format) -> Option<WallTime> {
-        let latest = self.state.lock().clock.latest();
+        let latest = self.state.lock().clock.latest_count();
         (latest - time > SPREAD_NEGLIGIBLE && self.context.format() >= format).then_some(latest)
     }
 

@@ -94,7 +94,11 @@ impl Written {
 }
 
 fn putting(columns: Columns, ttl_ms: Option<u64>) -> Result<Change, Failed> {
-    Ok(Change::Put(Put { columns: values(columns)?, ttl_ms: ttl_ms.unwrap_or(0) }))
+    Ok(Change::Put(Put {
+        columns: values(columns)?,
+        ttl_ms: ttl_ms.unwrap_or(0),
+        expires_at_ms: 0,
+    }))
 }
 
 /// A column that is null is removed.
@@ -122,7 +126,7 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
         _ => return Err(invalid("give both `session`, from POST /v1/sessions, and `request`")),
     };
     let fence = match (call.text("lock")?, call.number("token")?) {
-        (Some(lock), Some(token)) => Some(pb::Fence { lock, token }),
+        (Some(lock), Some(token)) => Some(pb::Fence { lock, token, is_shard_local: false }),
         (None, None) => None,
         _ => return Err(invalid("give both `lock` and `token`, or neither")),
     };

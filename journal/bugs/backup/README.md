@@ -53,3 +53,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The restore of an instance in a newer format never ended](newer-instance-restore-never-ended.md)
 - [Two restored instances shared a port](restored-instances-shared-a-port.md)
 - [A restore lacked an instance that came and went between two looks](unseen-instance-missing.md)
+- [A moment that `backup wait` printed had a later write](printed-moment-had-a-later-write.md)
+- [Before format 5, a lease's end in doubt was restored too early](lease-end-in-doubt-restored-early.md)

@@ -60,4 +60,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A paused recovery made the map forget the era of a later one](paused-attempt-overwrote-an-era.md)
 - [A serving parent's old store was replaced, though it had the last rows of a lost child](serving-parent-destroyed-a-childs-last-rows.md)
 - [Tokens fell after a recovery that missed two others](tokens-fell-after-two-missed-recoveries.md)
-- [Open: an unsalted store of a lost history plays on while the checksum layer is off](unsalted-store-of-a-lost-history.md)
+- [An unsalted store of a lost history played on while the checksum layer was off](unsalted-store-of-a-lost-history.md)

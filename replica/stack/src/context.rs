@@ -117,6 +117,12 @@ impl<T> Context<T> {
     pub fn store(&self) -> Arc<dyn Store> {
         self.shared.store.clone()
     }
+
+    /// Whether any layer that is on has a part in [`examine`](Self::examine).
+    pub fn has_examiner(&self) -> bool {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade);
+        levels.is_some_and(|it| it.switched_on(&it.hooks.examine).next().is_some())
+    }
 }
 
 impl<L: Layer> Context<L> {
@@ -132,10 +138,19 @@ impl<L: Layer> Context<L> {
         let levels = || self.shared.levels.get().and_then(Weak::upgrade);
         while let Some(levels) = levels()
             && (levels.check_ready().is_err()
-                || levels.read_time(TimeNeed::default()).await.is_err())
+                || levels.read_time(TimeNeed::default()).await.is_err()
+                || self.would_hide_doubt().await)
         {
             self.host().sleep(READY_CHECK).await;
         }
+    }
+
+    /// Before format 5 an entry cannot tell that the clocks disagree, so a restore could have it too
+    /// early. Commands are refused then, and a layer's entry that changes a database's rows must wait.
+    pub async fn would_hide_doubt(&self) -> bool {
+        let Some(levels) = self.shared.levels.get().and_then(Weak::upgrade) else { return false };
+        let need = TimeNeed { refuses_doubt: true, ..TimeNeed::default() };
+        self.format() < Format::Fifth && levels.read_time(need).await.is_err()
     }
 
     /// The first rows from one key and until another that the job with this `step` wants. *Slow.*
@@ -164,11 +179,15 @@ impl<S: Service> Context<S> {
         self.shared.inbox.push_urgent(Proposal::joining(std::iter::empty()))
     }
 
-    /// Has every layer that is on [examine](crate::Roles::examines) this replica's state.
+    /// Has every layer that is on [examine](crate::Roles::examines) this replica's state. While the
+    /// store is unsalted, those that are off do too, since nothing else tells one of a lost history.
     pub async fn examine(&self) -> Result<(), String> {
         let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
-        for examine in levels.switched_on(&levels.hooks.examine) {
-            examine().await?;
+        let is_unsalted = self.view().is_ok_and(|view| !view.mark().is_salted());
+        for (level, examine) in &levels.hooks.examine {
+            if is_unsalted || levels[*level].is_on() {
+                examine().await?;
+            }
         }
         Ok(())
     }
@@ -188,12 +207,6 @@ impl<S: Service> Context<S> {
         let stored = self.host().unblock(move || View::at_cursor(store.snapshot())).await;
         let position = stored.map_err(|fault| fault.to_string())?.position();
         self.shared.catch_up_to(position).await.map(drop).map_err(|why| why.message)
-    }
-
-    /// Whether any layer that is on has a part in [`examine`](Self::examine).
-    pub fn has_examiner(&self) -> bool {
-        let levels = self.shared.levels.get().and_then(Weak::upgrade);
-        levels.is_some_and(|it| it.switched_on(&it.hooks.examine).next().is_some())
     }
 
     /// Replaces the state of a replica that [needs a snapshot](crate::Condition::NeedsSnapshot), which

@@ -13,13 +13,12 @@ use stratum_types::LogId;
 
 use super::datasets::Candidates;
 use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory, SavedMap};
+use super::promises;
 
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 /// A shard that has been on the map for longer, and has nothing in the archive, may have lost it.
 const FIRST_SNAPSHOT_WAIT: Duration = Duration::from_secs(60);
 const SHARDS_AT_ONCE: usize = 4;
-/// Names the moments that `backup wait` has printed, which are by the shards' own time.
-pub(super) const PROMISED: &str = "moments";
 
 type Span = RangeInclusive<WallTime>;
 
@@ -28,7 +27,7 @@ pub struct Contents {
     epochs: Vec<Epoch>,
     newest_map_loss: Option<BackupError>,
     shards: BTreeMap<LogId, Catalog>,
-    promised: Vec<[u64; 1]>,
+    promised: Vec<WallTime>,
 }
 
 /// All that it takes to restore one moment.
@@ -51,7 +50,7 @@ impl Contents {
             async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
         };
         let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        let promised = vault.list(PROMISED).await?;
+        let promised = promises::list(&vault).await?;
         Ok(Self { vault, epochs, newest_map_loss, shards, promised })
     }
 
@@ -112,7 +111,7 @@ impl Contents {
         let known = own.map(|it| it.span.clone()).reduce(|a, b| *a.start()..=*b.end());
         let is_old = |known: Span| {
             *known.start() + FIRST_SNAPSHOT_WAIT < *known.end()
-                || self.promised.iter().any(|&[time]| known.contains(&WallTime(time)))
+                || self.promised.iter().any(|time| known.contains(time))
         };
         if self.shards[&shard].has_snapshot() || !known.is_some_and(is_old) {
             return Ok(());
@@ -122,7 +121,7 @@ impl Contents {
 
     /// Fails if `time` may have been read from a wall clock, and a shard's time was another then.
     pub fn check_unambiguous(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
-        if self.promised.contains(&[time.0]) {
+        if self.promised.contains(&time) {
             return Ok(());
         }
         self.check_not_jumped_over(time, now)?;
@@ -156,7 +155,7 @@ impl Contents {
         }
     }
 
-    pub fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {
+    pub async fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {
         let epoch = self
             .epochs
             .iter()
@@ -165,7 +164,12 @@ impl Contents {
                 BackupError::Refused("the map of shards and tables was not saved for then".into())
             })?;
         let (map, candidates) = (epoch.last_map(), Candidates::at(time, &epoch.copies));
-        let recipes = map.shards.keys().map(|&id| Ok((id, self.shards[&id].recipe(time)?)));
+        let ends = promises::ends(&self.vault, time).await?;
+        let recipe = |id: LogId| match ends.get(&id) {
+            Some(&end) => self.shards[&id].recipe_up_to(end),
+            None => self.shards[&id].recipe(time),
+        };
+        let recipes = map.shards.keys().map(|&id| Ok((id, recipe(id)?)));
         let recipes = recipes.collect::<Result<_, BackupError>>()?;
         // No ID may be given out twice, and no right that was taken away may come back.
         let newest = self.epochs.last().map_or(map, Epoch::last_map);

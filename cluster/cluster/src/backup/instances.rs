@@ -33,7 +33,7 @@ impl Backups {
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
         let contents = Contents::read(self.archive(&source)?).await?;
-        let point = contents.of_instance(&saved_name)?.at(time)?;
+        let point = contents.of_instance(&saved_name)?.at(time).await?;
         let (saved_shard, saved) = point.map.instance(&saved_name).expect("each epoch has it");
         let new = NewInstance { database: saved.database.clone(), name, port };
         let instance = self.node.check_new_instance(new).await?;

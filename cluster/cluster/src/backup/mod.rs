@@ -9,6 +9,7 @@ mod instances;
 mod looks;
 mod map_copies;
 mod plan;
+mod promises;
 mod restore;
 mod unusable;
 

@@ -10,9 +10,9 @@ use stratum_services::backup::{BackupError, BackupId, Catalog, Reach, Schedule, 
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
-use super::Backups;
-use super::contents::{PROMISED, clear_of_splits};
+use super::contents::clear_of_splits;
 use super::map_copies::MapCopy;
+use super::{Backups, promises};
 use crate::AdminError;
 use crate::admin::unavailable;
 use crate::map::{from_json, to_json};
@@ -107,8 +107,8 @@ impl Backups {
         shards.retain(|_, record| record.holds_rows());
         if let Some(time) = restorable {
             let checking = check_listed(vault.clone(), shards.keys().copied().collect(), time);
-            self.node.host().for_clients().run(checking).await?;
-            promise(&vault, time, plan.schedule.keep).await?;
+            let ends = self.node.host().for_clients().run(checking).await?;
+            promises::add(&vault, time, &ends, plan.schedule.keep).await?;
         }
         let reach = |shard: LogId| {
             let vault = vault.clone();
@@ -151,26 +151,24 @@ impl Backups {
     }
 }
 
-async fn promise(vault: &Vault, time: WallTime, keep: Duration) -> Result<(), BackupError> {
-    let promised = vault.list(PROMISED).await?.into_iter();
-    // Two for each new one, so that a bucket which refuses deletes holds nothing up.
-    for [expired] in Vec::from_iter(promised.filter(|&[it]| time - WallTime(it) > keep).take(2)) {
-        let _ = vault.delete(&Vault::name(PROMISED, &[expired])).await;
-    }
-    vault.put(&Vault::name(PROMISED, &[time.0]), &()).await
-}
-
 /// One shard at a time, since a listing may be long.
-async fn check_listed(vault: Vault, shards: Vec<LogId>, time: WallTime) -> Result<(), BackupError> {
+async fn check_listed(
+    vault: Vault,
+    shards: Vec<LogId>,
+    time: WallTime,
+) -> Result<promises::Ends, BackupError> {
     if !MapCopy::is_saved_for(&vault, time).await? {
         return Err(BackupError::Incomplete("the map of that moment".into()));
     }
+    let mut ends = BTreeMap::new();
     for &shard in &shards {
         let catalog = Catalog::read(&vault, shard).await?;
         if clear_of_splits(vec![time..=time], &catalog, |it| shards.contains(&it)).is_empty() {
             return Err(BackupError::Refused(format!("{shard} was splitting then")));
         }
-        catalog.recipe(time)?.check_listed(&vault).await?;
+        let recipe = catalog.recipe(time)?;
+        recipe.check_listed(&vault).await?;
+        ends.insert(shard, recipe.reach());
     }
-    Ok(())
+    Ok(ends)
 }

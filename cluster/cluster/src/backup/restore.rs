@@ -76,7 +76,7 @@ impl Backups {
         let Restoration { source, time, nodes, floor } = restoration;
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
-        let point = Contents::read(self.archive(&source)?).await?.at(time)?;
+        let point = Contents::read(self.archive(&source)?).await?.at(time).await?;
         let map = &point.map;
         let request = RestoreRequest { backup: point.vault.id(), time, floor: requested_floor };
         if !self.is_founded_for(request) {

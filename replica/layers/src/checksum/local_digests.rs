@@ -22,6 +22,7 @@ pub(super) struct LocalDigests {
     pub context: Context<Checksum>,
     pub state: Mutex<State>,
     pub audit_waits: Notify,
+    pub loaded_unsalted: Notify,
 }
 
 #[derive(Default)]

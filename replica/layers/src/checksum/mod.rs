@@ -106,8 +106,13 @@ impl Checksum {
                 context,
                 state: Mutex::default(),
                 audit_waits: Notify::new(),
+                loaded_unsalted: Notify::new(),
             });
             let (asked, hurried) = (digests.clone(), digests.clone());
+            let auditing = futures::future::join(
+                digests.clone().keep_auditing(),
+                digests.clone().keep_auditing_unsalted(),
+            );
             Self {
                 _replying: peers.serve(move |_, question, responder| {
                     responder.reply(&asked.reply_to(question))
@@ -116,7 +121,7 @@ impl Checksum {
                     let mut state = hurried.state.lock();
                     state.urgent_until = state.urgent_until.max(position);
                 }),
-                _auditing: host.spawn(digests.clone().keep_auditing()),
+                _auditing: host.spawn(async { _ = auditing.await }),
                 digests,
                 settings,
                 rolled: Notify::new(),
@@ -128,7 +133,7 @@ impl Checksum {
     /// it all does. One that differs from the majority rebuilds.
     pub async fn verify(&self) -> DigestComparison {
         let context = &self.digests.context;
-        let Some(position) = self.begin_audit().await else {
+        let Some(position) = self.digests.begin_audit().await else {
             let digests = context.log().members().replicas.into_iter().map(|node| (node, None));
             return DigestComparison {
                 position: context.log().committed(),
@@ -155,26 +160,6 @@ impl Checksum {
     /// `peers` must be [about](Peers::about) the shard.
     pub async fn digest_of(peers: &Peers, node: NodeId, position: Position) -> Option<u128> {
         comparison::ask(peers, node, Question::Whole(position), PATIENCE).await
-    }
-
-    /// Gives the position of an audit that is later than all that was applied before the call.
-    ///
-    /// Each audit has every replica read all of its store, and only a few can wait. So callers sit
-    /// out the one that is under way and then share the next, on however many replicas they are.
-    async fn begin_audit(&self) -> Option<Position> {
-        let (context, host) = (&self.digests.context, self.digests.context.host());
-        let barrier = async {
-            match context.is_unaudited() {
-                true => context.log().barrier().await,
-                false => context.barrier().await.map(|view| view.position()),
-            }
-        };
-        let after = host.timeout(PROPOSAL_WAIT_MAX, barrier).await.ok()?.ok()?;
-        while self.digests.is_digesting_up_to(after) {
-            host.sleep(DIGEST_CHECK).await;
-        }
-        let outcome = host.timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit(after)));
-        wire::decode_message(&outcome.await.ok()?.ok()?).ok()
     }
 
     fn apply_audit(&self, txn: &mut LayerTxn, after: Position) -> Result<Position, Fault> {
@@ -230,7 +215,7 @@ impl Checksum {
         loop {
             context.host().sleep(context.host().jitter(self.settings.verify_every)).await;
             if context.log().members().leader == context.me() {
-                let _each_replica_judges_itself = self.begin_audit().await;
+                let _each_replica_judges_itself = self.digests.begin_audit().await;
             }
         }
     }
@@ -243,7 +228,7 @@ impl Checksum {
         self.digests.state.lock().may_be_unreadable = true;
         while context.log().members().replicas != [context.me()] {
             let has_waited = *waited.lock() >= LONE_PATIENCE;
-            if let Some(position) = self.begin_audit().await {
+            if let Some(position) = self.digests.begin_audit().await {
                 comparison::hurry(context, position);
                 let mut digests = comparison::gather(context, Question::Whole(position)).await;
                 let mine = digests.remove(&context.me()).flatten();
@@ -279,6 +264,42 @@ impl Checksum {
     }
 }
 
+impl LocalDigests {
+    /// Gives the position of an audit that is later than all that was applied before the call.
+    ///
+    /// Each audit has every replica read all of its store, and only a few can wait. So callers sit
+    /// out the one that is under way and then share the next, on however many replicas they are.
+    async fn begin_audit(&self) -> Option<Position> {
+        let (context, host) = (&self.context, self.context.host());
+        let barrier = async {
+            match context.is_unaudited() {
+                true => context.log().barrier().await,
+                false => context.barrier().await.map(|view| view.position()),
+            }
+        };
+        let after = host.timeout(PROPOSAL_WAIT_MAX, barrier).await.ok()?.ok()?;
+        while self.is_digesting_up_to(after) {
+            host.sleep(DIGEST_CHECK).await;
+        }
+        let outcome = host.timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit(after)));
+        wire::decode_message(&outcome.await.ok()?.ok()?).ok()
+    }
+
+    /// An unsalted store fits the log even if it is of a lost history. So one that is loaded while
+    /// this layer is off is compared all the same, once.
+    async fn keep_auditing_unsalted(self: Arc<Self>) {
+        loop {
+            self.loaded_unsalted.notified().await;
+            loop {
+                self.context.host().sleep(AUDIT_RETRY_PAUSE).await;
+                if self.context.has_examiner() || self.begin_audit().await.is_some() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
 impl Layer for Checksum {
     const NAME: &'static str = "checksum";
     const RULES: &'static [Rule] = &[
@@ -303,6 +324,9 @@ impl Layer for Checksum {
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
+        if view.position() > Position::ZERO && !view.mark().is_salted() {
+            self.digests.loaded_unsalted.notify_one();
+        }
         let history = view.get_value(ROLLING)?.into_iter().collect();
         let state = &mut *self.digests.state.lock();
         // A verdict that is being gathered should still show what this replica found. But a digest
@@ -355,7 +379,7 @@ impl Checksum {
             false => Err("it has rebuilt meanwhile".to_owned()),
         };
         loop {
-            let position = self.begin_audit().await.ok_or("it could not begin an audit")?;
+            let position = self.digests.begin_audit().await.ok_or("it could not begin an audit")?;
             let question = Question::Whole(position);
             comparison::hurry(context, position);
             if let Some(mine) = comparison::own_digest(context, question).await {

@@ -173,6 +173,7 @@ impl Liveness {
         // A barrier may pass while nothing can commit. So an expiry with no keys is tried first.
         let (mut probe, mut commits_work) = (None::<BoxFuture<bool>>, false);
         loop {
+            let must_wait = commits_work && self.context.would_hide_doubt().await;
             let waiting = take(&mut *self.pending_reports.waiting.lock());
             let position = self.barrier().await;
             if self.state.lock().term.number != term {
@@ -187,7 +188,7 @@ impl Liveness {
             }
             self.renew_for_lost_reporters();
             let mut pause = CHECK_INTERVAL;
-            if let Some(as_of) = position.filter(|_| is_serving && probe.is_none()) {
+            if let Some(as_of) = position.filter(|_| is_serving && probe.is_none() && !must_wait) {
                 let overdue = self.state.lock().deadlines.overdue(host.now());
                 commits_work &= !overdue.is_empty();
                 if commits_work {

@@ -239,9 +239,16 @@ fn a_lost_store_is_not_put_in_a_backup_while_the_checksum_layer_is_off() {
 }
 
 #[test]
-#[should_panic = "the snapshot has rows of the lost history"] // known issue
 fn a_lost_store_is_not_put_in_a_backup_during_an_upgrade_without_the_checksum_layer() {
     check_no_lost_store_is_shipped(Unsalted);
+}
+
+#[test]
+fn a_lost_store_that_never_leads_is_replaced_while_the_checksum_layer_is_off() {
+    on_both_logs(async |sim, log| {
+        let rig = returned_with_no_digests(sim, log, 1, false).await;
+        assert_eq!(rings(&rig.shard, 3, 0)[0], rig.rung[0], "it has rows of the lost history");
+    });
 }
 
 fn check_no_lost_store_is_shipped(log: LogKind) {

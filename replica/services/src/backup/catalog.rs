@@ -69,11 +69,14 @@ impl Catalog {
     /// Only the bases and the log.
     pub(super) async fn list(vault: &Vault, shard: LogId) -> Result<Self, BackupError> {
         let bases = Base::list(vault, shard).await?;
-        let shipments = Shipment::list(vault, shard).await?;
+        Ok(Self::of(shard, bases, Shipment::list(vault, shard).await?))
+    }
+
+    fn of(shard: LogId, bases: Vec<Base>, shipments: Vec<Shipment>) -> Self {
         let reaches = believed_reaches(&shipments);
         let head = Err(BackupError::Incomplete(Reach::name(shard)));
         let (forks, head_copy, leads, doubts) = Default::default();
-        Ok(Self { shard, bases, shipments, reaches, forks, head, head_copy, leads, doubts })
+        Self { shard, bases, shipments, reaches, forks, head, head_copy, leads, doubts }
     }
 
     /// The moments to which the shard can be restored: a window for each base, in order.
@@ -117,6 +120,14 @@ impl Catalog {
             }
         }
         Err(first_error.unwrap_or_else(|| self.lack_of("snapshot from before then")))
+    }
+
+    /// The recipe that had this [reach](Recipe::reach), whatever has been shipped since.
+    pub fn recipe_up_to(&self, end: Reach) -> Result<Recipe, BackupError> {
+        let bases = self.bases.iter().copied().filter(|it| it.point <= end.point());
+        let shipments = self.shipments.iter().copied().filter(|it| it.end() <= end.point());
+        let earlier = Self::of(self.shard, bases.collect(), shipments.collect());
+        Self { head: Ok(end), ..earlier }.recipe(end.time)
     }
 
     fn recipe_from(&self, base: Base, time: WallTime) -> Result<Recipe, BackupError> {

@@ -10,7 +10,7 @@ use stratum_types::LogId;
 
 use super::bases::Rows;
 use super::run::Run;
-use super::{BackupError, Vault};
+use super::{BackupError, Reach, Vault};
 
 const READS_AT_ONCE: usize = 8;
 
@@ -25,6 +25,11 @@ impl Recipe {
     /// Past every entry that may be restored.
     pub fn end(&self) -> Position {
         self.run.end().position()
+    }
+
+    /// Its time, and its [end](Self::end).
+    pub fn reach(&self) -> Reach {
+        Reach::new(self.run.end(), self.time)
     }
 
     /// That of its last object, since a shard's format only rises.

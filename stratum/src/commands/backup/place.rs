@@ -67,8 +67,9 @@ impl Moment {
         if self.at.is_some() && !self.shard_time {
             contents.check_unambiguous(time, now).map_err(refusal)?;
         }
-        let point = contents.at(time).map_err(refusal)?;
-        runtime()?.block_on(point.verify())?;
+        let runtime = runtime()?;
+        let point = runtime.block_on(contents.at(time)).map_err(refusal)?;
+        runtime.block_on(point.verify())?;
         println!("The backup is sound for {}: {} shards.", shown(time), point.shard_count());
         Ok(time)
     }

@@ -469,7 +469,7 @@ impl Scene {
 
     async fn is_offered(&self, moment: WallTime) -> bool {
         let contents = Contents::read(self.archiver.0.objects.clone()).await.expect("it is up");
-        contents.at(moment).is_ok()
+        contents.at(moment).await.is_ok()
     }
 
     fn stage(&self) -> &Stage {
@@ -767,7 +767,7 @@ impl Scene {
         moments.truncate(RESTORES);
         let mut sound = Vec::new();
         for moment in moments {
-            match contents.at(moment).expect("Offered: it is refused").verify().await {
+            match contents.at(moment).await.expect("Offered: it is refused").verify().await {
                 Ok(()) => sound.push(moment),
                 Err(why) => assert!(!is_whole, "Offered: {moment:?}: {why}"),
             }

@@ -1,0 +1,15 @@
+# Before format 5, a lease's end in doubt was restored too early
+
+Found by an independent tester (a model): `upgrade_in_doubt_restores_later_lease_end`.
+
+## How it showed
+In an upgrade, with two of five nodes down and one slow clock, a lease ended. A restore lacked its key at a moment when it was there.
+
+## Cause
+Before format 5 an entry cannot tell of a doubt. Commands were refused for that reason, but the layers' own entries went on.
+
+## Fix
+Those that change a database's rows wait too: the ends of leases and sessions, the steps of jobs, and splits. The expiry leader's claims and probes go on, so renewals do.
+
+## Cost
+In that state a dead client's lease stays until the clocks agree, or a node returns. No upgraded node takes a write meanwhile anyway. An expiry leader of the old release does as it did.

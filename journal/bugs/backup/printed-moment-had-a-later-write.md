@@ -1,0 +1,20 @@
+# A moment that `backup wait` printed had a later write
+
+Found by an independent tester (a model): `moment_of_backup_wait_has_later_write`.
+
+## How it showed
+A quiet cluster restarted with two of five nodes down and one slow clock. A row was overwritten. The restore of a moment from before the restart had the new value.
+
+## Cause
+In doubt, an entry is stamped just after the shard's last one, which may be long before the moment. Other moments in such a spell are refused. A printed one is not, since it was promised.
+
+## Fix
+The archive keeps, in `ends/`, where each shard's log ended when the moment was printed. Its restore uses no snapshot or shipment past that.
+
+## Options not taken
+- *Check printed moments against doubts.* That refuses what was promised, and all that a wait prints during a doubt.
+- *Put the moment in every shard's log.* An idle shard would grow, and take a new snapshot each time.
+
+## Cost
+One more small object for each `backup wait`, and one read for each restore. A moment that an earlier release printed has no such object, and is restored as before.
+A write in doubt that is made during the wait can still be in the moment.

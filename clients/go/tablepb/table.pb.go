@@ -1905,6 +1905,7 @@ type DescribeTableResponse struct {
 	Shards          uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	Indexes         []*Index               `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	FeedRetentionMs uint64                 `protobuf:"varint,4,opt,name=feed_retention_ms,json=feedRetentionMs,proto3" json:"feed_retention_ms,omitempty"` // 0: it has no change feed
+	TakesRowEnds    bool                   `protobuf:"varint,5,opt,name=takes_row_ends,json=takesRowEnds,proto3" json:"takes_row_ends,omitempty"`          // every node knows `Put.expires_at_ms`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1965,6 +1966,13 @@ func (x *DescribeTableResponse) GetFeedRetentionMs() uint64 {
 		return x.FeedRetentionMs
 	}
 	return 0
+}
+
+func (x *DescribeTableResponse) GetTakesRowEnds() bool {
+	if x != nil {
+		return x.TakesRowEnds
+	}
+	return false
 }
 
 type Index struct {
@@ -2961,7 +2969,7 @@ type Mutation_Put struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Columns map[string]*Value      `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // replaces the whole row
 	TtlMs   uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                                                                 // the row is deleted this long after the write; 0: never
-	// Unless 0, it replaces `ttl_ms` from format 7 on: the row's end, as in `Row`. Set both.
+	// Unless 0, it replaces `ttl_ms`: the row's end, as in `Row`. Set it only if `takes_row_ends`.
 	ExpiresAtMs   uint64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3303,12 +3311,13 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\",\n" +
 	"\x14DescribeTableRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x9e\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xc4\x01\n" +
 	"\x15DescribeTableResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x121\n" +
 	"\aindexes\x18\x03 \x03(\v2\x17.stratum.table.v1.IndexR\aindexes\x12*\n" +
-	"\x11feed_retention_ms\x18\x04 \x01(\x04R\x0ffeedRetentionMs\"5\n" +
+	"\x11feed_retention_ms\x18\x04 \x01(\x04R\x0ffeedRetentionMs\x12$\n" +
+	"\x0etakes_row_ends\x18\x05 \x01(\bR\ftakesRowEnds\"5\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\"L\n" +

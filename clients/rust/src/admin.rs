@@ -82,11 +82,8 @@ impl Client {
 
 impl Table {
     pub async fn describe(&self) -> Result<Description, Error> {
-        let retry = self.retry_anywhere(self.deadline);
-        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
-            stub.describe_table(pb::DescribeTableRequest { table: self.name() }).await
-        });
-        let pb::DescribeTableResponse { id, shards, indexes, feed_retention_ms } = answer.await?;
+        let pb::DescribeTableResponse { id, shards, indexes, feed_retention_ms, .. } =
+            self.ask_for_description().await?;
         let index = |pb::Index { column, ready }| Index { column, is_ready: ready };
         Ok(Description {
             id,
@@ -95,6 +92,20 @@ impl Table {
             feed_retention: (feed_retention_ms > 0)
                 .then(|| Duration::from_millis(feed_retention_ms)),
         })
+    }
+
+    /// Whether a put may [name its row's end](crate::Mutation::expires_at_ms).
+    #[doc(hidden)]
+    pub async fn takes_row_ends(&self) -> Result<bool, Error> {
+        Ok(self.ask_for_description().await?.takes_row_ends)
+    }
+
+    async fn ask_for_description(&self) -> Result<pb::DescribeTableResponse, Error> {
+        let retry = self.retry_anywhere(self.deadline);
+        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
+            stub.describe_table(pb::DescribeTableRequest { table: self.name() }).await
+        });
+        answer.await
     }
 
     /// Starts to build an index, while writes go on. Returns false if it was there already, which

@@ -8,12 +8,16 @@ An export names each row's end in the cluster's time. A put could only carry a t
 
 ## Fix
 The put carries the end as well. From format 7 on the frontend logs `Change::PutUntil`, and no clock outside the cluster has a say.
-A slow or paused importer no longer lengthens lives either. Older nodes ignore the field, so the time to live is still sent.
+A slow or paused importer no longer lengthens lives either. Older nodes ignore the field, so the importer first asks whether all know it, and else sends only the time to live.
+
+Our first try sent both, and let the frontend choose by the format. Another tester showed that a retry across the rise of the format then became another command, and was refused
+though it had taken effect: `retry_across_upgrade_is_refused`. One request must always make one command.
 
 We first meant to have the importer ask for the cluster's time. That leaves the error of the time between asking and writing, and a node
 without a replica has no time but its own.
 
 ## Left
+Until an upgrade to format 7 is finished, the importer's clock still counts.
 A resumed import still uses its own clock to choose which of its samples must be there. A clock that is ahead checks fewer; one that is behind asks for `--restart`.
 
 ## Test

@@ -68,16 +68,12 @@ fn mutation(
             let columns = Columns::encode(put.columns);
             checks::row_size(columns.bytes())?;
             Some(match (put.expires_at_ms, put.ttl_ms) {
-                (expires_at_ms @ 1.., _) if frontend.served.common_format() >= Format::Seventh => {
+                (0, 0) => Change::Put(columns),
+                (0, ttl_ms) => Change::PutFor { columns, ttl_ms },
+                (expires_at_ms, _) if frontend.served.common_format() >= Format::Seventh => {
                     Change::PutUntil { columns, expires_at_ms }
                 }
-                (1.., 0) => {
-                    return Err(Code::Invalid.because(
-                        "until every node is upgraded, `expires_at_ms` needs `ttl_ms` too",
-                    ));
-                }
-                (_, 0) => Change::Put(columns),
-                (_, ttl_ms) => Change::PutFor { columns, ttl_ms },
+                _ => return Err(Code::Refused.because("`expires_at_ms` needs every node upgraded")),
             })
         }
         Some(pb::mutation::Change::Update(pb::mutation::Update { columns, remove, ttl_ms })) => {

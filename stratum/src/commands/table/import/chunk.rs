@@ -43,6 +43,13 @@ pub struct Write {
     pub lasting: (Key, Option<u64>),
 }
 
+impl Write {
+    /// For a cluster whose upgrade is not finished.
+    pub fn keep_only_times_to_live(&mut self) {
+        self.mutations = self.mutations.drain(..).map(|put| put.expires_at_ms(0)).collect();
+    }
+}
+
 pub struct Parsed {
     /// It ends before the line that is `malformed`, if one is.
     pub chunk: Chunk,

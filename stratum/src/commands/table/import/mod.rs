@@ -89,6 +89,7 @@ impl Import {
         let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
         let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
         let id = lanes[0].describe().await?.id;
+        let takes_row_ends = lanes[0].takes_row_ends().await?;
         let destination = Destination { name: self.table.clone(), id, lanes };
         let Source { input, format, size, mut bookmark } = self.open(&destination).await?;
         let bar = progress_bar(size, bookmark.offset());
@@ -99,7 +100,10 @@ impl Import {
         };
         let mut chunks = read_ahead(input, format, bookmark.lines() + 1);
         while let Some(parsed) = chunks.next().await {
-            let Parsed { chunk, writes, rows, malformed } = parsed?;
+            let Parsed { chunk, mut writes, rows, malformed } = parsed?;
+            if !takes_row_ends {
+                writes.iter_mut().for_each(Write::keep_only_times_to_live);
+            }
             let added = seen.as_mut().map_or(Ok(()), |seen| seen.add(&rows));
             added.map_err(|repeat| stop_at(repeat, &bookmark))?;
             let lanes = match writes.first() {

@@ -2969,7 +2969,7 @@ type Mutation_Put struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Columns map[string]*Value      `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // replaces the whole row
 	TtlMs   uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                                                                 // the row is deleted this long after the write; 0: never
-	// Unless 0, it replaces `ttl_ms`: the row's end, as in `Row`. Set it only if `takes_row_ends`.
+	// Unless 0: the row's end, as in `Row`, if `ttl_ms` gives no later one. It needs `takes_row_ends`.
 	ExpiresAtMs   uint64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -64,7 +64,7 @@ impl Mutation {
         self
     }
 
-    /// For imports: an end by the cluster's time, which replaces a put's [`ttl`](Self::ttl) unless it is 0.
+    /// For imports: an end by the cluster's time, or 0. A put's [`ttl`](Self::ttl) counts if it ends later.
     #[doc(hidden)]
     pub fn expires_at_ms(mut self, at: u64) -> Self {
         if let Some(mutation::Change::Put(put)) = &mut self.change {

@@ -29,9 +29,15 @@ impl Node {
 
     /// For callers that have no tickets. It voids those of operators' commands that are still on their way.
     pub async fn change_users_without_ticket(&self, change: Change) -> Result<(), ChangeError> {
-        self.void_tickets(Subject::Access).await.map_err(unavailable)?;
-        // A change that is rejected writes nothing, and would not stop one that is past its ticket.
-        self.rewrite_users().await?;
+        // Those commands only set passwords and delete users.
+        if matches!(
+            change,
+            Change::AddUser { .. } | Change::DeleteUser { .. } | Change::ChangePassword { .. }
+        ) {
+            self.void_tickets(Subject::Access).await.map_err(unavailable)?;
+            // A change that is rejected writes nothing, and would not stop one that is past its ticket.
+            self.rewrite_users().await?;
+        }
         self.change_users(change).await
     }
 

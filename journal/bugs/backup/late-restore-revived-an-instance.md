@@ -12,7 +12,7 @@ We first meant to give them tickets as others have. But a command whose ticket i
 And had they voided a drop that was under way, its repetition could have hit the new namesake.
 
 ## Left
-A node that freezes between the check and its first change still makes the instance when it wakes. That deletes nothing.
+A node that freezes between the check and its first change still makes the instance when it wakes. That deletes nothing. Another tester's `woken_restore_revives_dropped_instance` shows it.
 
 ## Test
 `late_restore_revives_dropped_instance`.

@@ -11,5 +11,8 @@ Found by an independent tester (a model), with a proxy that held a request back.
 `revoke` always sends its change, and complains afterwards. A change at etcd's port voids the tickets and rewrites the users first,
 so that it stops a late command even if it is itself rejected, as the deletion of a user that is not there yet is.
 
+At first every change did so. Another tester showed that 15 changes of roles a second then kept `access password` out, since its hashing takes 150 ms: `etcd_role_calls_starve_access`.
+Now only the changes that an operator's command could undo void tickets.
+
 ## Cost
-Two more writes of the MetaStore for each change of users or roles at etcd's port.
+Two more writes of the MetaStore when etcd's port adds or deletes a user, or changes a password. By reading, an administrator who deletes many users a second there still delays `access password`.

@@ -70,8 +70,8 @@ fn mutation(
             Some(match (put.expires_at_ms, put.ttl_ms) {
                 (0, 0) => Change::Put(columns),
                 (0, ttl_ms) => Change::PutFor { columns, ttl_ms },
-                (expires_at_ms, _) if frontend.served.common_format() >= Format::Seventh => {
-                    Change::PutUntil { columns, expires_at_ms }
+                (expires_at_ms, ttl_ms) if frontend.served.common_format() >= Format::Seventh => {
+                    Change::PutUntil { columns, expires_at_ms, ttl_ms }
                 }
                 _ => return Err(Code::Refused.because("`expires_at_ms` needs every node upgraded")),
             })

@@ -78,7 +78,11 @@ impl Database for Table {
         let has_ttl = |it: &Mutation| {
             matches!(
                 it.change,
-                Some(Change::PutFor { .. } | Change::Update { ttl_ms: Some(1..), .. })
+                Some(
+                    Change::PutFor { .. }
+                        | Change::PutUntil { .. }
+                        | Change::Update { ttl_ms: Some(1..), .. }
+                )
             )
         };
         matches!(command, Command::Write { mutations, .. } if mutations.iter().any(has_ttl))
@@ -216,12 +220,11 @@ impl Write<'_> {
                 let expiry = self.renew(sort, old, *ttl_ms)?;
                 self.put(index, sort, expiry, columns.0.as_ref())?;
             }
-            Change::PutUntil { columns, expires_at_ms } => {
+            Change::PutUntil { columns, expires_at_ms, ttl_ms } => {
                 let old = known_expiry.map_or_else(|| self.expiry_of(sort), Ok)?;
-                self.renew(sort, old, 0)?;
-                let (row_key, end) = (self.partition.key(sort), WallTime(*expires_at_ms));
-                let expiry = expiry::schedule_at(self.txn, self.table, &row_key, end)?;
-                self.put(index, sort, Some(expiry), columns.0.as_ref())?;
+                let left_ms = expires_at_ms.saturating_sub(self.txn.now().0);
+                let expiry = self.renew(sort, old, left_ms.max(*ttl_ms).max(1))?;
+                self.put(index, sort, expiry, columns.0.as_ref())?;
             }
             Change::Update { columns, remove, ttl_ms } => {
                 let row = self.read(sort)?;

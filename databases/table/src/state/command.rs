@@ -64,10 +64,11 @@ pub enum Change<B = Bytes> {
         remove: ColumnNames<B>,
         ttl_ms: Option<u64>,
     },
-    /// From format 7 on.
+    /// From format 7 on. The later end counts, since the writer's clock or the shard's time may be ahead.
     PutUntil {
         columns: Columns<B>,
         expires_at_ms: u64,
+        ttl_ms: u64,
     },
 }
 

@@ -121,19 +121,6 @@ fn is_left_behind(txn: &Txn, entry: &[u8]) -> bool {
     txn.format() >= Format::Second && partition_hash(&seed).is_multiple_of(LEFT_ONE_IN)
 }
 
-/// For a row whose writer named its `end`, of which there is no doubt. Returns the end that the row is to name.
-pub(super) fn schedule_at(
-    txn: &mut Txn,
-    table: DatasetId,
-    row_key: &[u8],
-    end: WallTime,
-) -> Result<WallTime, Fault> {
-    // Chores do not look back at a time that they have passed.
-    let end = end.max(txn.now() + Duration::from_millis(1));
-    txn.put(&entry(table, end, &row_key[PREFIX_BYTES..]), Bytes::new());
-    chores::wake_by(txn, table, end).map(|()| end)
-}
-
 /// Deletes some rows that are due, and says when the next one is.
 pub(super) fn expire_some(
     txn: &mut Txn,

@@ -9,12 +9,15 @@ The steady clock stood still for 8 s, and the wall clock was right. A life of 20
 A lone node takes that for a step of its wall clock, and catches up by running a tenth fast. It took the latest time from that restrained reading too.
 
 ## Fix
-The latest is what the wall clock shows, so the shard is in doubt until it has caught up. That alone would have made short lives last for hours after a pause of a night.
-So a step is believed once it has lasted a minute and a thousandth of its size.
+The latest is what the wall clock shows, so the shard is in doubt until it has caught up.
+
+## A fix that failed
+To end that doubt sooner, a step was believed once it had lasted a minute and a thousandth of its size. An independent tester (a model) then set a lone clock an hour ahead for 66 s,
+and lost rows that had half an hour to live. That is undone.
 
 ## Cost
-A lone node follows a wrong wall clock after that time: 64 s for an hour, and nine hours for a year. It used to at its next start, or after ten times the step.
+Until it has caught up or is restarted, new lives are longer by up to the step: by hours after a pause of a night.
 A backup refuses the moments in doubt, whose writes were backdated.
 
 ## Tests
-The script, and `a_lone_replica_that_was_frozen_ends_no_life_early_and_soon_has_the_time`.
+The script, `a_lone_replica_that_was_frozen_ends_no_life_early` and `a_lone_replica_does_not_come_to_believe_a_step`.

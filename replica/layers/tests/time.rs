@@ -107,11 +107,24 @@ fn a_lone_replica_follows_a_step_slowly() {
 }
 
 #[test]
-fn a_lone_replica_that_was_frozen_ends_no_life_early_and_soon_has_the_time() {
+fn a_lone_replica_does_not_come_to_believe_a_step() {
+    with_replicas(1, async |sim, shard| {
+        send(&shard, 1, ring_after(1, SECOND * 1800)).await;
+        shard.machine(1).step_wall_clock(3_600_000);
+        for _ in 0..60 {
+            assert!(error(sim, &shard, 1).await < SECOND * 61);
+            sim.sleep(SECOND * 10).await;
+        }
+        assert!(rings(&shard, 1, 1).is_empty());
+    });
+}
+
+#[test]
+fn a_lone_replica_that_was_frozen_ends_no_life_early() {
     with_replicas(1, async |sim, shard| {
         send(&shard, 1, Cancel(0)).await;
         shard.machine(1).freeze();
-        let pause = *sim.pick(&[SECOND * 8, SECOND * 2000]);
+        let pause = *sim.pick(&[SECOND / 2, SECOND * 6]);
         sim.sleep(pause).await;
         shard.machine(1).step_wall_clock(pause.as_millis() as i64);
         shard.machine(1).resume();

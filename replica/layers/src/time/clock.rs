@@ -25,8 +25,6 @@ const PARTING_MAX: Duration = Duration::from_millis(10);
 const STEP_MIN: Duration = Duration::from_secs(1);
 /// How far a wall clock that has no other to check it can move the time, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
-/// Its step is believed once it has lasted this long, and a thousandth of its size: nine hours for a year.
-const LONE_STEP_DOUBTED_FOR: Duration = Duration::from_secs(60);
 
 /// A wall clock `showed` that after the time had `reached` this, in a poll that `began` then.
 #[derive(Clone, Copy)]
@@ -62,8 +60,6 @@ pub(super) struct Clock {
     counts: BTreeMap<NodeId, Count>,
     /// From 1970. It keeps fractions of a millisecond, since polls may be that close.
     last_alone: Option<(Duration, Instant)>,
-    /// Since when a lone wall clock has been ahead of that.
-    restrained_since: Option<Instant>,
     /// The most that the time could be when the last poll began that told it.
     latest: WallTime,
     /// The log's time, and when this node last applied a stamp.
@@ -195,15 +191,10 @@ impl Clock {
 
     fn restrain(&mut self, lone: WallTime, now: Instant) -> WallTime {
         let mut time = since_1970(lone);
-        let stepped = self.restrained_since.take().unwrap_or(now);
         if let Some((last, then)) = self.last_alone {
             let since = now - then;
-            let step = time.saturating_sub(last + since);
-            if step > PARTING_MAX && now - stepped < LONE_STEP_DOUBTED_FOR + step / 1000 {
+            if time > last + since + PARTING_MAX {
                 time = time.min(last + since + (since / 10).min(LONE_STEP_MAX));
-                // Only a doubt keeps the polls coming, which show that the step lasts.
-                let bounds = Bounds { earliest: WallTime(0) + time, latest: lone };
-                self.restrained_since = (!bounds.is_sure()).then_some(stepped);
             }
         }
         self.last_alone = Some((time, now));

@@ -9,7 +9,11 @@ Sixteen workers kept making and closing sessions of thousands of nodes. A listin
 [A read waits](half-ended-session.md) for a moment with no half-ended session below it. Jobs get a third of the player's time, so clients could make nodes faster than those were deleted.
 
 ## Fix
-Back pressure. While any session is ending, a connection that has made 500 ephemeral nodes more than it has deleted waits to make another. A long path counts as several. So the ends run out.
+Back pressure. While any session is ending, a connection may propose 500 more ephemeral creates than deletes, and then waits. A long path counts as several. So no session grows large, and the ends run out.
+
+## The fix that failed
+The first one counted all that a connection had made, as the answers came. An independent tester broke it with `zk_session_ends_starve_writes`. Workers that made their nodes in one multi passed, so deferred writes starved.
+And it stopped a bystander who had long owned 600 nodes.
 
 ## Options not taken
 - *Work out the answer.* A parent's last `pzxid` is not known yet, and the read's watch would fire for deletions that it had shown.
@@ -18,7 +22,8 @@ Back pressure. While any session is ending, a connection that has made 500 ephem
 - *Count the session's nodes in apply.* That scan passes a tombstone for each lock that it ever took.
 
 ## Cost
-The count is the connection's. It is too high if others delete its nodes, and begins anew at a reconnect. So a client that reconnects for each batch, or whose few nodes have very long ACLs, is not held back, and could still starve a read or a deferred write.
+A client that registers thousands of nodes waits out a large end anywhere in the namespace. The tester's end of 500,000 nodes took 23 s.
+The count begins anew at a reconnect. So clients that reconnect for each 500 nodes, or whose few nodes have very long ACLs, are not held back, and could still starve a read or a deferred write.
 
 ## Tests
-`zk_session_ends_starve_reads`. On a busy machine the listing now waited 2.0 s at most, and the slowest close took 2.6 s.
+`zk_session_ends_starve_reads` and `zk_session_ends_starve_writes`.

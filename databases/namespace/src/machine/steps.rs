@@ -224,10 +224,6 @@ impl Step {
         matches!(self, Self::Create(create) if create.ttl >= 0)
     }
 
-    pub(crate) fn makes_ephemeral(&self) -> bool {
-        matches!(self, Self::Create(Create { flags: 1 | 3, .. }))
-    }
-
     /// To set a node's data renews any TTL that it has.
     pub(crate) fn may_start_ttl(&self) -> bool {
         self.has_ttl() || matches!(self, Self::SetData { .. })
@@ -235,6 +231,10 @@ impl Step {
 }
 
 impl Create {
+    pub(crate) fn is_ephemeral(&self) -> bool {
+        matches!(self.flags, 1 | 3)
+    }
+
     /// The node's lifetime, and whether its name gets a number.
     fn mode(&self, session: SessionId) -> Result<(Lifetime, bool), Code> {
         let lifetime = match (self.flags, self.ttl) {

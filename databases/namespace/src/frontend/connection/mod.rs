@@ -8,6 +8,7 @@
 mod barriers;
 mod congestion;
 mod exchange;
+mod growth;
 mod parked;
 mod reads;
 mod sasl;

@@ -18,10 +18,11 @@ use stratum_access::SMALL_BYTES_MAX;
 use stratum_layers::sessions::InOrder;
 use stratum_stack::{Answer, Caller, Failure, FailureKind, View};
 
+use super::growth::Growth;
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
-use crate::machine::{Command, Deferral, Effect, Rejection, Reply, Step, TtlQuota};
+use crate::machine::{Command, Deferral, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
 use crate::model::{Code, SessionId, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode, reply};
@@ -31,10 +32,6 @@ const CLIENTS_TO_FILL_QUOTA: u64 = 4;
 
 const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
-/// The end of a session with fewer ephemeral nodes normally takes one step.
-const MANY_EPHEMERALS: usize = 500;
-/// A node counts once for so many bytes of its path.
-const EPHEMERAL_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -49,8 +46,7 @@ pub(super) struct Writes {
     pause: Option<BoxFuture<'static, Result<(), Failure>>>,
     /// What `first` was when they last were.
     last_retried: Option<u64>,
-    /// About how many ephemeral nodes the connection has made, and not deleted.
-    ephemerals: usize,
+    growth: Growth,
 }
 
 struct Write {
@@ -157,15 +153,6 @@ impl Writes {
             Err(Failure { kind: FailureKind::Denied, .. }) => refuse(Code::NoAuth),
             outcome => outcome,
         });
-        for effect in answer.iter().flatten().flatten().flat_map(|reply| &reply.effects) {
-            self.ephemerals = match effect {
-                Effect::Created(path, stat) if stat.ephemeral_owner != 0 => {
-                    self.ephemerals + path.len().div_ceil(EPHEMERAL_BYTES)
-                }
-                Effect::Done => self.ephemerals.saturating_sub(1),
-                _ => self.ephemerals,
-            };
-        }
         Ok(answer.transpose()?.map(|answer| (write, answer)))
     }
 }
@@ -199,12 +186,7 @@ impl Connection<'_> {
             Command::Close(self.epoch)
         } else {
             let steps = steps.unwrap_or_else(|| write.decode());
-            // Large sessions must not grow faster than they are cleared. Or else their ends would
-            // overlap for ever, and what waits for a moment between them would starve.
-            if self.writes.ephemerals >= MANY_EPHEMERALS
-                && steps.iter().any(Step::makes_ephemeral)
-                && let Some(ending) = self.frontend.hub.any_ending_session()
-            {
+            if let Err(ending) = self.writes.growth.admit(&steps, &self.frontend.hub) {
                 return mailbox.answer((sequence, Err(Deferral(ending).failure())));
             }
             let nodes_max = self.frontend.settings.ttl_nodes_max;

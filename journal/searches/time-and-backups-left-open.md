@@ -8,11 +8,8 @@ These were read and reasoned about. No fix was built.
 | `instance restore` is refused after about 6,000 uses: `instance_restores_run_out`. | A copy needs a floor above its source's only. But a backup records the cluster's floor alone, which each copy raises. It would take a floor in each shard's record. |
 | The drop of an instance costs the moments between two looks at the map: `instance_drop_costs_moments`. | The instance's last writes were never shipped, so to refuse those moments is right. The drop would have to close the shard, and wait for its last shipment. |
 | An earlier release gave a large cluster's default key-value store its own shard, so it is restored to another moment than the namespace: `old_large_cluster_restores_two_moments`. | Nothing merges shards, and [the other ways](../bugs/backup/restored-namespace-and-kv-disagreed.md#options-not-taken) tie the two shards' writes together. |
-| Before format 3, with the checksum layer off, a store of a lost history is shipped: `a_lost_store_is_not_put_in_a_backup_during_an_upgrade_without_the_checksum_layer`. | With neither salts nor digests, nothing in the log tells the two histories apart. |
 | With two of five down and a third's wall clock standing still, the shard's time stops: `stopped_wall_clock_stops_the_shard_time`. It ran on at 19faeba8. | Two clocks that race beside a right one look the same. To count on by them [lost rows](../bugs/replica/fast-clocks-dragged-the-time.md), which is worse. |
-| A moment that `backup wait` printed can have a write that was made later, in doubt: `moment_of_backup_wait_has_later_write`. | Such moments pass without the check of doubts, which would refuse what was promised. The wait would have to put its moment in every shard's log. |
 | Beside a slow clock `backup wait` waits for as long as a shard had been quiet: `backup_wait_in_doubt_waits_for_quiet_shard`. | The likely cause is that each shard counts on from its own last write. |
-| Before format 5, a lease's end in doubt can be restored too early: `upgrade_in_doubt_restores_later_lease_end`. | Only commands are refused. To refuse layers' own entries would stop the change of expiry leaders too. |
 | `stratum-sim backups --seed 310001530` finds a hole of 6 s at 19faeba8. | It was not traced. |
 
 Feeds, exports, tokens and small doubts in an upgrade were [mended later](../bugs/replica/lives-counted-from-the-earliest.md).

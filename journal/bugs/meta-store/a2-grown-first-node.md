@@ -97,3 +97,7 @@ It is simpler than the reader's. A node that keeps a members file also keeps `gr
 That is the knowledge which a caller would have brought, so no rule of quorums changes.
 
 `grown_first_node_loses_its_volume` is the old scene, and passes. `grown_first_node_serves_alone` and `grown_first_node_loses_its_whole_machine` now reboot the machine, as their names mean, and demand what they did. The first still fails.
+
+**That fix first made things worse**, as a second author (a model) found. The waiting node's status offered `recover`, which succeeded on it alone, since nothing named the others.
+When they returned, they no longer served the newest row. So `recover` is refused while only that node answers. One that is put back to a single node on purpose needs a reboot.
+`grown_first_node_is_recovered_alone` failed before.

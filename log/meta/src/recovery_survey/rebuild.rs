@@ -59,6 +59,13 @@ impl RecoverySurvey {
             let absent = list(awaited.silent);
             return refuse(format!("most members must run; start more of {absent}, if only empty"));
         }
+        if self.survey.is_alone_and_outgrown() {
+            return refuse(
+                "this data folder is from before the cluster grew; start the other nodes. Only if \
+                 they are gone for good, reboot this machine, and the node will serve alone"
+                    .into(),
+            );
+        }
         let (registers, leap) = self.leap(best, values, now);
         let term = self.survey.next_term().max(best.last_log.leader_id.term + leap);
         let rebuilding = async {

@@ -219,6 +219,14 @@ impl Survey {
         })
     }
 
+    /// Whether only this node answers, and it knows that its log is from before the store grew.
+    pub fn is_alone_and_outgrown(&self) -> bool {
+        let me = self.peers.me();
+        self.states.len() == 1
+            && self.remembered.is_empty()
+            && self.states.get(&me).is_some_and(|state| self.missed_own_growth(me, state))
+    }
+
     fn missed_own_growth(&self, node: NodeId, state: &MemberState) -> bool {
         self.growth.has_outgrown(&state.membership)
             && state.membership.voter_ids().all(|id| id.node == node)

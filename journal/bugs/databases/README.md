@@ -71,6 +71,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A compaction ended the watchers that a large deletion was holding up](compaction-ended-watchers-that-a-deletion-held.md)
 - [Nodes that were cut off held renewals until leases ran out](cut-off-nodes-held-renewals.md)
 - [Three fixes to the namespace dropped clients who had no part in them](namespace-fixes-dropped-bystanders.md)
+- [A node that was cut off ended etcd clients' watches for good](cut-off-node-ended-watches.md)
 - [After a cut had healed, a distant node refused renewals](healed-node-refused-slow-renewals.md)
 - [Rows that expired together in many tables filled the disks](expiry-of-many-tables-filled-disks.md)
 - [An election's observer ended when its watch was cancelled](observer-ended-with-its-watch.md)

@@ -21,6 +21,7 @@ use super::auth::Metadata;
 use super::checks::{REQUEST_BYTES_MAX, leases_in, operations, writes};
 use super::rights::{DENIED, Guarded};
 use super::source::Source;
+use super::watch::resumable;
 use super::{Frontend, Streaming, overloaded};
 use crate::Refusal::TooManyOps;
 use crate::pb;
@@ -54,8 +55,16 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
     let frontend = &frontend.for_client(permit.account().clone());
+    let wants_leader = metadata.wants_leader;
     let answering = answer(frontend, uri.path(), permit, metadata, Source::Grpc(requests));
-    answering.await.unwrap_or_else(Status::into_http)
+    answering.await.unwrap_or_else(|status| match (uri.path(), status.code()) {
+        // etcd's client logs in again for each stream, and takes a failure of that for the stream's.
+        ("/etcdserverpb.Watch/Watch", _)
+        | ("/etcdserverpb.Auth/Authenticate", Code::Unavailable) => {
+            resumable(status, wants_leader).into_http()
+        }
+        _ => status.into_http(),
+    })
 }
 
 pub(super) async fn answer(

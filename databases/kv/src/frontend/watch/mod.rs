@@ -151,19 +151,23 @@ impl Frontend {
         };
         let responses =
             stream::try_unfold(stream, |mut it| async { Ok(Some((it.respond().await?, it))) });
-        // etcd's client resumes a stream's watches after UNAVAILABLE, unless it says "no leader", and
-        // after INTERNAL. Any other code ends them all for good, so no passing trouble may have one.
-        let explain = move |status: Status| match status.code() {
-            Code::Unavailable if !wants_leader => {
-                Status::unavailable("this node is cut off; try another")
-            }
-            Code::ResourceExhausted if status.message() == overloaded().message() => {
-                Status::unavailable("this node is overloaded; try another")
-            }
-            _ => status,
-        };
+        let explain = move |status| resumable(status, wants_leader);
         let served = responses.take_until(async move { cut_off.changed().await });
         served.chain(stream::iter([Err(no_leader())])).map(move |it| it.map_err(explain)).boxed()
+    }
+}
+
+/// etcd's client resumes a stream's watches after UNAVAILABLE, unless it says "no leader", and
+/// after INTERNAL. Any other code ends them all for good, so no passing trouble may have one.
+pub(super) fn resumable(status: Status, wants_leader: bool) -> Status {
+    match status.code() {
+        Code::Unavailable if !wants_leader => {
+            Status::unavailable("this node is cut off; try another")
+        }
+        Code::ResourceExhausted if status.message() == overloaded().message() => {
+            Status::unavailable("this node is overloaded; try another")
+        }
+        _ => status,
     }
 }
 

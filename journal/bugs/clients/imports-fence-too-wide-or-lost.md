@@ -15,6 +15,7 @@ A stopped run's late writes replaced 932 of the next run's 7,000 rows, if the fi
 That also missed a run which had passed only the header.
 
 Now a lock is never renamed. A write that changes nothing tries the name before it is saved, and before any row is sent. That costs an import one commit.
-A client whose rights do not cover the name cannot go on with another's bookmark.
+A client whose rights do not cover the name cannot go on with another's bookmark, even with `--restart`. An independent tester (a model) showed that in `restarted_import_keeps_forbidden_lock`.
+**It stays open**: such a client cannot fence the earlier run off, so a new name would bring the lost rows back.
 
 The tests are `renamed_import_lock_fences_nothing` and `import_keeps_forbidden_lock`.

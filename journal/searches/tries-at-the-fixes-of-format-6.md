@@ -13,4 +13,4 @@ An independent tester (a model) found these at 17e51439. No fix was tried. All b
 ## The audit
 All 35 scenarios ran on e694e485, beside builds, at a load average of up to 230. Only `hang-fill` failed. Writes were refused for want of room when that was not due,
 and the last reads ran out of time. We first took the cluster for down, but its history shows about 100 answers a second until the audit's own deadline.
-One more run each of 17e51439 and 19faeba8 had not ended after seven minutes, and was stopped. **The failure is not explained**, nor is it known whether 19faeba8 does the same.
+One more run each of 17e51439 and 19faeba8 had not ended after seven minutes, and was stopped. [The cause was found later](../bugs/databases/refused-delete-stayed-refused.md).

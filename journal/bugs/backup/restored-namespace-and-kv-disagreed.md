@@ -15,6 +15,7 @@ Every new cluster has both on the home shard. A named instance gives a store its
 These were reasoned, and not built.
 - *One set of clocks for both shards, with each write waiting out their spread.* The store would then fail with the namespace's servers, so its own shard would gain little.
 - *Cuts that are taken in both logs at once.* One shard must hold its answers meanwhile, and only those moments could be restored.
+- *Refusing a moment unless one of the two shards was idle around it.* A cluster that uses both would have no moment to restore. The archive cannot narrow that, since nothing in it but the stamps orders two shards' writes.
 
 ## Cost
 On a large new cluster the two defaults share one apply thread and one fate, as on a small one.

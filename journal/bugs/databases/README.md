@@ -69,3 +69,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Three fixes to the namespace dropped clients who had no part in them](namespace-fixes-dropped-bystanders.md)
 - [Rows that expired together in many tables filled the disks](expiry-of-many-tables-filled-disks.md)
 - [An election's observer ended when its watch was cancelled](observer-ended-with-its-watch.md)
+- [A write that a feed had no room for was refused for good](refused-delete-stayed-refused.md)

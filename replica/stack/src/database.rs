@@ -66,6 +66,12 @@ pub trait Database: Send + Sync + 'static {
         Priority::Data
     }
 
+    /// What to tell the client, if the rejection is because [the disks are full](Txn::is_disk_full).
+    /// It then becomes a refusal, which is not kept as the request's answer, so a retry can succeed.
+    fn disk_full_message(_rejection: &Self::Rejection) -> Option<String> {
+        None
+    }
+
     /// Whether a command counts a time to live from [`Txn::now_at_most`]. It is refused while that
     /// cannot be given.
     fn starts_lifetime(_command: &Self::Command) -> bool {

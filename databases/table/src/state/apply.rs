@@ -74,6 +74,10 @@ impl Database for Table {
         }
     }
 
+    fn disk_full_message(rejection: &Rejection) -> Option<String> {
+        matches!(rejection, Rejection::NoRoomInFeed).then(|| rejection.to_string())
+    }
+
     fn starts_lifetime(command: &Command) -> bool {
         let has_ttl = |it: &Mutation| {
             matches!(

@@ -19,8 +19,8 @@ use crate::review::Review;
 use crate::state::{Overrun, WantedRows, work};
 use crate::testing::{Observed, Observer};
 use crate::{
-    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, LayerTxn, Ownership,
-    Place, Read, Tag, Txn, Upcoming, View, Work,
+    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, Format, LayerTxn,
+    Ownership, Place, Read, Tag, Txn, Upcoming, View, Work,
 };
 
 /// Short answers take turns in one buffer of this size, since most are dropped at once.
@@ -95,7 +95,12 @@ impl<'a, D: Database> Encoded<'a, D> {
         let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
         let effect =
             Effect { database: D::NAME, tag: const { Tag::of(D::NAME) }, txn, since: mark };
-        let veto = review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err());
+        let veto = match &response {
+            Response::Rejected(why) if overrun.is_none() && txn.format() >= Format::Seventh => {
+                D::disk_full_message(why).map(|why| FailureKind::DiskFull.because(why))
+            }
+            _ => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),
+        };
         if !is_accepted || veto.is_some() {
             txn.roll_back(mark);
             events.truncate(earlier_events);

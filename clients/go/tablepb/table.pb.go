@@ -1098,7 +1098,8 @@ func (x *WriteRequest) GetFence() *Fence {
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"` // grows from each holder of the lock to the next, as its node's czxid does
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`                                     // grows from each holder of the lock to the next, as its node's czxid does
+	IsShardLocal  bool                   `protobuf:"varint,3,opt,name=is_shard_local,json=isShardLocal,proto3" json:"is_shard_local,omitempty"` // only the write's own shard sees the token, and no other is needed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1146,13 @@ func (x *Fence) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Fence) GetIsShardLocal() bool {
+	if x != nil {
+		return x.IsShardLocal
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -1897,6 +1905,7 @@ type DescribeTableResponse struct {
 	Shards          uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	Indexes         []*Index               `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	FeedRetentionMs uint64                 `protobuf:"varint,4,opt,name=feed_retention_ms,json=feedRetentionMs,proto3" json:"feed_retention_ms,omitempty"` // 0: it has no change feed
+	TakesRowEnds    bool                   `protobuf:"varint,5,opt,name=takes_row_ends,json=takesRowEnds,proto3" json:"takes_row_ends,omitempty"`          // every node knows `Put.expires_at_ms`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1957,6 +1966,13 @@ func (x *DescribeTableResponse) GetFeedRetentionMs() uint64 {
 		return x.FeedRetentionMs
 	}
 	return 0
+}
+
+func (x *DescribeTableResponse) GetTakesRowEnds() bool {
+	if x != nil {
+		return x.TakesRowEnds
+	}
+	return false
 }
 
 type Index struct {
@@ -2950,9 +2966,11 @@ func (x *RowChange) GetTimeMs() uint64 {
 }
 
 type Mutation_Put struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Columns       map[string]*Value      `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // replaces the whole row
-	TtlMs         uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                                                                 // the row is deleted this long after the write; 0: never
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Columns map[string]*Value      `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // replaces the whole row
+	TtlMs   uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                                                                 // the row is deleted this long after the write; 0: never
+	// Unless 0, it replaces `ttl_ms`: the row's end, as in `Row`. Set it only if `takes_row_ends`.
+	ExpiresAtMs   uint64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2997,6 +3015,13 @@ func (x *Mutation_Put) GetColumns() map[string]*Value {
 func (x *Mutation_Put) GetTtlMs() uint64 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Mutation_Put) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
 	}
 	return 0
 }
@@ -3219,10 +3244,11 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12)\n" +
 	"\x02id\x18\x02 \x01(\v2\x19.stratum.table.v1.WriteIdR\x02id\x128\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1a.stratum.table.v1.MutationR\tmutations\x12-\n" +
-	"\x05fence\x18\x0f \x01(\v2\x17.stratum.table.v1.FenceR\x05fence\"1\n" +
+	"\x05fence\x18\x0f \x01(\v2\x17.stratum.table.v1.FenceR\x05fence\"W\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"n\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12$\n" +
+	"\x0eis_shard_local\x18\x03 \x01(\bR\fisShardLocal\"n\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -3230,7 +3256,7 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\aWriteId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12#\n" +
-	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\xb7\x06\n" +
+	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\xdb\x06\n" +
 	"\bMutation\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.stratum.table.v1.KeyR\x03key\x12\"\n" +
 	"\n" +
@@ -3238,10 +3264,11 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x03put\x18\x03 \x01(\v2\x1e.stratum.table.v1.Mutation.PutH\x00R\x03put\x122\n" +
 	"\x03add\x18\x04 \x01(\v2\x1e.stratum.table.v1.Mutation.AddH\x00R\x03add\x12;\n" +
 	"\x06delete\x18\x05 \x01(\v2!.stratum.table.v1.Mutation.DeleteH\x00R\x06delete\x12;\n" +
-	"\x06update\x18\x06 \x01(\v2!.stratum.table.v1.Mutation.UpdateH\x00R\x06update\x1a\xb8\x01\n" +
+	"\x06update\x18\x06 \x01(\v2!.stratum.table.v1.Mutation.UpdateH\x00R\x06update\x1a\xdc\x01\n" +
 	"\x03Put\x12E\n" +
 	"\acolumns\x18\x01 \x03(\v2+.stratum.table.v1.Mutation.Put.ColumnsEntryR\acolumns\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x1aS\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x04R\vexpiresAtMs\x1aS\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.stratum.table.v1.ValueR\x05value:\x028\x01\x1a5\n" +
@@ -3284,12 +3311,13 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\",\n" +
 	"\x14DescribeTableRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x9e\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xc4\x01\n" +
 	"\x15DescribeTableResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x121\n" +
 	"\aindexes\x18\x03 \x03(\v2\x17.stratum.table.v1.IndexR\aindexes\x12*\n" +
-	"\x11feed_retention_ms\x18\x04 \x01(\x04R\x0ffeedRetentionMs\"5\n" +
+	"\x11feed_retention_ms\x18\x04 \x01(\x04R\x0ffeedRetentionMs\x12$\n" +
+	"\x0etakes_row_ends\x18\x05 \x01(\bR\ftakesRowEnds\"5\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\"L\n" +

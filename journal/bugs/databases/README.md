@@ -56,6 +56,10 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The end of a lease of long keys fills disks that are at their budget (open)](lease-end-fills-disks.md)
 - [A compaction ended an election's observer](observer-ended-by-compaction.md)
 - [A session had ended, and some of its nodes were still read](half-ended-session.md)
+- [A write met the nodes of a session that had ended](write-met-a-half-ended-session.md)
+- [Overlapping ends of large sessions starved a read](session-ends-starved-reads.md)
+- [Overlapping watches heard of one change twice in a reconnect](overlapping-watches-heard-twice.md)
+- [The count of locks that full disks had taken outlived a restart](full-disks-count-outlived-a-restart.md)
 - [A listing of 16 MB was refused as one of over 64 MB](large-listing-refused.md)
 - [After a reconnect, a child's creation was told before its parent's](missed-changes-out-of-order.md)
 - [A lasting watch was told of a deletion that never happened](watch-told-of-a-deletion-that-never-was.md)
@@ -67,6 +71,8 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A compaction ended the watchers that a large deletion was holding up](compaction-ended-watchers-that-a-deletion-held.md)
 - [Nodes that were cut off held renewals until leases ran out](cut-off-nodes-held-renewals.md)
 - [Three fixes to the namespace dropped clients who had no part in them](namespace-fixes-dropped-bystanders.md)
+- [After a cut had healed, a distant node refused renewals](healed-node-refused-slow-renewals.md)
 - [Rows that expired together in many tables filled the disks](expiry-of-many-tables-filled-disks.md)
 - [An election's observer ended when its watch was cancelled](observer-ended-with-its-watch.md)
+- [A leap of the shard's time put a row's expiry off for as long](leap-put-a-row-off.md)
 - [A write that a feed had no room for was refused for good](refused-delete-stayed-refused.md)

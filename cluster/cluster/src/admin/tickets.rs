@@ -64,21 +64,16 @@ impl Node {
         ticket: Option<u64>,
         command: impl Future<Output = T>,
     ) -> Result<Ticketed<T>, AdminError> {
-        self.refresh_own_map().await?;
-        let key = subject.key();
-        let current =
-            async || self.meta().read(&key).await.map(|it| it.version).map_err(unavailable);
-        let version = current().await?;
         let Some(brought) = ticket.map(Version) else {
-            // If this loses, the winner has voided them.
-            self.meta().swap(&key, version, Bytes::new()).await.map_err(unavailable)?;
+            self.void_tickets(subject).await?;
             return Ok(Ticketed::Ran(command.await));
         };
+        let version = self.valid_ticket(subject).await?;
         if brought != version {
             return Ok(Ticketed::Void(version.0));
         }
         let (expected, voided) = (Mutex::new(brought), Notify::new());
-        let ticket = Arc::new(Ticket { key: key.clone(), brought, expected, voided });
+        let ticket = Arc::new(Ticket { key: subject.key(), brought, expected, voided });
         let running = TICKET.scope(ticket.clone(), async {
             let outcome = command.await;
             // One that found nothing to change must void the others too.
@@ -90,8 +85,33 @@ impl Node {
         tokio::select! {
             biased;
             outcome = running => outcome,
-            () = ticket.voided.notified() => Ok(Ticketed::Void(current().await?.0)),
+            () = ticket.voided.notified() => Ok(Ticketed::Void(self.valid_ticket(subject).await?.0)),
         }
+    }
+
+    /// For a command that only adds, and cannot be given again once it has begun. It voids no other.
+    pub async fn begin_with_ticket<T>(
+        &self,
+        subject: Subject,
+        ticket: Option<u64>,
+        command: impl Future<Output = T>,
+    ) -> Result<Ticketed<T>, AdminError> {
+        let Version(valid) = self.valid_ticket(subject).await?;
+        if ticket.is_some_and(|brought| brought != valid) {
+            return Ok(Ticketed::Void(valid));
+        }
+        Ok(Ticketed::Ran(command.await))
+    }
+
+    async fn valid_ticket(&self, subject: Subject) -> Result<Version, AdminError> {
+        self.refresh_own_map().await?;
+        Ok(self.meta().read(&subject.key()).await.map_err(unavailable)?.version)
+    }
+
+    pub(crate) async fn void_tickets(&self, subject: Subject) -> Result<(), AdminError> {
+        let (key, version) = (subject.key(), self.valid_ticket(subject).await?);
+        // If this loses, the winner has voided them.
+        self.meta().swap(&key, version, Bytes::new()).await.map(drop).map_err(unavailable)
     }
 
     /// Never returns within a command whose ticket is void. Call it after reading what is to be changed,

@@ -43,6 +43,7 @@ impl Node {
         match step {
             RecoveryStep::PlayOut => {
                 log.barrier().await.map_err(unavailable)?;
+                self.copy_from_trimmed_forks(replica.shard()).await;
                 self.check_no_fork_is_due(&replica).await?;
                 if self.play_across_forks(&replica).await?
                     && let Ok(view) = replica.stored_view().await
@@ -72,17 +73,34 @@ impl Node {
         Ok(Done::Plainly)
     }
 
-    /// A parent that serves is not told to play out, so its child has to wait for it.
-    async fn check_no_fork_is_due(&self, child: &Replica) -> Result<(), AdminError> {
-        let parent = self.map().ancestors(child.shard()).next();
-        let due = parent.and_then(|it| self.replica(it)?.layer::<Split>()?.child_due());
-        let serves = parent.is_some_and(|it| !self.map().is_recovering(it));
-        if serves
-            && due == Some(child.shard())
-            && child.stored_position().await.is_ok_and(|it| it == Position::ZERO)
+    /// A replica whose log was trimmed while it waited at a fork no longer plays, or hands over.
+    async fn copy_from_trimmed_forks(&self, heir: LogId) {
+        let ancestors = Vec::from_iter(self.map().ancestors(heir));
+        for ancestor in ancestors {
+            if let Some(source) = self.replica(ancestor)
+                && let Some(child) = source.layer::<Split>().and_then(|it| it.child_due())
+                && let Ok(store) = source.stored_state().await
+                && self.log(ancestor).is_some_and(|log| store.position < log.trimmed())
+            {
+                let _checked_next = self.secure_heirs(&source, child, store.position).await;
+            }
+        }
+    }
+
+    /// An ancestor that serves is not told to play out, so its heir has to wait for it.
+    async fn check_no_fork_is_due(&self, heir: &Replica) -> Result<(), AdminError> {
+        let is_due = {
+            let (map, shard) = (self.map(), heir.shard());
+            let serving = map.ancestors(shard).filter(|&it| !map.is_recovering(it));
+            let mut due = serving.filter_map(|it| self.replica(it)?.layer::<Split>()?.child_due());
+            due.any(|child| map.inherits_through(child, shard))
+        };
+        if is_due
+            && heir.stored_position().await.is_ok_and(|it| it == Position::ZERO)
+            && self.any_store_of(heir.shard()).await.map_err(unavailable)?.is_none()
         {
             return Err(unavailable(format!(
-                "{} has yet to split it off its parent's store. Repeat this command, or stop that \
+                "{} has yet to split it off an ancestor's store. Repeat this command, or stop that \
                  node to go on without those rows",
                 self.id()
             )));
@@ -111,16 +129,12 @@ impl Node {
                 if !self.map().shards.contains_key(&child) {
                     return Ok(true);
                 }
-                if !self.replicas_of(child).await?.contains(&self.id()) {
-                    self.check_has_store(child).await.map_err(unavailable)?;
-                }
-                if self.must_keep_unusable_store(child).await {
-                    return Err(unavailable(format!(
-                        "{} cannot use its store of {child}, which may be the last copy. Mend what \
-                         its log names, or give up that store: stop the node, move stores/{child} \
-                         away and start it. Then give this command again",
-                        self.id()
-                    )));
+                self.check_store_is_usable(child).await?;
+                for heir in self.storeless_at_fork(child).await.map_err(unavailable)? {
+                    if !self.replicas_of(heir).await?.contains(&self.id()) {
+                        return Err(unavailable(self.keep_rows_of(heir)));
+                    }
+                    self.check_store_is_usable(heir).await?;
                 }
                 self.host().sleep(FORK_CHECK).await;
             }
@@ -132,7 +146,19 @@ impl Node {
         }
     }
 
-    async fn stand_in(
+    async fn check_store_is_usable(&self, shard: LogId) -> Result<(), AdminError> {
+        if self.must_keep_unusable_store(shard).await {
+            return Err(unavailable(format!(
+                "{} cannot use its store of {shard}, which may be the last copy. Mend what its log \
+                 names, or give up that store: stop the node, move stores/{shard} away and start \
+                 it. Then give this command again",
+                self.id()
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn stand_in(
         &self,
         replica: &Replica,
         ancestor: LogId,

@@ -99,3 +99,14 @@ impl Layer for Fencing {
         roles.switchable();
     }
 }
+
+/// A fence that only its command's shard hears of.
+pub struct ShardLocal(pub Fence);
+
+impl Attachment for ShardLocal {
+    type Layer = Fencing;
+
+    fn into_header(self) -> Fence {
+        self.0
+    }
+}

@@ -25,6 +25,8 @@ const PARTING_MAX: Duration = Duration::from_millis(10);
 const STEP_MIN: Duration = Duration::from_secs(1);
 /// How far a wall clock that has no other to check it can move the time, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
+/// Its step is believed once it has lasted this long, and a thousandth of its size: nine hours for a year.
+const LONE_STEP_DOUBTED_FOR: Duration = Duration::from_secs(60);
 
 /// A wall clock `showed` that after the time had `reached` this, in a poll that `began` then.
 #[derive(Clone, Copy)]
@@ -60,8 +62,12 @@ pub(super) struct Clock {
     counts: BTreeMap<NodeId, Count>,
     /// From 1970. It keeps fractions of a millisecond, since polls may be that close.
     last_alone: Option<(Duration, Instant)>,
+    /// Since when a lone wall clock has been ahead of that.
+    restrained_since: Option<Instant>,
     /// The most that the time could be when the last poll began that told it.
     latest: WallTime,
+    /// The log's time, and when this node last applied a stamp.
+    last_stamp: Option<(WallTime, Instant)>,
 }
 
 impl Clock {
@@ -92,6 +98,17 @@ impl Clock {
         self.latest
     }
 
+    /// Like [`latest`](Self::latest), but in a log that is ahead of the wall clocks it allows for how far
+    /// another node may have counted on. Each count [was near the last stamp](Self::follow_stamp).
+    pub fn latest_count(&self) -> WallTime {
+        match (self.last, self.last_stamp) {
+            (Some(last), Some((stamp, applied))) if last.lead > LEAD_NEGLIGIBLE => {
+                last.time.max(stamp + LEAD_NEGLIGIBLE + slowed(last.ended.max(applied) - applied))
+            }
+            _ => self.latest,
+        }
+    }
+
     pub fn is_known(&self) -> bool {
         self.last.is_some_and(|last| last.is_known)
     }
@@ -113,6 +130,7 @@ impl Clock {
     /// In a log that is ahead of the wall clocks, all must count on from the same stamps, or one would
     /// fire another's timers early. Says whether the count must begin anew, with a poll.
     pub fn follow_stamp(&mut self, stamp: WallTime, now: Instant) -> bool {
+        self.last_stamp = Some((stamp, now));
         let (Some(level), Some(last)) = (self.read_without_lead(), &mut self.last) else {
             return false;
         };
@@ -139,13 +157,19 @@ impl Clock {
         let is_known = matches!(polled, Polled::Known { .. });
         let (time, lead, is_sure) = match (polled, self.last) {
             (Polled::Known { mut walls, voters }, _) => {
+                // A lone wall clock may be right though it has leapt, as after a pause of its machine.
+                let Bounds { latest, .. } = vote::count(walls.iter().map(|it| it.1), voters);
                 match &mut walls[..] {
                     [(_, wall)] if is_alone => *wall = self.restrain(*wall, now),
                     _ => self.last_alone = None,
                 }
-                let bounds = vote::count(walls.iter().map(|it| it.1), voters);
+                let bounds = Bounds { latest, ..vote::count(walls.iter().map(|it| it.1), voters) };
                 // Most clocks were ahead at the last poll. What the log has not got of that is forgotten.
-                if self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE) {
+                let were_ahead = self.read_without_lead() > Some(bounds.latest + LEAD_NEGLIGIBLE);
+                // So is a lead that the log no longer shows, since no other node would allow for it.
+                let has_hidden_lead = self.last.is_some_and(|it| it.lead > LEAD_NEGLIGIBLE)
+                    && log_time <= bounds.latest + LEAD_NEGLIGIBLE;
+                if were_ahead || has_hidden_lead {
                     reached = log_time;
                     self.counts.clear();
                 }
@@ -171,10 +195,15 @@ impl Clock {
 
     fn restrain(&mut self, lone: WallTime, now: Instant) -> WallTime {
         let mut time = since_1970(lone);
+        let stepped = self.restrained_since.take().unwrap_or(now);
         if let Some((last, then)) = self.last_alone {
             let since = now - then;
-            if time > last + since + PARTING_MAX {
+            let step = time.saturating_sub(last + since);
+            if step > PARTING_MAX && now - stepped < LONE_STEP_DOUBTED_FOR + step / 1000 {
                 time = time.min(last + since + (since / 10).min(LONE_STEP_MAX));
+                // Only a doubt keeps the polls coming, which show that the step lasts.
+                let bounds = Bounds { earliest: WallTime(0) + time, latest: lone };
+                self.restrained_since = (!bounds.is_sure()).then_some(stepped);
             }
         }
         self.last_alone = Some((time, now));

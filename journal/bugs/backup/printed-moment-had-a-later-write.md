@@ -10,6 +10,7 @@ In doubt, an entry is stamped just after the shard's last one, which may be long
 
 ## Fix
 The archive keeps, in `ends/`, where each shard's log ended when the moment was printed. Its restore uses no snapshot or shipment past that.
+Our first try bounded only the plan of the restore, and failed: the node that builds a shard reads the archive for itself.
 
 ## Options not taken
 - *Check printed moments against doubts.* That refuses what was promised, and all that a wait prints during a doubt.

@@ -165,10 +165,7 @@ impl Contents {
             })?;
         let (map, candidates) = (epoch.last_map(), Candidates::at(time, &epoch.copies));
         let ends = promises::ends(&self.vault, time).await?;
-        let recipe = |id: LogId| match ends.get(&id) {
-            Some(&end) => self.shards[&id].recipe_up_to(end),
-            None => self.shards[&id].recipe(time),
-        };
+        let recipe = |id: LogId| promises::recipe(&self.shards[&id], time, ends.get(&id));
         let recipes = map.shards.keys().map(|&id| Ok((id, recipe(id)?)));
         let recipes = recipes.collect::<Result<_, BackupError>>()?;
         // No ID may be given out twice, and no right that was taken away may come back.

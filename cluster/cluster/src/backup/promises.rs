@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratum_services::backup::{BackupError, Reach, Vault};
+use stratum_services::backup::{BackupError, Catalog, Reach, Recipe, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
@@ -22,6 +22,14 @@ pub(super) async fn list(vault: &Vault) -> Result<Vec<WallTime>, BackupError> {
 /// It is empty for a moment that was not printed, or was by a release before format 7.
 pub(super) async fn ends(vault: &Vault, time: WallTime) -> Result<Ends, BackupError> {
     Ok(vault.try_get(&Vault::name(ENDS, &[time.0])).await?.unwrap_or_default())
+}
+
+pub(super) fn recipe(
+    catalog: &Catalog,
+    time: WallTime,
+    end: Option<&Reach>,
+) -> Result<Recipe, BackupError> {
+    end.map_or_else(|| catalog.recipe(time), |&end| catalog.recipe_up_to(end))
 }
 
 pub(super) async fn add(

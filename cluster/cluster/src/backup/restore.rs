@@ -15,7 +15,7 @@ use stratum_stack::{Condition, DatasetId, Format, Replica, TokenFloor, WallTime}
 use stratum_types::{LogId, NodeId, Position};
 
 use super::map_copies::SavedShard;
-use super::{Backups, Contents, Destination, RestorePoint};
+use super::{Backups, Contents, Destination, RestorePoint, promises};
 use crate::access::GRANTS;
 use crate::admin::{check_requested_floor, unavailable};
 use crate::map::{DATASET_IDS_SKIPPED, Key, RestoreRecord, RestoreRequest, ShardRecord, to_json};
@@ -251,7 +251,9 @@ impl Backups {
         let late = |_| unavailable(format!("{} has not opened {shard}", self.node.id()));
         let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
         let vault = Vault::find(self.archive(&source)?).await?;
-        let recipe = Catalog::read(&vault, saved_shard.unwrap_or(shard)).await?.recipe(time)?;
+        let (saved, ends) = (saved_shard.unwrap_or(shard), promises::ends(&vault, time).await?);
+        let recipe =
+            promises::recipe(&Catalog::read(&vault, saved).await?, time, ends.get(&saved))?;
         tokio::select! {
             biased;
             () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {

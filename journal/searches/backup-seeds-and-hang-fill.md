@@ -4,7 +4,7 @@ All of this ran on c6f276d1.
 
 ## The hole of 6 s
 `stratum-sim backups --seed 310001530` found it at 19faeba8. That seed now passes, which shows nothing, since any change moves a seed's schedule.
-The 2,000 seeds from 310001000 found no hole. **It was not traced.**
+The 5,000 seeds from 310001000 found no hole. **It was not traced.**
 
 ## Seed 310001815
 It fails the check `Latest`, and the backup is not at fault. After a recovery, two nodes start on empty disks. The MetaStore's leader loses power 0.1 s later, before they vote again.

@@ -90,7 +90,7 @@ fn read_grown_at(disk: &dyn Disk, cluster: ClusterId) -> Option<u64> {
 
 /// It holds `grown_at`, on a node that keeps a members file.
 fn watermark(disk: &dyn Disk, cluster: ClusterId) -> Watermark {
-    disk.watermark_of(cluster.0 as u64)
+    disk.watermark_of(cluster.0)
 }
 
 /// Whether an operator's rebuilding lies between two indexes of the log. Nothing else goes so far.

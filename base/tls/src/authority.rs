@@ -18,7 +18,9 @@ use stratum_types::NodeId;
 use x509_parser::asn1_rs::{Any, BitString, FromDer, Sequence, ToDer};
 use x509_parser::extensions::ParsedExtension;
 
-use crate::lists::{has_listed, key_of, lists_in, parse_certificate, parse_list, serials_on};
+use crate::lists::{
+    has_issued, has_listed, key_of, lists_in, parse_certificate, parse_list, serials_on,
+};
 use crate::subject::{INSTANCE_LABEL, NODE_UNIT};
 use crate::trust::sections;
 use crate::{Files, invalid, unix_seconds};
@@ -152,7 +154,7 @@ impl Authority {
         if shown.public_key() == own.public_key() {
             return Err(invalid("an authority cannot revoke itself; take it out of every ca.pem"));
         }
-        if shown.verify_signature(Some(own.public_key())).is_err() {
+        if !has_issued(key_of(&own), &shown) {
             return Err(invalid(format!(
                 "{} was issued by {}, and a list counts only for its own authority's certificates; \
                  give --certs the folder of that one",

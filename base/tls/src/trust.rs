@@ -56,7 +56,7 @@ impl Trust {
     pub fn new(pems: Pems, earlier: &[&Revocations], is_list_readable: bool) -> io::Result<Self> {
         let mut roots = RootCertStore::empty();
         let authorities = sections::<CertificateDer>(&pems.ca, "the CA's file")?;
-        let now = unix_seconds();
+        let (now, end_of) = (unix_seconds(), |it: &CertificateDer| end_among(it, &authorities));
         let in_date = Vec::from_iter(authorities.iter().filter(|it| end_of(it) >= now).cloned());
         let good_until = in_date.iter().map(end_of).min().unwrap_or(i64::MAX);
         for authority in &in_date {
@@ -159,11 +159,14 @@ impl Trust {
 
 /// rustls ignores the dates of whatever it is told to trust. That suits a root, whose dates are only its
 /// own word. An intermediate's are its issuer's.
-fn end_of(authority: &CertificateDer) -> i64 {
-    let intermediate = parse_certificate(authority)
-        .ok()
-        .filter(|it| it.subject().as_raw() != it.issuer().as_raw());
-    intermediate.map_or(i64::MAX, |it| it.validity().not_after.timestamp())
+fn end_among(authority: &CertificateDer, all: &[CertificateDer]) -> i64 {
+    let is_root = |it: &X509Certificate| it.subject().as_raw() == it.issuer().as_raw();
+    let all = Vec::from_iter(all.iter().filter_map(|it| parse_certificate(it).ok()));
+    let has_roots_key =
+        |other: &X509Certificate| all.iter().any(|it| is_root(it) && key_of(it) == key_of(other));
+    let intermediates = Vec::from_iter(all.iter().filter(|it| !has_roots_key(it)));
+    let own = parse_certificate(authority).ok().filter(|it| !is_root(it));
+    own.map_or(i64::MAX, |it| end_of_path(&it, &intermediates))
 }
 
 /// Of the path from `lowest` through the `others` that lasts longest.

@@ -1,6 +1,6 @@
 # Rare failures of the backups' simulation and of `hang-fill`
 
-All of this ran on c6f276d1.
+The failures were on c6f276d1.
 
 ## The hole of 6 s
 `stratum-sim backups --seed 310001530` found it at 19faeba8. That seed now passes, which shows nothing, since any change moves a seed's schedule.
@@ -15,3 +15,5 @@ The run that showed [the refused write](../bugs/databases/refused-delete-stayed-
 Two sessions' reads of `/owners` waited for 7 s, while three sessions with thousands of nodes ended in turn, each with a node there. Other reads on that node went on.
 That fits `zk_session_ends_starve_reads`. The audit's client sends no ping while it waits, so it was silent for longer than its timeout of 6 s.
 We infer that these were its two listeners, whose patience each event renews.
+
+With the refused write mended, and that bug too, one run of `hang-fill` passed.

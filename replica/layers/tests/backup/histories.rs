@@ -246,8 +246,16 @@ fn a_lost_store_is_not_put_in_a_backup_during_an_upgrade_without_the_checksum_la
 #[test]
 fn a_lost_store_that_never_leads_is_replaced_while_the_checksum_layer_is_off() {
     on_both_logs(async |sim, log| {
-        let rig = returned_with_no_digests(sim, log, 1, false).await;
-        assert_eq!(rings(&rig.shard, 3, 0)[0], rig.rung[0], "it has rows of the lost history");
+        let mut rig = Rig::start_on(sim, audited_stack, log).await;
+        let switching_off =
+            async |rig: &Rig| rig.shard.replica(1).switch("checksum", false).await.unwrap();
+        // No backup runs yet, whose snapshot would have the rows compared too.
+        let returning = async |rig: &mut Rig| {
+            rig.shard.restart(3).await;
+            sim.sleep(20 * SECOND).await;
+            assert_eq!(rings(&rig.shard, 3, 0)[0], rig.rung[0], "it has rows of the lost history");
+        };
+        gone_back_after(&mut rig, 3, switching_off, returning).await;
     });
 }
 

@@ -18,3 +18,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The promises at 19faeba8](promises-at-19faeba8.md)
 - [New seeds at 19faeba8](seeds-at-19faeba8.md)
 - [What the fixes of format 6 cost](cost-of-the-fixes-of-format-6.md)
+- [What the fixes of format 7 cost](cost-of-the-fixes-of-format-7.md)

@@ -13,3 +13,8 @@ Those that change a database's rows wait too: the ends of leases and sessions, t
 
 ## Cost
 In that state a dead client's lease stays until the clocks agree, or a node returns. No upgraded node takes a write meanwhile anyway. An expiry leader of the old release does as it did.
+
+## The first fix stopped expiry
+An independent tester (a model) found that a clock 0.8 s wrong kept a dead lease for good: `small_doubt_in_upgrade_stops_expiry`. The expiry leader waited the doubt out inside its loop.
+That pause passed for a stall of the log, which puts every deadline off. It now waits in the probe that comes before each run of expiries, beside the loop.
+A doubt that begins within one unbroken run of expiries is not noticed.

@@ -19,3 +19,11 @@ Our first try bounded only the plan of the restore, and failed: the node that bu
 ## Cost
 One more small object for each `backup wait`, and one read for each restore. A moment that an earlier release printed has no such object, and is restored as before.
 A write in doubt that is made during the wait can still be in the moment.
+
+## What a tester found beside it
+An independent tester (a model) showed that maps and snapshots are still dated by the earliest time. Both are open. They came too late for a fix to be tried.
+
+| script | cause | a fix to try |
+| --- | --- | --- |
+| `split_in_doubt_enters_printed_moment` | A fork in doubt is dated before the moment, so the later map is chosen, and the child has no recorded end. A table that is dropped in doubt is missing likewise, which has no script. | Record the map's copy with the ends. |
+| `pruning_after_doubt_drops_printed_moment` | A snapshot in doubt is dated before the moment and lies past its end, so pruning deletes the one that the moment needs. | Take no snapshot in doubt, or count it from the doubt's end. |

@@ -173,7 +173,6 @@ impl Liveness {
         // A barrier may pass while nothing can commit. So an expiry with no keys is tried first.
         let (mut probe, mut commits_work) = (None::<BoxFuture<bool>>, false);
         loop {
-            let must_wait = commits_work && self.context.would_hide_doubt().await;
             let waiting = take(&mut *self.pending_reports.waiting.lock());
             let position = self.barrier().await;
             if self.state.lock().term.number != term {
@@ -188,7 +187,7 @@ impl Liveness {
             }
             self.renew_for_lost_reporters();
             let mut pause = CHECK_INTERVAL;
-            if let Some(as_of) = position.filter(|_| is_serving && probe.is_none() && !must_wait) {
+            if let Some(as_of) = position.filter(|_| is_serving && probe.is_none()) {
                 let overdue = self.state.lock().deadlines.overdue(host.now());
                 commits_work &= !overdue.is_empty();
                 if commits_work {
@@ -197,7 +196,14 @@ impl Liveness {
                     }
                 } else if !overdue.is_empty() || self.state.lock().deadlines.clock.doubts_commits()
                 {
-                    probe = Some(self.commit_expiry(term, as_of, Vec::new()).boxed());
+                    let probing = async move {
+                        // It waits here, since a pause of the loop would pass for a stall of the log.
+                        while !overdue.is_empty() && self.context.would_hide_doubt().await {
+                            host.sleep(CHECK_INTERVAL).await;
+                        }
+                        self.commit_expiry(term, as_of, Vec::new()).await
+                    };
+                    probe = Some(probing.boxed());
                 }
                 if probe.is_none() && self.state.lock().deadlines.has_checks_due() {
                     pause = Duration::ZERO;

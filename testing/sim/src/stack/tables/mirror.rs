@@ -79,16 +79,17 @@ impl Mirror {
         // Before it is synced, a mirror may lack a row whose end this write has only kept.
         let knows_old = old.is_some() || self.is_synced;
         let old_end = old.as_ref().map_or(0, |old| old.expires_at_ms);
-        if kind == Kind::Written && knows_old && row.expires_at_ms != old_end {
-            tables.lives.lock().note_renewal(&row, change.time_ms);
-        }
+        let is_renewal = kind == Kind::Written && knows_old && row.expires_at_ms != old_end;
+        let time_ms = (kind != Kind::Existing).then_some(change.time_ms);
+        tables.lives.lock().note_seen(&row, time_ms, is_renewal);
         match kind {
             Kind::Existing | Kind::Written => drop(self.rows.insert(key(&row), row)),
             Kind::Deleted => {}
             Kind::Expired => {
                 let is_cut_back = |old| {
+                    let (lives, writes) = (tables.lives.lock(), tables.acknowledged.lock());
                     tables.stage.sim.marked("time.clocks_disagree") > 0
-                        && tables.lives.lock().may_be_cut_back(old, change.time_ms)
+                        && lives.may_be_cut_back(old, change.time_ms, self.has_seen_all, &writes)
                 };
                 let is_due = old_end > 0
                     && (old_end <= change.time_ms || old.as_ref().is_some_and(is_cut_back));

@@ -19,3 +19,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [New seeds at 19faeba8](seeds-at-19faeba8.md)
 - [What the fixes of format 6 cost](cost-of-the-fixes-of-format-6.md)
 - [What the fixes of format 7 cost](cost-of-the-fixes-of-format-7.md)
+- [The promises at c6f276d1](promises-at-c6f276d1.md)

@@ -101,8 +101,11 @@ impl Peers {
     /// For work that can be refused. While many peers are late, it may bring only a few new ones,
     /// since connecting to a node and watching it costs far more than a call.
     pub fn admit_peer(&self, node: NodeId) -> bool {
+        self.is_in_touch_with(node) || self.pace().lock().admit_new_peer()
+    }
+
+    pub(crate) fn is_in_touch_with(&self, node: NodeId) -> bool {
         self.existing_link(node).is_some_and(|link| !link.is_dormant())
-            || self.pace().lock().admit_new_peer()
     }
 
     /// How many times longer than usual a peer is given to answer just now, because of an overload.

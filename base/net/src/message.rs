@@ -28,6 +28,9 @@ pub trait Message: Wire {
     /// Neither it nor a reply to it makes a link count as busy, which takes ten pings each way. It
     /// is for what no client waits for, or whose sender [probes](crate::Peers::probe) by itself.
     const IS_ROUTINE: bool = false;
+    /// It belongs to a stream that makes up for its own losses. Like replies, such messages make a
+    /// link count as busy only if they are frequent.
+    const IS_STREAMED: bool = false;
     /// Whether a node that has joined no cluster takes this from one that has. Its handler must
     /// then keep nothing, or have the node join the sender's cluster first.
     const REACHES_BLANK_NODES: bool = false;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use crate::calls::{CallId, Calls};
 use crate::frame::{Envelope, Route};
 use crate::inbound::Handlers;
+use crate::introductions::Introductions;
 use crate::link::Link;
 use crate::pace::Pace;
 use crate::strand::Strand;
@@ -21,6 +22,7 @@ use crate::tunnel::Tunnels;
 use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
 
 const RECENT_CALLERS_MAX: usize = 4;
+const FEW_NODES_MAX: usize = 64;
 
 /// A node's way to the others, and to itself. Clones share it, and it lasts as long as the node.
 #[derive(Clone)]
@@ -43,6 +45,7 @@ struct Shared {
     tunnels: Tunnels,
     calls: Calls,
     pace: Mutex<Pace>,
+    introductions: Introductions,
     health_changes: watch::Sender<()>,
     last_complaint: Mutex<String>,
     duplicate_refusals: watch::Sender<String>,
@@ -81,6 +84,7 @@ impl Peers {
             handlers: Handlers::default(),
             tunnels: Tunnels::default(),
             pace: Mutex::default(),
+            introductions: Introductions::default(),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
             duplicate_refusals: watch::Sender::default(),
@@ -142,6 +146,11 @@ impl Peers {
     /// Every node that this one has been told of, or been called by.
     pub fn addresses(&self) -> Vec<(NodeId, String)> {
         self.shared.addresses.read().iter().map(|(&node, at)| (node, at.clone())).collect()
+    }
+
+    /// Whether there are too many nodes for all to call on one, or one on all, at every retry.
+    pub fn is_cluster_large(&self) -> bool {
+        self.shared.addresses.read().len() > FEW_NODES_MAX
     }
 
     /// The last few nodes that opened a connection to this one, newest first.
@@ -263,9 +272,13 @@ impl Peers {
         body: &impl Serialize,
     ) -> bool {
         let link = self.link(to);
+        let counts = || match head {
+            Envelope::Reply(_) => link.traffic.note_reply_sent(),
+            _ => !M::IS_STREAMED || link.traffic.note_streamed(),
+        };
         if M::IS_ROUTINE {
             self.note_routine_use(&link)
-        } else if !matches!(head, Envelope::Reply(_)) || link.traffic.note_reply_sent() {
+        } else if counts() {
             self.note_use(&link)
         }
         link.post(by, head, body)
@@ -328,6 +341,10 @@ impl Peers {
 
     pub(crate) fn pace(&self) -> &Mutex<Pace> {
         &self.shared.pace
+    }
+
+    pub(crate) fn introductions(&self) -> &Introductions {
+        &self.shared.introductions
     }
 
     pub(crate) fn calls(&self) -> &Calls {

@@ -2,8 +2,9 @@
 //!
 //! A pong proves both directions, so a one-way cut shows too. So does a reply, and a link whose calls
 //! are all answered needs no ping. After any other message the peer is pinged, but that is put off
-//! for as long as something comes from it in each tick. A peer that was lately asked about, sent
-//! routine messages or is waited for exchanges one ping a second. The rest get none: their links are
+//! for as long as something comes from it in each tick. A thin stream of replies or records would be
+//! followed by a ping each time, and so by none. A peer that was lately asked about, sent routine
+//! messages or is waited for exchanges one ping a second. The rest get none: their links are
 //! *dormant*, and cost a tick nothing.
 
 use std::mem::{replace, take};
@@ -36,8 +37,10 @@ const IDLE_TICKS_AFTER_ROUTINE: u32 = 3;
 /// A peer that is gone is looked for ever more seldom, down to this. One that comes back calls those
 /// that it works with, and so does not wait to be found.
 const IDLE_TICKS_TO_REDIAL_MAX: u32 = 8;
-/// One reply in so many counts as a message, so that a caller who never rests is soon missed.
-const REPLIES_FOR_A_MESSAGE: u32 = 16;
+/// One reply in so many counts as a streamed message, so that a caller who never rests is soon missed.
+const REPLIES_FOR_A_MESSAGE: u32 = 4;
+/// In a stream with fewer messages for each idle tick, a tick with none is no sign of anything.
+const STEADY_MESSAGES_MIN: u32 = (IDLE_TICK.as_millis() / TICK.as_millis()) as u32;
 
 pub(crate) type Pong = (Incarnation, bool, [Option<CallId>; STRANDS]);
 
@@ -47,6 +50,9 @@ pub(crate) struct Traffic {
     /// Messages and requests that were sent, less the replies that came.
     unconfirmed: AtomicU32,
     replies_sent: AtomicU32,
+    /// Since the last idle tick, and whether the stream was steady before that.
+    streamed: AtomicU32,
+    was_steady: AtomicBool,
     was_heard: AtomicBool,
 }
 
@@ -59,6 +65,16 @@ impl Traffic {
     /// Says whether this one counts as a message.
     pub fn note_reply_sent(&self) -> bool {
         self.replies_sent.fetch_add(1, Relaxed).is_multiple_of(REPLIES_FOR_A_MESSAGE)
+            && self.note_streamed()
+    }
+
+    /// Says whether this one counts as a message.
+    pub fn note_streamed(&self) -> bool {
+        self.streamed.fetch_add(1, Relaxed) >= STEADY_MESSAGES_MIN || self.was_steady.load(Relaxed)
+    }
+
+    fn note_idle_tick(&self) {
+        self.was_steady.store(self.streamed.swap(0, Relaxed) >= STEADY_MESSAGES_MIN, Relaxed);
     }
 
     pub fn note_reply_heard(&self) {
@@ -157,6 +173,10 @@ impl Vitals {
                 is_used && (pings_idle || !was_heard)
             }
         };
+        // It may only be overloaded, as by all who ping it.
+        let is_spared = self.health == Health::Silent
+            && link.is_connected()
+            && !pings.ticks_unanswered().is_multiple_of(TICKS_TO_SILENT);
         if is_due || is_idle_due {
             if pings.ticks_unanswered() >= TICKS_TO_SILENT {
                 link.reset();
@@ -164,7 +184,9 @@ impl Vitals {
                     self.health = Health::Silent;
                 }
             }
-            pings.send(link, now);
+            if is_idle_due || !is_spared {
+                pings.send(link, now);
+            }
         }
     }
 
@@ -294,6 +316,7 @@ impl Peers {
                 let lateness = |link: Arc<Link>| link.vitals.lock().take_lateness();
                 let peers = Vec::from_iter(self.active_links().into_iter().filter_map(lateness));
                 self.pace().lock().adjust(&peers);
+                self.introductions().note_idle_tick();
                 self.have_callees_pinged();
             }
             let stretch = self.pace().lock().stretch();
@@ -333,6 +356,7 @@ impl Peers {
     fn age_watches(&self) {
         let mut is_notice_due = false;
         for link in self.active_links() {
+            link.traffic.note_idle_tick();
             let pings = &mut link.vitals.lock().pings;
             pings.round_trip_max = crate::pace::faded(pings.round_trip_max);
             pings.idle_ticks_routine = pings.idle_ticks_routine.saturating_sub(1);

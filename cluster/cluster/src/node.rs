@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::access::GRANTS;
 use crate::backup::BACKUP;
-use crate::fleet::relays_for;
+use crate::fleet::relays_in;
 use crate::instances::Ports;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
@@ -120,6 +120,7 @@ impl Node {
         let seeds = settings.seeds.keys().copied().collect();
         let meta = stratum_meta::Settings { seeds, ..settings.meta.clone() };
         let loglets = Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone());
+        let saved_map = crate::map::load_saved_map(&peers).await;
         let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
             unread: [RECORDS, CHAINS, GRANTS, BACKUP].map(|prefix| meta.watch_prefix(prefix)),
@@ -147,7 +148,7 @@ impl Node {
             hosted: watch::Sender::default(),
             started: watch::Sender::default(),
         }));
-        node.load_saved_map().await;
+        node.remember_saved_map(saved_map);
         // Made here, since the task may be stopped before it has ever run.
         let stop_serving = StopServing(node.clone());
         Ok((node.clone(), host.spawn(node.run(stop_serving))))
@@ -211,7 +212,9 @@ impl Node {
         *self.0.format.lock() =
             self.format().max(map.format).max(self.borrowed_map().read().format);
         self.host().advance_logical_time(map.logical_time);
-        self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
+        if map.cluster.is_some() {
+            self.meta().prefer_relays(relays_in(self.id(), &map.nodes, map.format));
+        }
         drop(map);
         self.0.map_changes.send_replace(());
     }

@@ -116,8 +116,11 @@ impl Node {
             if refusals.len() * 2 > self.first_seeds().count() {
                 return format!("most seeds turn this node away: {}", refusals.remove(0));
             }
-            // Asking has them dialled.
-            self.first_seeds().for_each(|seed| _ = self.peers().health(seed));
+            let has_doubt = !self.map().nodes.is_empty() && self.own_map().is_none();
+            if has_doubt || !self.meta().is_behind_relay() {
+                // Asking has them dialled.
+                self.first_seeds().for_each(|seed| _ = self.peers().health(seed));
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use crate::admission::CostlyCalls;
 use crate::counters::Counters;
 use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
-use crate::forward::Channels;
+use crate::forward::{Channels, Outages};
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
@@ -51,6 +51,7 @@ pub(crate) struct Shared<D: Database> {
     pub budget: Budget,
     pub lookup: Lookup,
     pub channels: Channels,
+    pub outages: Outages,
     pub delivered: Delivered,
     pub warming: Warming,
     pub doorbells: Doorbells<D>,
@@ -79,6 +80,7 @@ impl<D: Database> Served<D> {
         let shared = Arc::new(Shared {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
+            outages: Outages::default(),
             delivered: Delivered::default(),
             warming: Warming::default(),
             doorbells: Doorbells::default(),

@@ -43,6 +43,8 @@ struct Cluster {
     /// The replicas share it.
     budget: Budget,
     entry: Served<Counters>,
+    /// The entry's.
+    peers: Peers,
 }
 
 /// Only the nodes in `serving` do forwarded calls.
@@ -72,7 +74,7 @@ fn with_limits(limits: MemoryLimits, serving: &[u32], test: impl AsyncFnOnce(Clu
         let peers = Peers::start(shard.machine(4).boot(), identity, address).await.unwrap();
         (1..=3).for_each(|node| peers.set_address(NodeId(node), format!("n{node}:7000")));
         let entry = serve(&peers, None);
-        test(Cluster { sim, shard, budget, entry }).await;
+        test(Cluster { sim, shard, budget, entry, peers }).await;
     });
 }
 
@@ -182,7 +184,7 @@ fn large_answers_wait_for_the_network_and_small_ones_overtake_them() {
 
 #[test]
 fn a_clients_many_batches_do_not_each_make_an_answer_that_the_network_has_no_room_for() {
-    with_cluster(&[1], async |Cluster { sim, shard, budget, entry }| {
+    with_cluster(&[1], async |Cluster { sim, shard, budget, entry, .. }| {
         // Calls that wait for the first connection would go as one batch.
         entry.read(Count(0)).await.unwrap();
         sim.delay("n1", "n4", Duration::from_millis(5));
@@ -341,5 +343,23 @@ fn a_stream_sheds_no_read_of_one_burst() {
             sim.sleep(Duration::from_millis(1)).await;
         }
         assert_eq!(times.1.iter().filter(|(_, answered)| answered.is_some()).count(), 30_000);
+    });
+}
+
+#[test]
+fn in_a_large_cluster_a_shard_that_is_down_is_sent_one_call_a_second_until_it_serves() {
+    with_cluster(&[], async |cluster| {
+        (100..200).for_each(|node| cluster.peers.set_address(NodeId(node), String::new()));
+        while cluster.sim.elapsed() < Duration::from_secs(20) {
+            assert_eq!(cluster.add().await, Err(Unavailable));
+            cluster.sim.sleep(Duration::from_millis(10)).await;
+        }
+        let trials = cluster.sim.marked("serving.forwarded");
+        assert!((15..40).contains(&trials), "{trials}");
+
+        let (peers, replica) = (cluster.shard.peers(1), cluster.shard.database::<Counters>(1));
+        drop(serve_among(peers.host(), peers, Some(replica), Vec::new(), cluster.budget.clone()));
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!((cluster.add().await, cluster.add().await), (Ok(1), Ok(2)));
     });
 }

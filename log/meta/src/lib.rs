@@ -35,7 +35,7 @@ mod status;
 mod storage;
 mod view;
 
-pub use client::PrefixWatch;
+pub use client::{PrefixWatch, Relays};
 pub use errors::AdminError;
 pub use growth::{KnownMembers, MembersFile, check_growth};
 pub use meta::Meta;

@@ -16,7 +16,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
+use crate::client::{Client, PrefixWatch, Relay, Relays, Watches, keep_polling};
 use crate::growth::{FORKED, Growth};
 use crate::healing::MemberSlots;
 use crate::member::{AskCluster, Enquire, Found, Occupancy};
@@ -42,6 +42,7 @@ pub struct Meta {
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
     _relaying: Handler,
+    _proxying: [Handler; 2],
     _tasks: [Task; 5],
 }
 
@@ -57,9 +58,11 @@ impl Meta {
             MemberSlots::open(peers.clone(), settings, directory.clone(), watches.clone()).await?;
         let call_seconds = peers.host().metrics().seconds("meta_call_seconds", "MetaStore calls");
         let patience = Patience::new(peers.clone());
-        let client = Client { peers, directory, seeds, patience, call_seconds };
+        let client =
+            Client { peers, directory, seeds, proxies: Arc::default(), patience, call_seconds };
         let relay = Relay::new(watches.clone(), client.directory.clone());
         let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
+        let _proxying = client.serve_as_proxy(relay.clone());
         let polling =
             keep_polling(client.clone(), watches.clone(), relay, slots.current().standing());
         let _tasks = [
@@ -69,7 +72,7 @@ impl Meta {
             host.spawn(growth.clone().keep_file(client.directory.changes())),
             host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
-        Ok(Arc::new(Self { client, watches, slots, _relaying, _tasks }))
+        Ok(Arc::new(Self { client, watches, slots, _relaying, _proxying, _tasks }))
     }
 
     /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
@@ -116,7 +119,8 @@ impl Meta {
         if let Some(&(node, _)) = joined.iter().find(|(_, it)| it.is_some() && *it != begun) {
             return Err(AdminError::AlreadyFounded(node));
         }
-        let client = Client { seeds: roster.keys().copied().collect(), ..self.client.clone() };
+        let client =
+            Client { seeds: roster.keys().copied().collect(), ..self.client.without_proxy() };
         if empty.len() == roster.len() {
             // The lowest node founds alone, so that of two calls at once only one takes effect.
             let (founder, founding) =
@@ -274,10 +278,15 @@ impl Meta {
         Ok(())
     }
 
-    /// Has this node's watches fed by the first of `relays` that can, to spare the members. A relay
-    /// must watch all that this node does, and must never in turn be fed by it.
-    pub fn prefer_relays(&self, relays: Vec<NodeId>) {
+    /// Has this node's watches and operations go by the first of `relays` that can, to spare the members.
+    /// A relay must watch all that this node does, and must never in turn be fed by it.
+    pub fn prefer_relays(&self, relays: Relays) {
         self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
+    }
+
+    /// Whether a relay stands between this node and the members just now.
+    pub fn is_behind_relay(&self) -> bool {
+        !self.client.proxies.lock().is_empty()
     }
 
     /// Reads what has changed since the revision that `seen_in` gives for the store's generation.

@@ -1,9 +1,10 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
-use stratum_net::CallError;
 use stratum_net::Health::{Gone, Silent, Unknown, Up};
+use stratum_net::{CallError, Message};
 use stratum_types::NodeId;
 
 use crate::node::{Echo, N1, N2, N3, Node, ms, pair, pair_for};
@@ -363,5 +364,51 @@ fn lateness_that_wanders_among_forty_peers_is_an_overload() {
             slow.iter().for_each(|slow| sim.delay(&slow.to_string(), "n1", ms(0)));
         }
         assert!((100..200).filter(|&node| n1.peers.admit_peer(NodeId(node))).count() <= 5);
+    });
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record;
+
+impl Message for Record {
+    const NAME: &'static str = "test.record";
+    const IS_STREAMED: bool = true;
+}
+
+#[test]
+fn a_thin_stream_brings_no_pings_and_a_steady_one_finds_silence_in_half_a_second() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let stream = async |count, gap| {
+            for _ in 0..count {
+                n1.peers.send(N2, &Record);
+                sim.sleep(ms(gap)).await;
+            }
+        };
+        let before = sim.marked("net.pinged");
+        stream(50, 200).await;
+        let pings = sim.marked("net.pinged") - before;
+        assert!(pings <= 24, "{pings} pings in ten seconds");
+
+        stream(50, 10).await;
+        sim.machine("n2").pause();
+        let (finding, ()) = futures::join!(n1.until(N2, Silent), stream(100, 10));
+        assert!(finding < ms(610), "{finding:?}");
+    });
+}
+
+#[test]
+fn a_silent_node_that_is_still_connected_is_not_flooded_with_pings() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let _n3 = Node::boot(sim, N3).await;
+        n1.keep_busy(N3);
+        n1.until(N3, Up).await;
+        let before = sim.marked("net.pinged");
+        // The connection is too young to be reset meanwhile.
+        sim.machine("n3").pause();
+        sim.sleep(ms(1400)).await;
+        sim.machine("n3").resume();
+        n1.until(N3, Up).await;
+        let pings = sim.marked("net.pinged") - before;
+        assert!(pings <= 12, "{pings}");
     });
 }

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use stratum_meta::Relays;
+use stratum_stack::{Feature, Format};
 use stratum_types::NodeId;
 
 /// The square root of a thousand.
@@ -31,6 +33,12 @@ pub(crate) fn relays_for<R>(node: NodeId, nodes: &BTreeMap<NodeId, R>) -> Vec<No
         Group(0) => Vec::new(),
         group => nodes.range(group.before(node)).map(|(&id, _)| id).take(RELAYS_MAX).collect(),
     }
+}
+
+/// The same, with what they can do for it in a cluster of this format.
+pub(crate) fn relays_in<R>(node: NodeId, nodes: &BTreeMap<NodeId, R>, format: Format) -> Relays {
+    let nodes = relays_for(node, nodes);
+    Relays { take_operations: !nodes.is_empty() && format.has(Feature::OperationsByRelay), nodes }
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord, Switches};
 pub use self::records::{NodeRecord, Purpose};
 pub(crate) use self::restore::{RestoreRecord, RestoreRequest};
-pub(crate) use self::saved::Gist;
+pub(crate) use self::saved::{Gist, load_saved_map};
 use crate::access::GRANTS;
 use crate::backup::BACKUP;
 

@@ -1,8 +1,8 @@
-//! The copy of the map that a node keeps on its disk, for `stratum recover` alone.
+//! The copy of the map that a node keeps on its disk, for `stratum recover`.
 //!
 //! The members that survive may have missed a move, a split or a seal. Stores and log files do not
 //! say where they belong, so a map that was rebuilt from those members alone would disown them.
-//! Each node therefore saves the map when its own shards change. It never acts on that copy.
+//! Each node therefore saves the map when its own shards or relays change. At its start it takes only its relays from that copy.
 //! The grants and the backup's plan are saved with it, or a revoked right would come back, and a backup end.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +11,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::{SegmentNumber, Version, Versioned};
+use stratum_meta::Relays;
+use stratum_net::Peers;
+use stratum_stack::Format;
 use stratum_types::{ClusterId, LogId, NodeId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Key, Map};
+use super::{Key, Map, from_json};
 use crate::admin::unavailable;
-use crate::{AdminError, Node};
+use crate::fleet::relays_in;
+use crate::{AdminError, Node, NodeRecord};
 
 /// Holds a [`SavedMap`], and then its checksum.
 const FILE: &str = "map";
@@ -38,12 +42,13 @@ pub(crate) struct Gist {
     shards: BTreeMap<LogId, (Version, SegmentNumber)>,
     catalog_changes: u64,
     draining: BTreeSet<NodeId>,
+    relays: Relays,
 }
 
 impl Map {
     /// `None` while it lacks the chain of one of the node's shards.
     fn gist_for(&self, node: NodeId) -> Option<Gist> {
-        let mut gist = Gist::default();
+        let mut gist = Gist { relays: relays_in(node, &self.nodes, self.format), ..Gist::default() };
         for &shard in self.shards.keys().filter(|&&shard| self.puts_log_on(shard, node)) {
             let record = self.registers.get(&Key::Shard(shard).to_string())?;
             gist.shards.insert(shard, (record.version, self.chains.get(&shard)?.live().number));
@@ -54,26 +59,42 @@ impl Map {
     }
 }
 
-impl Node {
-    /// A copy that cannot be used is no reason not to start: the next save replaces it.
-    pub(crate) async fn load_saved_map(&self) {
-        let (disk, cluster) = (self.host().disk(), self.peers().owner().cluster());
-        let loading = move || {
-            let Some(bytes) = disk.read_whole(Path::new(FILE)).map_err(unavailable)? else {
-                return Ok(BTreeMap::new());
-            };
-            let is_sound = |&(body, sum): &(&[u8], &[u8; 8])| xxh3_64(body).to_be_bytes() == *sum;
-            let (body, _) =
-                bytes.split_last_chunk().filter(is_sound).ok_or(unavailable("it is damaged"))?;
-            let saved: SavedMap = wire::decode(body).map_err(unavailable)?;
-            (saved.cluster == cluster)
-                .then_some(saved.registers)
-                .ok_or(unavailable("it is foreign"))
+/// A copy that cannot be used is no reason not to start: the next save replaces it.
+pub(crate) async fn load_saved_map(peers: &Peers) -> BTreeMap<String, Versioned> {
+    let (disk, cluster) = (peers.host().disk(), peers.owner().cluster());
+    let loading = move || {
+        let Some(bytes) = disk.read_whole(Path::new(FILE)).map_err(unavailable)? else {
+            return Ok(BTreeMap::new());
         };
-        match self.host().unblock(loading).await {
-            Ok(registers) => self.meta().remember(registers),
-            Err(why) => tracing::warn!("`{FILE}` in the data folder will be replaced: {why}"),
-        }
+        let is_sound = |&(body, sum): &(&[u8], &[u8; 8])| xxh3_64(body).to_be_bytes() == *sum;
+        let (body, _) =
+            bytes.split_last_chunk().filter(is_sound).ok_or(unavailable("it is damaged"))?;
+        let saved: SavedMap = wire::decode(body).map_err(unavailable)?;
+        (saved.cluster == cluster).then_some(saved.registers).ok_or(unavailable("it is foreign"))
+    };
+    peers.host().unblock(loading).await.unwrap_or_else(|why| {
+        tracing::warn!("`{FILE}` in the data folder will be replaced: {why}");
+        BTreeMap::new()
+    })
+}
+
+impl Node {
+    /// Without its relays, every node of a cluster that restarts would go to the members for its first map.
+    pub(crate) fn remember_saved_map(&self, registers: BTreeMap<String, Versioned>) {
+        let of_node = |(key, register): (&String, &Versioned)| match Key::parse(key)? {
+            Key::Node(id) => Some((id, register.value.clone())),
+            _ => None,
+        };
+        let nodes = BTreeMap::from_iter(registers.iter().filter_map(of_node));
+        let format = registers.get(&Key::Format.to_string());
+        let format = format.and_then(|it| from_json(&it.value).ok()).map(Format::at_most);
+        let mut relays = relays_in(self.id(), &nodes, format.unwrap_or_default());
+        relays.nodes.retain(|&relay| {
+            let record = from_json::<NodeRecord>(&nodes[&relay]);
+            record.map(|it| self.peers().set_address(relay, it.peer_address)).is_ok()
+        });
+        self.meta().prefer_relays(relays);
+        self.meta().remember(registers);
     }
 
     pub(crate) async fn keep_saving_map(&self) {

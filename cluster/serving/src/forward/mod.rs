@@ -5,6 +5,7 @@
 //! have lanes of their own on the network, so the log's messages never wait behind them.
 
 mod messages;
+mod outages;
 mod receiver;
 mod sender;
 
@@ -19,6 +20,7 @@ use stratum_net::{Handler, Lane, Peers};
 use stratum_stack::{Database, Failure, FailureKind};
 use stratum_types::{LogId, NodeId, wire};
 
+pub(crate) use self::outages::Outages;
 use self::sender::{Delivery, Sender};
 use crate::job::{Job, Target};
 use crate::limits::{SMALL_BYTES_MAX, late, unconfirmed};
@@ -97,7 +99,8 @@ impl<D: Database> Served<D> {
         let sender = self.channel::<J>()?;
         let encoded = wire::encode(&(self.client.0, target, job));
         let is_large = job.is_large() || encoded.len() > SMALL_BYTES_MAX;
-        let mut refusal = None;
+        let (outages, mut refusal) = (&self.shared.outages, None);
+        let is_trial = outages.admit(target.shard, self.host().now())?;
         self.shared.counters.forwarded.inc();
         self.host().mark("serving.forwarded");
         for &node in if J::IS_WRITE { &detour.writers } else { &detour.readers } {
@@ -109,7 +112,12 @@ impl<D: Database> Served<D> {
                 Some(Delivery::Answered(Err(why), _)) if why.kind == FailureKind::Unavailable => {
                     why
                 }
-                Some(Delivery::Answered(outcome, _)) => return outcome,
+                Some(Delivery::Answered(outcome, _)) => {
+                    if is_trial {
+                        outages.end(target.shard);
+                    }
+                    return outcome;
+                }
                 Some(Delivery::Lost) | None if J::IS_WRITE => return Err(unconfirmed()),
                 Some(Delivery::Lost | Delivery::NotTaken) => FailureKind::Unavailable
                     .because(format!("cannot reach a replica of {}; retry shortly", target.shard)),
@@ -118,7 +126,11 @@ impl<D: Database> Served<D> {
             self.host().mark("serving.tried_next_replica");
         }
         let why = || format!("no replica of {} can serve just now; retry shortly", target.shard);
-        Err(refusal.unwrap_or_else(|| FailureKind::Unavailable.because(why())))
+        let why = refusal.unwrap_or_else(|| FailureKind::Unavailable.because(why()));
+        if self.shared.peers.is_cluster_large() {
+            outages.note(target.shard, &why, self.host().now());
+        }
+        Err(why)
     }
 }
 

@@ -11,11 +11,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 use stratum_host::{Counter, FairQueue, Flow, Host, Instant, Offer, Spared};
-use stratum_net::{CallError, Handler, Health, Peers};
-use stratum_stack::{ClientId, Failure};
+use stratum_net::{CallError, Handler, Health, Introduction, Peers};
+use stratum_stack::{ClientId, Failure, FailureKind};
 use stratum_types::NodeId;
 use stratum_types::wire::{self, Wire};
 use tokio::sync::{mpsc, oneshot};
@@ -119,29 +121,27 @@ impl<T: Wire> Sender<T> {
     }
 
     async fn take_turn<const IS_LARGE: bool>(self: Arc<Self>, node: NodeId) {
-        let is_open = self.host.timeout(PATIENCE, self.is_open((node, IS_LARGE))).await == Ok(true);
-        if !is_open {
+        let Ok(Some(introduction)) = self.host.timeout(PATIENCE, self.open((node, IS_LARGE))).await
+        else {
             let line = self.queues.lock().remove(&(node, IS_LARGE));
             let queued = line.into_iter().flat_map(|mut line| line.withdraw(|_| true));
             return turn_away(queued.map(|it| it.caller));
-        }
+        };
         let mut batches = self.take_batches((node, IS_LARGE));
         let last = batches.pop().map(|batch| self.post::<IS_LARGE>(node, batch));
         for batch in batches {
-            self.host.spawn(self.post::<IS_LARGE>(node, batch)).detach();
+            self.host.spawn(self.post::<IS_LARGE>(node, batch).map(drop)).detach();
         }
         self.pass_on((node, IS_LARGE));
-        if let Some(last) = last {
-            last.await;
-        }
+        introduction.conclude(OptionFuture::from(last).await == Some(true));
     }
 
-    /// Sends a batch now. The result hands out its outcomes.
+    /// Sends a batch now. The result hands out its outcomes, and says whether the node served any job.
     fn post<const IS_LARGE: bool>(
         self: &Arc<Self>,
         node: NodeId,
         queued: Vec<Queued<T>>,
-    ) -> impl Future<Output = ()> + use<T, IS_LARGE> {
+    ) -> impl Future<Output = bool> + use<T, IS_LARGE> {
         let deadline = queued.iter().map(|it| it.deadline).max().expect("no batch is empty");
         let patience = deadline - self.host.now();
         let jobs = self.encode(&queued, patience);
@@ -159,15 +159,15 @@ impl<T: Wire> Sender<T> {
         mut callers: Vec<Option<Caller<T>>>,
         mut outcomes: mpsc::UnboundedReceiver<Bytes>,
         reply: impl Future<Output = Result<Bytes, CallError>>,
-    ) {
-        let mut reply = pin!(reply);
+    ) -> bool {
+        let (mut reply, mut has_served) = (pin!(reply), false);
         let mut lost = pin!(self.until_lost(node));
         loop {
             tokio::select! {
                 biased;
-                Some(encoded) = outcomes.recv() => self.hand_out(&encoded, &mut callers),
+                Some(encoded) = outcomes.recv() => has_served |= self.hand_out(&encoded, &mut callers),
                 reply = &mut reply => break match reply {
-                    Ok(encoded) => self.hand_out(&encoded, &mut callers),
+                    Ok(encoded) => has_served |= self.hand_out(&encoded, &mut callers),
                     // The node is starting, or its build does not have this type of job.
                     Err(CallError::Unhandled(_)) => turn_away(callers.drain(..).flatten()),
                     Err(_) => {}
@@ -178,19 +178,18 @@ impl<T: Wire> Sender<T> {
         self.in_flight.lock().remove(&batch);
         // Some may have come on another thread, between the look at them and that at the reply.
         while let Ok(encoded) = outcomes.try_recv() {
-            self.hand_out(&encoded, &mut callers);
+            has_served |= self.hand_out(&encoded, &mut callers);
         }
+        has_served
     }
 
     /// Waits to learn whether a node is up, and then for room. A write that is sent to a dead node
     /// has an unknown outcome, but one that is held back can go to the next.
-    async fn is_open(&self, (node, is_large): Way) -> bool {
-        if !self.peers.admit_peer(node) {
-            return false;
-        }
+    async fn open(&self, (node, is_large): Way) -> Option<Introduction<'_>> {
+        let introduction = self.peers.introduce(node).await?;
         self.peers.until_health(node, |health| health != Health::Unknown).await;
         until_room(&self.peers, (node, lane(is_large)), TURN_BYTES_MAX).await;
-        !self.peers.health_if_watched(node).is_down()
+        (!self.peers.health_if_watched(node).is_down()).then_some(introduction)
     }
 
     /// Has a node that owes a reply pinged, ever more seldom, until it is down.
@@ -253,12 +252,14 @@ impl<T: Wire> Sender<T> {
     }
 
     /// A caller whose outcome does not decode is dropped with its batch, and finds it `Lost`.
-    fn hand_out(&self, mut encoded: &[u8], callers: &mut [Option<Caller<T>>]) {
+    fn hand_out(&self, mut encoded: &[u8], callers: &mut [Option<Caller<T>>]) -> bool {
+        let mut has_served = false;
         while !encoded.is_empty()
             && let Ok(((index, outcome), rest)) = wire::decode_message_prefix::<(u32, _)>(encoded)
         {
             let bytes = encoded.len() - rest.len();
             encoded = rest;
+            has_served |= !matches!(outcome, Err(Failure { kind: FailureKind::Unavailable, .. }));
             let caller = callers.get_mut(index as usize).and_then(Option::take);
             let Some(Caller { account, told }) = caller else { continue };
             // What a write has done cannot be refused any more.
@@ -269,6 +270,7 @@ impl<T: Wire> Sender<T> {
                 Err(why) => Delivery::Answered(Err(over_budget(why)), None),
             });
         }
+        has_served
     }
 }
 

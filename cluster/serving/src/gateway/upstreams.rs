@@ -36,6 +36,8 @@ const VETTING_WAIT: Duration = Duration::from_millis(200);
 /// Less than it takes a replica that is cut off to send its clients away.
 const VETTED_FOR: Duration = Duration::from_millis(300);
 const COMPARED_MAX: usize = 4;
+/// For one connection. Each try is a dial, and the next connection begins with other replicas.
+const TRIED_MAX: usize = 5;
 const CHECK_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const AVOID_FOR: Duration = Duration::from_secs(30);
 
@@ -119,7 +121,7 @@ impl<D: Database> Shared<D> {
                 turn = upstreams.dials.acquire() => turn,
                 () = closed => return None,
             };
-            for node in self.replicas_in_order() {
+            for node in self.replicas_in_order().into_iter().take(TRIED_MAX) {
                 let reached = tokio::select! {
                     biased;
                     () = self.until_down(node) => Err(ErrorKind::TimedOut.into()),

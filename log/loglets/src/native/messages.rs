@@ -12,6 +12,13 @@ use super::membership::{Membership, Witness};
 use crate::copies::Progress;
 
 macro_rules! message {
+    ($type:ty, $name:literal, $lane:ident, streamed) => {
+        impl Message for $type {
+            const NAME: &'static str = $name;
+            const LANE: Lane = Lane::$lane;
+            const IS_STREAMED: bool = true;
+        }
+    };
     ($type:ty, $name:literal, $lane:ident $(, replied with $reply:ty)?) => {
         impl Message for $type {
             const NAME: &'static str = $name;
@@ -24,9 +31,9 @@ macro_rules! message {
 }
 
 message!(Forward, "native.forward", Data, replied with Forwarded);
-message!(Store, "native.store", Data);
+message!(Store, "native.store", Data, streamed);
 message!(Relayed, "native.relayed", Data);
-message!(Ack, "native.ack", Control);
+message!(Ack, "native.ack", Control, streamed);
 message!(Hurry, "native.hurry", Control);
 message!(AwaitCommit, "native.await_commit", Control, replied with (Incarnation, Offset));
 message!(CheckTail, "native.check_tail", Control, replied with (Incarnation, Option<Progress>));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stratum_log::{Condition, Unavailable};
+use stratum_net::Health;
 use stratum_types::NodeId;
 
 use super::blockage::Blockage;
@@ -21,6 +22,8 @@ const GRACE: Duration = Duration::from_millis(200);
 const RETURN_GRACE: Duration = Duration::from_secs(3);
 /// How often a node that has doubts asks the others again.
 const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
+/// The others find a dead sequencer within a moment of this node, so at first they are asked sooner.
+const RESURVEY_PERIOD_MIN: Duration = Duration::from_millis(2);
 /// A server that returns calls on the other servers, and on nobody else. Any other node has to find
 /// out by dialling, which may first have to time out, so it is slower to believe in an outage.
 const OUTSIDERS_DOUBT: Duration = Duration::from_millis(1500);
@@ -124,6 +127,7 @@ impl Native {
     pub async fn monitor(&self) {
         let _following = self.peers().follow(self.membership.sequencer, self.membership.nodes());
         let (mut health, mut symptoms) = (self.peers().health_changes(), self.symptoms.subscribe());
+        let mut brief_pause = RESURVEY_PERIOD_MIN;
         loop {
             health.mark_unchanged();
             symptoms.mark_unchanged();
@@ -135,19 +139,24 @@ impl Native {
                 _ = symptoms.changed() => {}
                 () = self.copy.until(Phase::Sealed), if open => {}
                 _ = self.copies.storage.until_failed(), if !failed => {}
-                () = self.report() => {}
+                () = self.report(&mut brief_pause) => {}
             }
         }
     }
 
     /// Publishes the condition, and returns when it may be out of date for no visible reason.
-    async fn report(&self) {
+    async fn report(&self, brief_pause: &mut Duration) {
         let found = self.diagnose().await;
+        let mut pause = RESURVEY_PERIOD;
+        let is_gone = self.peers().health(self.membership.sequencer) == Health::Gone;
+        if is_gone && matches!(found, Condition::Sound | Condition::Impaired { .. }) {
+            pause = std::mem::replace(brief_pause, pause.min(*brief_pause * 2));
+        }
         self.condition.send_if_modified(|known| std::mem::replace(known, found) != *known);
         if !self.needs_survey() {
             std::future::pending().await
         }
-        self.host().sleep(RESURVEY_PERIOD).await;
+        self.host().sleep(pause).await;
     }
 
     async fn diagnose(&self) -> Condition {

@@ -117,6 +117,25 @@ fn a_trim_stops_at_what_is_committed_and_frees_every_server() {
 }
 
 #[test]
+fn a_reader_whose_holders_are_all_slow_does_not_fetch_everything_twice() {
+    simulate(&["copies.read_from_peer"], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 20).await;
+        cluster.boot(&[6]).await;
+        cluster.use_a_quick_network();
+        cluster.delay(&FIVE, 6, ms(130));
+        let loglet = cluster.loglet(6, &cluster.log(1).chain().live().config);
+        cluster.sim.sleep(ms(2000)).await;
+        loglet.read(Offset(0)..Offset(1), 1).await.unwrap();
+        let late_before = cluster.sim.marked("copies.fetch_late");
+        for offset in 0..20 {
+            assert_eq!(loglet.read(Offset(offset)..Offset(offset + 1), 1).await.unwrap().len(), 1);
+        }
+        assert_eq!(cluster.sim.marked("copies.fetch_late"), late_before);
+    });
+}
+
+#[test]
 fn a_node_with_an_old_chain_is_not_told_that_a_trimmed_segment_goes_on() {
     simulate(&["native.commit_polled"], async |cluster| {
         cluster.found_five().await;

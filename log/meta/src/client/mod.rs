@@ -2,13 +2,16 @@
 //! member that can reach it.
 
 mod poller;
+mod proxy;
 mod relay;
 mod watches;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 pub use poller::keep_polling;
-pub use relay::Relay;
+pub use relay::{Relay, Relays};
 use stratum_host::Histogram;
 use stratum_log::MetaError;
 use stratum_net::Peers;
@@ -31,6 +34,8 @@ pub struct Client {
     pub peers: Peers,
     pub directory: Directory,
     pub seeds: Vec<NodeId>,
+    /// The relays that operations go by. There are none while the poller has to do without them.
+    pub proxies: Arc<Mutex<Vec<NodeId>>>,
     pub patience: Patience,
     pub call_seconds: Histogram,
 }
@@ -58,7 +63,8 @@ impl Client {
     /// Names the members that an operator should look at, always in the same order.
     fn leaderless(&self) -> MetaError {
         let mut down = self.contacts(None);
-        down.retain(|&node| self.peers.health(node).is_down());
+        let is_direct = self.proxies.lock().is_empty();
+        down.retain(|&node| is_direct && self.peers.health(node).is_down());
         down.sort();
         let names = Vec::from_iter(down.iter().map(NodeId::to_string)).join(", ");
         let awaiting = if down.is_empty() { "" } else { ": awaiting " };
@@ -68,6 +74,9 @@ impl Client {
     async fn ask_around(&self, operation: &Operation) -> Answer {
         let mut rounds = 0;
         loop {
+            if let Some(answer) = self.ask_proxies(operation).await {
+                return answer;
+            }
             for node in self.contacts(self.directory.view().leader()) {
                 let ask = Ask { operation: operation.clone(), relay: true };
                 if let Ok(reply) = self.patience.call(node, ask, ATTEMPT_TIME_MAX).await
@@ -102,7 +111,7 @@ impl Client {
     }
 
     async fn pause(&self, failed_rounds: u32) {
-        let host = self.peers.host();
-        host.sleep(host.jitter(backoff(RETRY_MIN, failed_rounds, RETRY_MAX))).await;
+        let (host, pause) = (self.peers.host(), backoff(RETRY_MIN, failed_rounds, RETRY_MAX));
+        host.sleep(host.jitter(pause * self.peers.slowdown())).await;
     }
 }

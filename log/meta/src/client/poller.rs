@@ -9,7 +9,8 @@ use stratum_net::CallError;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
-use super::{Client, Relay, Watches};
+use super::proxy::{CUT_OFF_RELAYS_MAX, Obstacle};
+use super::{Client, Relay, Relays, Watches};
 use crate::member::Standing;
 use crate::protocol::{Changes, Poll, PollRelay};
 use crate::reach::Reach;
@@ -26,6 +27,9 @@ const DETOUR_TIME: Duration = Duration::from_secs(5);
 const RELAY_PATIENCE_ROUNDS: u32 = 6;
 /// For the same reason, while the store is down such nodes try it no more often than this.
 const RELAYED_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Relays that blame the members are waited for through so many rounds. Then the members are tried,
+/// in case the fault is the relays' own.
+const ROUNDS_BEHIND_A_RELAY: u32 = 15;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
@@ -50,7 +54,7 @@ pub async fn keep_polling(
     let polling = async {
         loop {
             let is_current = own.borrow_and_update().is_current();
-            let usable = if is_current { Vec::new() } else { relays.borrow_and_update().clone() };
+            let usable = if is_current { Relays::default() } else { relays.borrow_and_update().clone() };
             tokio::select! {
                 biased;
                 _ = own.wait_for(|own| own.is_current() != is_current) => {}
@@ -63,9 +67,10 @@ pub async fn keep_polling(
 }
 
 impl Poller {
-    async fn poll_around(&self, is_own_current: bool, relays: &[NodeId]) {
+    async fn poll_around(&self, is_own_current: bool, relays: &Relays) {
+        let Relays { nodes: relays, take_operations } = relays;
         let (client, host) = (&self.client, self.client.peers.host());
-        let mut failed_rounds = 0;
+        let (mut failed_rounds, mut rounds_to_wait) = (0, ROUNDS_BEHIND_A_RELAY);
         'rounds: loop {
             let mut members = client.contacts(is_own_current.then(|| client.peers.me()));
             // The seeds may all have been replaced. The cluster keeps calling on a node that it
@@ -74,15 +79,32 @@ impl Poller {
                 if failed_rounds > 0 { client.peers.recent_callers() } else { Vec::new() };
             callers.retain(|caller| !members.contains(caller));
             members.extend(callers);
-            let relayed = relays.iter().copied().map(Source::Relay);
+            let (relayed, mut cut_off) = (relays.iter().copied().map(Source::Relay), 0);
             for (place, source) in
                 relayed.chain(members.into_iter().map(Source::Member)).enumerate()
             {
+                let is_relayed = *take_operations && matches!(source, Source::Relay(_));
+                *client.proxies.lock() = if is_relayed { relays.to_vec() } else { Vec::new() };
                 let polling = self.poll_while_fed(source, &mut failed_rounds);
                 if place == 0 || relays.is_empty() {
-                    polling.await;
+                    if polling.await {
+                        rounds_to_wait = ROUNDS_BEHIND_A_RELAY;
+                    }
                 } else if host.timeout(host.jitter(DETOUR_TIME), polling).await.is_err() {
+                    rounds_to_wait = 0;
                     continue 'rounds;
+                }
+                match source {
+                    Source::Relay(relay) if is_relayed && rounds_to_wait > 0 => {
+                        let obstacle = client.obstacle_of(relay).await;
+                        cut_off += usize::from(obstacle == Some(Obstacle::CutOff));
+                        if obstacle == Some(Obstacle::NoLeader) || cut_off == CUT_OFF_RELAYS_MAX {
+                            rounds_to_wait -= 1;
+                            break;
+                        }
+                    }
+                    Source::Relay(_) => {}
+                    Source::Member(_) => rounds_to_wait = ROUNDS_BEHIND_A_RELAY,
                 }
             }
             if failed_rounds > 0 {
@@ -99,8 +121,8 @@ impl Poller {
         }
     }
 
-    /// Polls `source` until it fails or falls behind.
-    async fn poll_while_fed(&self, source: Source, failed_rounds: &mut u32) {
+    /// Polls `source` until it fails or falls behind. Returns whether it had answered.
+    async fn poll_while_fed(&self, source: Source, failed_rounds: &mut u32) -> bool {
         let Self { client: Client { peers, directory, .. }, watches, relay } = self;
         let is_local = source == Source::Member(peers.me());
         let limit = if is_local { LOCAL_POLL_TIME } else { REMOTE_POLL_TIME };
@@ -129,7 +151,7 @@ impl Poller {
             };
             match reply {
                 Ok(reply) => {
-                    let Some(page) = directory.hear(reply) else { return };
+                    let Some(page) = directory.hear(reply) else { return has_answered };
                     if generation != directory.generation() {
                         // The poll asked for changes to a store that has been rebuilt since.
                         (has_answered, generation) = (false, directory.generation());
@@ -146,7 +168,7 @@ impl Poller {
                     (has_answered, *failed_rounds) = (true, 0);
                 }
                 Err(CallError::TimedOut(_)) if has_answered => {}
-                Err(_) => return,
+                Err(_) => return has_answered,
             }
         }
     }

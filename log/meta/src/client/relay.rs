@@ -21,6 +21,15 @@ use crate::view::Directory;
 /// nodes, goes out at once.
 const ROUND_GAP: Duration = Duration::from_millis(100);
 
+/// The nodes that one would rather call than a member.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Relays {
+    /// Best first.
+    pub nodes: Vec<NodeId>,
+    /// Whether they [take operations](super::proxy) as well as polls.
+    pub take_operations: bool,
+}
+
 pub struct Relay {
     watches: Arc<Watches>,
     directory: Directory,
@@ -56,6 +65,10 @@ impl Relay {
             state.polls.remove(&from);
             relay.answer_or_keep(state, from, poll, responder, Due::Now);
         })
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.state.lock().is_open
     }
 
     /// Follows each answer that this node gets, and the loss of its feed.

@@ -10,9 +10,9 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use stratum_log::Versioned;
-use stratum_types::NodeId;
 use tokio::sync::{Notify, watch};
 
+use super::Relays;
 use crate::protocol::{Changes, PAGE_BYTES_MAX, weight};
 use crate::registers::{Keys, Revision};
 
@@ -23,8 +23,7 @@ pub struct Watches {
     pub(super) widened: Notify,
     /// Whether a member that is up to date is feeding these watches.
     pub is_fed: AtomicBool,
-    /// Whom this node would rather poll than a member, best first.
-    pub relays: watch::Sender<Vec<NodeId>>,
+    pub relays: watch::Sender<Relays>,
     /// What this node had heard before it last started. Only a recovery survey is told of it.
     pub remembered: Mutex<BTreeMap<String, Versioned>>,
 }

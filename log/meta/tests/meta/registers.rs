@@ -125,7 +125,8 @@ fn registers_that_do_not_fit_in_one_message_are_heard_all_at_once() {
         for key in (0..70).rev() {
             cluster.put(1, &format!("k{key}"), value.clone()).await.unwrap();
         }
-        cluster.meta(3).prefer_relays(crate::cluster::ids([2]));
+        let nodes = crate::cluster::ids([2]);
+        cluster.meta(3).prefer_relays(stratum_meta::Relays { nodes, take_operations: true });
         let watches = [2, 3].map(|node| cluster.meta(node).watch_prefix("k"));
         for mut watch in watches {
             let first = cluster.sim.host().timeout(millis(20_000), watch.changed()).await;

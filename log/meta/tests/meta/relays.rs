@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use stratum_log::{MetaStore, Version};
-use stratum_meta::PrefixWatch;
+use stratum_meta::{PrefixWatch, Relays};
+use stratum_net::Health;
 
 use crate::cluster::{Cluster, for_seeds, ids, millis};
 
 fn watch_through_relays(cluster: &Cluster, node: u32) -> PrefixWatch {
-    cluster.meta(node).prefer_relays(ids(6..node.min(8)));
+    cluster.meta(node).prefer_relays(Relays { nodes: ids(6..node.min(8)), take_operations: true });
     cluster.meta(node).watch_prefix("map/")
 }
 
@@ -82,5 +83,52 @@ fn catching_up_does_not_wait_for_a_stalled_relay() {
         cluster.put(1, "map/new", "v").await.unwrap();
         cluster.on(7, async |meta| meta.catch_up("map/").await).await.unwrap();
         assert_eq!(Vec::from_iter(watch.take().into_keys()), ["map/new"]);
+    });
+}
+
+#[test]
+fn while_the_store_has_no_leader_only_the_relay_calls_on_the_members() {
+    for_seeds(0..10, 10, async |cluster| {
+        cluster.found(5).await;
+        let _watches = [6, 7, 8, 9, 10].map(|node| watch_through_relays(&cluster, node));
+        cluster.sim.sleep(millis(20_000)).await;
+        for one in 1..=5 {
+            (1..one).for_each(|other| cluster.cut_both_ways(one, other));
+        }
+        assert!(cluster.put(10, "map/lost", "v").await.is_err());
+        cluster.sim.sleep(millis(4_000)).await;
+        cluster.sim.heal_all();
+        cluster.until_caught_up(1..=10).await;
+        cluster.put(10, "map/k", "v").await.unwrap();
+
+        assert_eq!(cluster.read(9, "map/k").await.unwrap().version, Version(1));
+        assert!(cluster.sim.marked("meta.asked_by_proxy") >= 2);
+        for peers in (7..=10).map(|node| cluster.peers(node)) {
+            let is_unmet = |member| peers.health_if_watched(member) == Health::Unknown;
+            assert!(ids(1..=5).into_iter().all(is_unmet), "{} called on a member", peers.me());
+        }
+    });
+}
+
+#[test]
+fn a_write_goes_past_a_relay_that_is_cut_off_from_the_members() {
+    for_seeds(0..20, 7, async |cluster| {
+        cluster.found(5).await;
+        let _watches = [6, 7].map(|node| watch_through_relays(&cluster, node));
+        cluster.sim.sleep(cluster.sim.between(millis(1_000)..millis(20_000))).await;
+        (1..=5).for_each(|member| cluster.cut_both_ways(6, member));
+        cluster.put(7, "map/k", "v").await.unwrap();
+    });
+}
+
+#[test]
+fn relays_that_take_only_polls_are_sent_no_operation() {
+    for_seeds(0..3, 7, async |cluster| {
+        cluster.found(5).await;
+        let _watches = [6, 7].map(|node| watch_through_relays(&cluster, node));
+        cluster.meta(7).prefer_relays(Relays { nodes: ids([6]), take_operations: false });
+        cluster.sim.sleep(millis(1_000)).await;
+        cluster.put(7, "map/k", "v").await.unwrap();
+        assert_eq!(cluster.sim.marked("meta.asked_by_proxy"), 0);
     });
 }

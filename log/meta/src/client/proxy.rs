@@ -1,0 +1,127 @@
+//! A relay also passes its nodes' operations on to the members, and waits for a leader on their behalf.
+//!
+//! Otherwise a restart of a large cluster brings every node to the members at once. Their handshakes
+//! and pings then cost the members their leader, which keeps them all coming.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stratum_net::{CallError, Handler, Message, Request};
+use stratum_types::NodeId;
+use tokio::sync::Semaphore;
+
+use super::{ATTEMPT_TIME_MAX, Client, Relay};
+use crate::protocol::{Answer, Operation, Reply};
+use crate::reach::Reach;
+
+/// Further callers go to another relay.
+const OPERATIONS_MAX: usize = 256;
+/// If so many relays are cut off, it is the members that are in trouble, perhaps from too many callers.
+pub(super) const CUT_OFF_RELAYS_MAX: usize = 2;
+
+/// Is answered only by a relay that reaches the members.
+#[derive(Serialize, Deserialize)]
+struct AskRelay(Operation);
+
+impl Message for AskRelay {
+    const NAME: &'static str = "meta.ask_relay";
+}
+
+impl Request for AskRelay {
+    type Reply = Reply<Answer>;
+}
+
+/// Asks a relay why it has nothing to give.
+#[derive(Serialize, Deserialize)]
+struct AskObstacle;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Obstacle {
+    NoLeader,
+    /// It does not reach a majority of the members.
+    CutOff,
+}
+
+impl Message for AskObstacle {
+    const NAME: &'static str = "meta.ask_obstacle";
+}
+
+impl Request for AskObstacle {
+    type Reply = Option<Obstacle>;
+}
+
+impl Client {
+    pub fn serve_as_proxy(&self, relay: Arc<Relay>) -> [Handler; 2] {
+        let (client, room) = (self.without_proxy(), Arc::new(Semaphore::new(OPERATIONS_MAX)));
+        let asking = self.peers.serve(move |_, AskRelay(operation), responder| {
+            let place = room.clone().try_acquire_owned().ok();
+            let Some(place) = place.filter(|_| client.reaches_members()) else { return };
+            let (same, generation) = (client.clone(), client.directory.generation());
+            let passing = async move {
+                let _place = place;
+                tokio::select! {
+                    biased;
+                    answer = same.ask(operation) => {
+                        responder.reply(&same.directory.reply(generation, answer.ok()));
+                    }
+                    () = same.until_cut_off() => {}
+                }
+            };
+            client.peers.host().spawn(passing).detach();
+        });
+        let client = self.clone();
+        let telling = self.peers.serve(move |_, AskObstacle, responder| {
+            let obstacle =
+                || if client.reaches_members() { Obstacle::NoLeader } else { Obstacle::CutOff };
+            responder.reply(&(!relay.is_open()).then(obstacle));
+        });
+        [asking, telling]
+    }
+
+    pub fn without_proxy(&self) -> Self {
+        Self { proxies: Arc::default(), ..self.clone() }
+    }
+
+    /// Whether a majority of them is not known to be down.
+    fn reaches_members(&self) -> bool {
+        let known = Vec::from_iter(self.directory.view().nodes());
+        let members = if known.is_empty() { &self.seeds } else { &known };
+        members.iter().filter(|&&it| !self.peers.health(it).is_down()).count() * 2 > members.len()
+    }
+
+    async fn until_cut_off(&self) {
+        let mut changes = self.peers.health_changes();
+        while self.reaches_members() && changes.changed().await.is_ok() {}
+    }
+
+    pub(super) async fn obstacle_of(&self, relay: NodeId) -> Option<Obstacle> {
+        self.peers.call_unless_down(relay, AskObstacle, ATTEMPT_TIME_MAX).await.ok()?
+    }
+
+    /// Keeps asking the relays, unless this node might do better by itself.
+    pub(super) async fn ask_proxies(&self, operation: &Operation) -> Option<Answer> {
+        for round in 0.. {
+            let (proxies, mut cut_off, mut is_in_hand) = (self.proxies.lock().clone(), 0, false);
+            for proxy in proxies {
+                match self.patience.call(proxy, AskRelay(operation.clone()), ATTEMPT_TIME_MAX).await
+                {
+                    Ok(reply) if reply.answer.is_some() => {
+                        self.peers.host().mark("meta.asked_by_proxy");
+                        return self.directory.hear(reply);
+                    }
+                    Ok(_) | Err(CallError::TimedOut(_)) => {
+                        is_in_hand = true;
+                        break;
+                    }
+                    Err(CallError::Unanswered(_)) => cut_off += 1,
+                    Err(CallError::Unreachable(_) | CallError::Unhandled(_)) => {}
+                }
+            }
+            if !is_in_hand && cut_off < CUT_OFF_RELAYS_MAX {
+                break;
+            }
+            self.pause(round).await;
+        }
+        None
+    }
+}

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
-use stratum_stack::{Abort, Addressed, Fault, Format, Priority, Read, Txn, WallTime};
+use stratum_stack::{Abort, Addressed, Fault, Feature, Priority, Read, Txn, WallTime};
 use stratum_types::wire;
 
 use crate::{Importable, RecordOf, Rows, Summary};
@@ -121,7 +121,7 @@ pub fn apply<R: Rows>(rows: &mut R, step: Step<RecordOf<R>>) -> Result<(), Fault
 
 fn begin<R: Rows>(rows: &mut R, source: Summary) -> Result<(), Fault> {
     if R::Database::obstacle(rows.txn())?.is_none() {
-        let has_own_rows = rows.txn().format() >= Format::Fourth;
+        let has_own_rows = rows.txn().has(Feature::ImportsHaveOwnRows);
         let progress = Progress { source, has_own_rows, ..Default::default() };
         let mut import = Import { rows, progress };
         import.enter(Some(Phase::Staging))?;
@@ -140,7 +140,7 @@ impl<R: Rows> Import<'_, R> {
         let txn = self.rows.txn();
         // No client can renew anything until the database is open.
         match (self.progress.phase, phase) {
-            _ if txn.format() < Format::Fourth => {}
+            _ if !txn.has(Feature::ImportSuspendsExpiry) => {}
             (_, Some(Phase::Opening)) => txn.ask(KeepAlive::SuspendAll),
             (Some(Phase::Opening), _) => txn.ask(KeepAlive::RestartAll),
             _ => {}
@@ -195,7 +195,7 @@ impl<R: Rows> Import<'_, R> {
             self.save();
             return Ok(());
         }
-        if self.rows.txn().format() >= Format::Fourth {
+        if self.rows.txn().has(Feature::ImportKeepsLastToken) {
             self.progress.highest_token = token;
         }
         self.rows.go_on_after(token, self.progress.staged)?;

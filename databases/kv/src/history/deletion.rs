@@ -5,7 +5,7 @@
 //! keys wait, since a revision must reach them whole.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Format, Read, Txn};
+use stratum_stack::{Fault, Feature, Read, Txn};
 use stratum_types::wire;
 
 use super::lease::{ENDING, row};
@@ -32,7 +32,7 @@ impl Deletion {
     /// A lease that ended before format 4 has none, and its row is empty. Entries of those formats
     /// were not metered for this read.
     pub fn of_lease(state: &impl Read, id: LeaseId) -> Result<Option<Self>, Fault> {
-        if id == 0 || state.format() < Format::Fourth {
+        if id == 0 || !state.has(Feature::LeaseEndsAtOnce) {
             return Ok(None);
         }
         let stored = state.get(&row(ENDING, id, &[]))?.filter(|it| !it.is_empty());
@@ -41,7 +41,7 @@ impl Deletion {
 
     /// Each that [`of_lease`](Self::of_lease) would find.
     pub fn of_leases(state: &impl Read) -> Result<Vec<Self>, Fault> {
-        if state.format() < Format::Fourth {
+        if !state.has(Feature::LeaseEndsAtOnce) {
             return Ok(Vec::new());
         }
         let rows = state.with_prefix(&[ENDING]);

@@ -1,7 +1,7 @@
 //! The rows of imported keys. They have no changes, since the history begins after them.
 
 use bytes::Bytes;
-use stratum_stack::{Direction, Fault, Format, Read, Txn};
+use stratum_stack::{Direction, Fault, Feature, Format, Read, Txn};
 use stratum_types::wire;
 
 use super::lease::LEASE;
@@ -16,7 +16,7 @@ const FIRST_OWN_INDEX: u32 = 3 << 30;
 impl Stamp {
     /// It names the value's row, so it must differ from that of every version that is not yet swept.
     pub fn imported(revision: Revision, serial: u32, totals: &Totals, format: Format) -> Self {
-        let index = match format >= Format::Fourth {
+        let index = match format.has(Feature::ImportsHaveOwnRows) {
             true => FIRST_OWN_INDEX | (totals.records_imported as u32).wrapping_add(serial),
             false => FIRST_SHARED_INDEX + serial,
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
-use stratum_stack::{Addressed, Format};
+use stratum_stack::{Addressed, Feature};
 
 use super::{Command, Edit, Kv};
 use crate::Refusal::{Compacted, FutureRevision};
@@ -43,7 +43,9 @@ impl Edit<'_> {
 
     /// For when the last change of a [`Deletion`] has been recorded.
     pub(super) fn put_off_sweep_of(&mut self, deletion: &Deletion) {
-        if deletion.next.revision < self.totals.compacted && self.txn.format() >= Format::Sixth {
+        if deletion.next.revision < self.totals.compacted
+            && self.txn.has(Feature::SweepWaitsForDeletion)
+        {
             self.txn.ask(Job::Cancel { key: SWEEP });
             self.sweep_after(GRACE_AFTER_DELETION);
         }
@@ -78,7 +80,7 @@ impl Edit<'_> {
     /// Whether the disk is full, or else the compacted revision has replaced many values or large ones.
     fn must_strip(&self) -> Checked<bool> {
         let Totals { compacted, swept, stripped, .. } = self.totals;
-        if self.txn.is_disk_full() || self.txn.format() < Format::Fifth {
+        if self.txn.is_disk_full() || !self.txn.has(Feature::CompactionFreesValues) {
             return Ok(self.txn.is_disk_full());
         } else if stripped > swept {
             return Ok(true);

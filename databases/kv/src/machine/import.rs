@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_import::{Deferred, Importable, Phase, Rows, Step};
-use stratum_stack::{Abort, Addressed, Fault, Format, Read, Txn};
+use stratum_stack::{Abort, Addressed, Fault, Feature, Read, Txn};
 
 use super::{Command, Edit, Event, Kv};
 use crate::Refusal;
@@ -170,7 +170,8 @@ impl Rows for Edit<'_> {
             Record::Key { key, .. } => {
                 if let Some(version) = Version::stored(self.txn, &key)? {
                     version.unstage(self.txn, &mut self.totals, &key);
-                    if version.modified.may_be_shared() && self.txn.format() >= Format::Fourth {
+                    if version.modified.may_be_shared() && self.txn.has(Feature::ImportsHaveOwnRows)
+                    {
                         self.give_up_imported_history();
                     }
                 }
@@ -184,7 +185,7 @@ impl Rows for Edit<'_> {
     /// up to date at the source goes on from that revision. One that had seen this store empty waits
     /// for an earlier one, so it is told to list again.
     fn go_on_after(&mut self, token: u64, records: u64) -> Result<(), Fault> {
-        if self.txn.format() >= Format::Fourth {
+        if self.txn.has(Feature::ImportsHaveOwnRows) {
             self.totals.records_imported += records;
         }
         let awaited = self.totals.revision + 1;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
-use stratum_stack::{Addressed, Fault, Format, View};
+use stratum_stack::{Addressed, Fault, Feature, View};
 
 use super::{Command, Edit, Event, Kv, header};
 use crate::Refusal::DeletionUnderWay;
@@ -58,7 +58,7 @@ impl Edit<'_> {
         let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
         self.events.push(Arc::new(Event { change, value: None }));
         self.totals.revision = revision;
-        if self.txn.format() >= Format::Fourth {
+        if self.txn.has(Feature::LargeDeletionsAreUnsorted) {
             self.next = Stamp::first_unsorted_of(revision);
         }
         Deletion { span, next: self.next, lease }
@@ -91,7 +91,7 @@ impl Edit<'_> {
     /// The step of earlier formats. In the third it hands the rest over to a job.
     pub(super) fn record_deletions(&mut self, from: Bytes) -> Checked {
         let Some(mut deletion) = Deletion::of_range(self.txn)? else { return Ok(()) };
-        if self.txn.format() >= Format::Third {
+        if self.txn.has(Feature::Jobs) {
             self.go_on_later(from, deletion);
             return Ok(());
         }
@@ -106,7 +106,7 @@ impl Edit<'_> {
         }
         // The last of several is left for the next step, which learns whether there are more. The
         // first format leaves one in any case, and so never ends while new keys keep coming.
-        let may_end = has_all && self.txn.format() >= Format::Second;
+        let may_end = has_all && self.txn.has(Feature::KvDeletionIsOwnJob);
         let last = if may_end { rows.len() } else { rows.len().saturating_sub(1) };
         for (done, (key, version)) in rows.into_iter().enumerate() {
             if done > 0 && (done == last || self.txn.is_step_over()) {
@@ -153,9 +153,10 @@ impl Edit<'_> {
 
     fn go_on_later(&mut self, from: Bytes, deletion: Deletion) {
         deletion.save(self.txn);
-        let key = if self.txn.format() >= Format::Second { JOB } else { TIMER_IN_FIRST_FORMAT };
+        let key =
+            if self.txn.has(Feature::KvDeletionIsOwnJob) { JOB } else { TIMER_IN_FIRST_FORMAT };
         let key = Bytes::from_static(key);
-        if self.txn.format() < Format::Third {
+        if !self.txn.has(Feature::Jobs) {
             return Job::ask_for_next(
                 self.txn,
                 key,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
-use stratum_stack::{Addressed, Format};
+use stratum_stack::{Addressed, Feature};
 
 use super::{Command, Edit, Kv, LeaseQuota};
 use crate::Refusal::{Denied, LeaseExists, LeaseNotFound, TooManyLeases};
@@ -67,8 +67,11 @@ impl Edit<'_> {
     /// further steps. From format 4 on those are hidden meanwhile, and have the same revision.
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
-        let mut bytes_left =
-            if self.txn.format() >= Format::Fourth { BYTES_LISTED_MAX } else { usize::MAX };
+        let mut bytes_left = if self.txn.has(Feature::EndingStepsAreBounded) {
+            BYTES_LISTED_MAX
+        } else {
+            usize::MAX
+        };
         for key in Lease::keys(self.txn, id, &from) {
             let (key, is_full) = (key?, keys.len() == KEYS_LISTED_MAX || bytes_left == 0);
             if is_full || (self.txn.is_step_over() && !keys.is_empty()) {
@@ -92,14 +95,16 @@ impl Edit<'_> {
         match rest {
             None if is_first_step => {}
             None => {
-                if self.txn.format() >= Format::Sixth
+                if self.txn.has(Feature::SweepWaitsForDeletion)
                     && let Some(deletion) = Deletion::of_lease(self.txn, id)?
                 {
                     self.put_off_sweep_of(&deletion);
                 }
                 Lease::set_ending(self.txn, id, false);
             }
-            Some(_) if self.txn.format() < Format::Fourth => Lease::set_ending(self.txn, id, true),
+            Some(_) if !self.txn.has(Feature::LeaseEndsAtOnce) => {
+                Lease::set_ending(self.txn, id, true)
+            }
             Some(_) if is_first_step => {
                 let span = Lease::span_from(self.txn, id, &first)?;
                 self.begin_deletion(span, id).save(self.txn);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_import::{Deferred, Importable, Phase, Rows, Step};
-use stratum_stack::{Abort, Addressed, Fault, Format, Read, Txn, WallTime};
+use stratum_stack::{Abort, Addressed, Fault, Feature, Read, Txn, WallTime};
 
 use super::roots::{SYSTEM, is_root};
 use super::{Command, Edit, Namespace};
@@ -237,7 +237,7 @@ impl Rows for Edit<'_> {
 
     fn go_on_after(&mut self, token: u64, _: u64) -> Result<(), Fault> {
         self.zxid = self.zxid.max(Zxid(token.cast_signed() + 1));
-        if self.txn.format() >= Format::Fourth {
+        if self.txn.has(Feature::ImportFillsLeaps) {
             Totals::fill_leaps_up_to(self.txn, Zxid(token.cast_signed()))?;
         }
         Ok(())

@@ -24,7 +24,7 @@ use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
-use stratum_stack::{Abort, Database, DatasetId, Fault, Format, Layer, Priority, Txn, Upcoming};
+use stratum_stack::{Abort, Database, DatasetId, Fault, Feature, Layer, Priority, Txn, Upcoming};
 
 use crate::model::acl::Acl;
 use crate::model::path::lineage;
@@ -86,7 +86,7 @@ impl Database for Namespace {
         events: &mut Vec<Event>,
     ) -> Result<Reply, Abort<Rejection>> {
         let mut totals = Totals::load(txn)?;
-        if txn.format() >= Format::Fourth {
+        if txn.has(Feature::NamespaceKeepsEndings) {
             totals.endings.get_or_insert(Endings::after(totals.zxid));
         }
         let zxid = Zxid(totals.zxid.0 + 1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_layers::time::Timer;
-use stratum_stack::{Addressed, Format, WallTime};
+use stratum_stack::{Addressed, Feature, WallTime};
 
 use super::{Command, Edit, Namespace};
 use crate::model::{Checked, Code, Zxid};
@@ -48,7 +48,7 @@ impl Edit<'_> {
     }
 
     fn container_grace(&self) -> Duration {
-        if self.txn.format() < Format::Third {
+        if !self.txn.has(Feature::ContainerGraceVaries) {
             return CONTAINER_GRACE_BEFORE_THIRD_FORMAT;
         }
         // Fibonacci hashing, so that neighbouring zxids get very different times.
@@ -71,7 +71,7 @@ impl Edit<'_> {
                 let (at, command) = (due.min(ended + ttl), Addressed::to::<Namespace>(&end));
                 self.txn.ask(Timer::Set { key: timer_key(path), at, command });
             }
-            _ if self.txn.format() >= Format::Fifth => self.schedule_reaping(path, &node),
+            _ if self.txn.has(Feature::TimeHasTwoBounds) => self.schedule_reaping(path, &node),
             _ => return Err(Code::NotEmpty.into()),
         }
         Ok(())
@@ -84,7 +84,7 @@ impl Edit<'_> {
     }
 
     fn is_dated_ahead(&self, node: &Node) -> bool {
-        self.txn.format() >= Format::Fifth && node.modified.1 > self.txn.now() + DOUBT_CHECK
+        self.txn.has(Feature::TimeHasTwoBounds) && node.modified.1 > self.txn.now() + DOUBT_CHECK
     }
 }
 

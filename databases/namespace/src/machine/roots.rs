@@ -1,7 +1,7 @@
 //! The nodes that ZooKeeper is born with, which cannot be deleted.
 
 use bytes::Bytes;
-use stratum_stack::Format;
+use stratum_stack::Feature;
 
 use super::Edit;
 use crate::model::acl::{Acl, Grant, permission};
@@ -60,7 +60,7 @@ impl Edit<'_> {
     /// ZooKeeper's quotas are set by writing below this node. Nothing here would act on one.
     pub(super) fn check_is_no_quota(&self, path: &str) -> Result<(), Code> {
         let is_quota = path.strip_prefix(QUOTA).is_some_and(|rest| rest.starts_with('/'));
-        if is_quota && self.txn.format() >= Format::Second {
+        if is_quota && self.txn.has(Feature::NamespaceRefusesQuotas) {
             Err(Code::Unimplemented)
         } else {
             Ok(())

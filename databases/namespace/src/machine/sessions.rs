@@ -3,7 +3,7 @@
 use stratum_layers::jobs::Job;
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::sessions;
-use stratum_stack::{Addressed, Format};
+use stratum_stack::{Addressed, Feature};
 
 use super::{Command, Connect, Edit, Event, Namespace};
 use crate::model::{Checked, Code, ConnectionEpoch, SessionId, Zxid};
@@ -41,7 +41,9 @@ impl Edit<'_> {
 
     pub(super) fn end_session(&mut self, id: SessionId) -> Checked {
         let session = Session::load(self.txn, id)?.ok_or(Code::SessionExpired)?;
-        if self.txn.format() >= Format::Sixth && session.password == id.password_in_zookeeper() {
+        if self.txn.has(Feature::SessionsHaveAdopters)
+            && session.password == id.password_in_zookeeper()
+        {
             Session::erase_adopter(self.txn, id);
         }
         self.clear(id, "")?;
@@ -57,8 +59,11 @@ impl Edit<'_> {
     /// rest in further steps.
     pub(super) fn clear(&mut self, session: SessionId, from: &str) -> Checked {
         let (mut paths, mut rest) = (Vec::new(), None);
-        let mut bytes_left =
-            if self.txn.format() >= Format::Fourth { BYTES_LISTED_MAX } else { usize::MAX };
+        let mut bytes_left = if self.txn.has(Feature::EndingStepsAreBounded) {
+            BYTES_LISTED_MAX
+        } else {
+            usize::MAX
+        };
         for path in ephemerals::from(self.txn, session, from) {
             let (path, is_full) = (path?, paths.len() == PATHS_LISTED_MAX || bytes_left == 0);
             if is_full || (self.txn.is_step_over() && !paths.is_empty()) {
@@ -77,7 +82,7 @@ impl Edit<'_> {
         }
         if rest.is_some() || !from.is_empty() {
             Session::set_ending(self.txn, session, rest.as_deref());
-            if self.txn.format() >= Format::Seventh {
+            if self.txn.has(Feature::EndingSessionsDeferWrites) {
                 self.totals.has_ending_sessions = rest.is_some()
                     || Session::ending_with_cursors(self.txn).next().transpose()?.is_some();
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stratum_stack::{Format, Read};
+use stratum_stack::{Feature, Read};
 
 use super::{Create, Edit, Effect, Event, Step, TtlQuota, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
@@ -130,7 +130,7 @@ impl Edit<'_> {
             Lifetime::Container => self.cancel_reaping(path),
             Lifetime::Ttl(_) => {
                 self.cancel_reaping(path);
-                if self.txn.format() >= Format::Second {
+                if self.txn.has(Feature::TtlNodesAreCounted) {
                     ttl_counts::remove(self.txn, &mut self.totals, path)?;
                 }
             }
@@ -152,7 +152,7 @@ impl Edit<'_> {
     fn save_parent(&mut self, path: &str, mut parent: Node) {
         parent.children_changed = self.zxid;
         // Only a long multi gets so far.
-        if self.txn.format() >= Format::Sixth && self.txn.is_step_over() {
+        if self.txn.has(Feature::ParentDataIsSetApart) && self.txn.is_step_over() {
             parent.set_data_apart(self.txn, path);
         }
         parent.save(self.txn, path);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Format, Read, Txn};
+use stratum_stack::{Fault, Feature, Read, Txn};
 
 use super::{Key, damaged, key, text};
 use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
@@ -49,7 +49,9 @@ impl Session {
 
     pub fn set_ending(txn: &mut Txn, id: SessionId, cursor: Option<&str>) {
         match cursor {
-            Some(_) if txn.format() < Format::Seventh => txn.put(&ending_key(id), Bytes::new()),
+            Some(_) if !txn.has(Feature::EndingSessionsDeferWrites) => {
+                txn.put(&ending_key(id), Bytes::new())
+            }
             Some(path) => txn.put(&ending_key(id), path.to_owned()),
             None => txn.delete(&ending_key(id)),
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_layers::jobs::Job;
 use stratum_layers::time::Timer;
-use stratum_stack::{Addressed, DatasetId, Direction, Fault, Format, Freed, Read, Txn, WallTime};
+use stratum_stack::{Addressed, DatasetId, Direction, Fault, Feature, Freed, Read, Txn, WallTime};
 
 use super::features::Features;
 use super::keys::Space;
@@ -111,7 +111,7 @@ impl Chores {
 
     /// Says whether the chores must go on with it.
     fn keep_sweeping(&mut self, txn: &mut Txn, table: DatasetId) -> Result<bool, Fault> {
-        if txn.format() < Format::Third {
+        if !txn.has(Feature::Jobs) {
             return self.sweep_some(txn).map(|()| !self.sweeps.is_empty());
         }
         if let Some((from, until)) = self.sweeps.front().cloned() {

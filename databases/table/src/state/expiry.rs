@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_layers::time::Added;
-use stratum_stack::{Abort, DatasetId, Fault, Format, Read, Txn, WallTime};
+use stratum_stack::{Abort, DatasetId, Fault, Feature, Read, Txn, WallTime};
 use stratum_table_api::partition_hash;
 use stratum_types::wire;
 
@@ -60,7 +60,7 @@ impl Doubt {
             self.end = self.end.min((ended + self.life).max(earliest + DOUBT_UNNOTED_MAX));
         }
         let mut pause = (now - earliest).max(LOOK_PAUSE_MIN);
-        if txn.format() >= Format::Seventh {
+        if txn.has(Feature::RowsNameLatestEnd) {
             pause = pause.min(Duration::from_millis(self.pause_ms) * 2).max(LOOK_PAUSE_MIN);
             self.pause_ms = pause.as_millis() as u64;
         }
@@ -98,7 +98,7 @@ pub(super) fn reschedule(
     }
     let Some(life) = life else { return Ok(None) };
     let (earliest, end) = (txn.now() + life, txn.now_at_most() + life);
-    let names_latest = txn.format() >= Format::Seventh;
+    let names_latest = txn.has(Feature::RowsNameLatestEnd);
     if end == earliest || (names_latest && end - earliest <= DOUBT_UNNOTED_MAX) {
         txn.put(&entry(table, end, address), Bytes::new());
         return chores::wake_by(txn, table, end).map(|()| Some(end));
@@ -118,7 +118,7 @@ pub(super) fn reschedule(
 fn is_left_behind(txn: &Txn, entry: &[u8]) -> bool {
     let mut seed = Key::from_slice(entry);
     seed.extend([txn.now().0, txn.position().0].into_iter().flat_map(u64::to_be_bytes));
-    txn.format() >= Format::Second && partition_hash(&seed).is_multiple_of(LEFT_ONE_IN)
+    txn.has(Feature::ExpiryLeavesEntries) && partition_hash(&seed).is_multiple_of(LEFT_ONE_IN)
 }
 
 /// Deletes some rows that are due, and says when the next one is.
@@ -128,12 +128,12 @@ pub(super) fn expire_some(
     chores: &mut Chores,
 ) -> Result<Option<WallTime>, Fault> {
     let (now, owned) = (txn.now(), txn.ownership().hashes(table));
-    let is_paced = txn.is_disk_full() && txn.format() >= Format::Fifth;
+    let is_paced = txn.is_disk_full() && txn.has(Feature::ExpiryIsPaced);
     if is_paced && now < chores.expiry_paused_until {
         return Ok(Some(chores.expiry_paused_until));
     }
     // A table's pause begins when those of the shard's other tables have ended, so that all keep one pace.
-    let is_shared = is_paced && txn.format() >= Format::Sixth;
+    let is_shared = is_paced && txn.has(Feature::TablesShareExpiryPace);
     let others_end = if is_shared { txn.get_value(EXPIRY_PACE)? } else { None };
     let pause_from = now.max(others_end.unwrap_or_default());
     let pause_max = PAUSE_ON_FULL_DISKS.saturating_sub(pause_from - now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_serving::{Scope, Watchable};
 use stratum_stack::{
-    Abort, ChangeLog, DatasetId, Failure, FailureKind, Fault, Format, LoggedWrite, Txn, View,
+    Abort, ChangeLog, DatasetId, Failure, FailureKind, Fault, Feature, LoggedWrite, Txn, View,
     WallTime,
 };
 use stratum_table_api::limits::WRITE_CHANGES_BYTES_MAX;
@@ -61,7 +61,7 @@ impl Write<'_> {
             return Err(Rejection::ChangesTooLarge.into());
         }
         // Even a delete adds to the feed. Expiries are paced instead.
-        if txn.is_disk_full() && !is_expiry && txn.format() >= Format::Fourth {
+        if txn.is_disk_full() && !is_expiry && txn.has(Feature::FeedNeedsRoom) {
             return Err(Rejection::NoRoomInFeed.into());
         }
         let key_of = |sort: Bytes| Bytes::copy_from_slice(&partition.key(&sort));

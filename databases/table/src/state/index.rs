@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::jobs::Job;
 use stratum_serving::{KeyRange, Listing, ShardQuery};
 use stratum_stack::{
-    Abort, Addressed, DatasetId, Failure, FailureKind, Fault, Format, Read, Slice, Txn, View,
+    Abort, Addressed, DatasetId, Failure, FailureKind, Fault, Feature, Read, Slice, Txn, View,
     WallTime,
 };
 use stratum_table_api::limits::{INDEXED_BYTES_MAX, INDEXES_MAX};
@@ -130,7 +130,7 @@ impl Indexed {
 fn is_large(txn: &Txn, address: &[u8], row: &StoredRow) -> bool {
     row.bytes()
         > SMALL_ROW_BYTES_MAX + 2 * INDEXES_MAX * (VALUE_START + REVERSE.len() + address.len())
-        && txn.format() >= Format::Sixth
+        && txn.has(Feature::IndexesHaveReverseEntries)
 }
 
 /// An index that is being built follows writes too, whichever side of the builder they are on.
@@ -169,7 +169,7 @@ pub(super) fn keep_building(
     features: &mut Features,
 ) -> Result<Option<WallTime>, Fault> {
     wire::declare_stored::<ReverseEntry>();
-    if txn.format() < Format::Third {
+    if !txn.has(Feature::Jobs) {
         return build_some(txn, table, features);
     }
     for (&index, address) in &features.building {

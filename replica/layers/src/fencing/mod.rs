@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_host::Task;
 use stratum_stack::{
-    Applied, Attachment, Context, DatasetId, Entry, FailureKind, Format, Freed, Layer, LayerTxn,
+    Applied, Attachment, Context, DatasetId, Entry, FailureKind, Feature, Freed, Layer, LayerTxn,
     Proposal, Roles, Rule,
 };
 
@@ -70,7 +70,7 @@ impl Layer for Fencing {
     }
 
     fn apply(&self, txn: &mut LayerTxn, fence: Fence, rest: Entry) -> Applied {
-        let bounds_locks = txn.format() >= Format::Second;
+        let bounds_locks = txn.has(Feature::FencingLocksAreBounded);
         if bounds_locks && sweep::is_of_dropped_dataset(txn, &fence.lock) {
             return sweep::apply(txn, &fence.lock, rest);
         }

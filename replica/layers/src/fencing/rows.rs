@@ -1,7 +1,7 @@
 //! A lock's row has its highest token. Any key may be a lock's, so the row of the empty name also has
 //! the bytes of the locks that were new on full disks.
 
-use stratum_stack::{Fault, Format, Read, Txn};
+use stratum_stack::{Fault, Feature, Read, Txn};
 use stratum_types::wire::Appended;
 
 /// Enough for clients to delete under their locks. To change these needs a new format.
@@ -30,7 +30,7 @@ pub(super) fn bytes_on_full_disks(rows: &impl Read) -> Result<usize, Fault> {
 
 /// Says whether a new lock may be kept. The count begins anew unless the disks are full.
 pub(super) fn find_room(txn: &mut Txn, lock: &[u8]) -> Result<bool, Fault> {
-    if txn.format() < Format::Sixth {
+    if !txn.has(Feature::FullDisksTakeLocks) {
         return Ok(!txn.is_disk_full());
     }
     let (token, Appended(before)) = load(txn, &[])?;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Format, JobRows, Layer, LayerTxn, Position, Read,
+    Addressed, Applied, Context, Entry, Fault, Feature, JobRows, Layer, LayerTxn, Position, Read,
     Roles, Rule, Txn, View,
 };
 use tokio::sync::Notify;
@@ -48,7 +48,7 @@ impl Job {
     /// Like [`Txn::ask`], and also right for entries from before the third format, when timers gave the
     /// next step.
     pub fn ask_for_next(txn: &mut Txn, key: Bytes, step: Addressed) {
-        match txn.format() >= Format::Third {
+        match txn.has(Feature::Jobs) {
             true => txn.ask(Self::Next { key, step }),
             false => {
                 txn.ask(Timer::Set { key, at: txn.now() + Duration::from_millis(1), command: step })

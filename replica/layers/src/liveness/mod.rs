@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Format, Layer, LayerTxn, Position, Read, Roles,
+    Addressed, Applied, Context, Entry, Fault, Feature, Layer, LayerTxn, Position, Read, Roles,
     Rule, Tag, View,
 };
 use stratum_types::{NodeId, wire};
@@ -144,7 +144,7 @@ impl Liveness {
         as_of: Position,
         entry: &Entry,
     ) -> Result<(), Fault> {
-        if txn.format() >= Format::Fourth
+        if txn.has(Feature::ImportSuspendsExpiry)
             && let Some(started) = txn.get_value::<Option<Position>>(&all_started_key(key.0))?
             && started.is_none_or(|it| it >= as_of)
         {

@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::FailureKind::{DiskFull, Expired, Invalid};
 use stratum_stack::{
-    Applied, Attachment, Context, Entry, Fault, Format, Layer, LayerTxn, Outcome, Proposal, Roles,
-    Rule, Txn, View, WallTime,
+    Applied, Attachment, Context, Entry, Fault, Feature, Format, Layer, LayerTxn, Outcome,
+    Proposal, Roles, Rule, Txn, View, WallTime,
 };
 
 pub use self::id::SessionId;
@@ -153,7 +153,7 @@ impl Sessions {
             if is_named && Owner::of(sender) != once.name.owner() {
                 return false;
             }
-            if format >= Format::Second {
+            if format.has(Feature::SessionsKeepDigests) {
                 let command = proposal.digest().unwrap_or(0);
                 header = Header::Digested(once, Digests { command, sender });
             }
@@ -234,7 +234,7 @@ impl Sessions {
     fn lacks_disk_for(&self, table: &SessionTable, txn: &Txn, once: Once) -> bool {
         let items = || table.items.get(&once.name.owner()).copied().unwrap_or(0);
         txn.is_disk_full()
-            && txn.format() >= Format::Second
+            && txn.has(Feature::SessionsAreBounded)
             && items() >= self.settings.items_max_when_full
             && !table
                 .windows

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use stratum_stack::{Fault, Format, Position, Read, Txn, View, WallTime};
+use stratum_stack::{Fault, Feature, Position, Read, Txn, View, WallTime};
 use stratum_types::wire::{self, Wire};
 
 use super::eviction_order::{EvictionOrder, Key};
@@ -157,7 +157,8 @@ impl SessionTable {
     }
 
     fn fold_windows(&mut self, txn: &mut Txn) {
-        let (mut changed, may_add) = (self.windows.take_changed(), txn.format() >= Format::Second);
+        let (mut changed, may_add) =
+            (self.windows.take_changed(), txn.has(Feature::SessionsAreBounded));
         if may_add {
             changed.sort_by_cached_key(|&name| Reverse(self.windows.get(name).map(Window::waste)));
         }

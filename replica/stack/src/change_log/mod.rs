@@ -27,7 +27,7 @@ use stratum_types::wire;
 
 pub(crate) use self::capture::capture;
 use crate::replica::Finding;
-use crate::{Database, DatasetId, Fault, Format, Ownership, Place, Read, Tag, Txn, WallTime};
+use crate::{Database, DatasetId, Fault, Feature, Ownership, Place, Read, Tag, Txn, WallTime};
 
 pub(crate) const CHANGE_LOGS: Tag = Tag::of("change logs");
 
@@ -154,8 +154,11 @@ impl ChangeLog {
     fn append(self, txn: &mut Txn, head: &mut Head, hash: u64, write: &LoggedWrite) -> u64 {
         head.last += 1;
         let (time, stored) = (write.time, wire::encode(write));
-        let doubt_ms =
-            if txn.format() >= Format::Seventh { txn.now_at_most().0 - txn.now().0 } else { 0 };
+        let doubt_ms = if txn.has(Feature::ChangeLogKeepsUncertainty) {
+            txn.now_at_most().0 - txn.now().0
+        } else {
+            0
+        };
         let slot = Slot::Write { time, hash, bytes: stored.len() as u64, doubt_ms };
         txn.put_value(&self.key(ORDER, &[head.last]), &slot);
         txn.put(&self.key(CHANGES, &[hash, head.last]), stored);

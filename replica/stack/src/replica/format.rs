@@ -12,7 +12,7 @@ use crate::state::FORMAT;
 use crate::{Fault, LayerTxn, Read, View};
 
 /// Whatever changes the writes, the reply or the metered work of an entry that an earlier build
-/// could have logged must do so only from a new format on. See `docs/formats.md`.
+/// could have logged must do so only from a new format on, as a [`Feature`](crate::Feature).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Format {
     #[default]
@@ -23,14 +23,15 @@ pub enum Format {
     Fifth,
     Sixth,
     Seventh,
+    Eighth,
 }
 
 impl Format {
-    pub const NEWEST: Self = Self::Seventh;
+    pub const NEWEST: Self = Self::Eighth;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
     pub const PREVIOUS: Self = Self::Second;
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::First,
         Self::Second,
         Self::Third,
@@ -38,6 +39,7 @@ impl Format {
         Self::Fifth,
         Self::Sixth,
         Self::Seventh,
+        Self::Eighth,
     ];
 
     /// The format with this number, or the newest that this build has below it.

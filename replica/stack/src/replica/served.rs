@@ -19,7 +19,7 @@ use crate::review::Review;
 use crate::state::{Overrun, WantedRows, work};
 use crate::testing::{Observed, Observer};
 use crate::{
-    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, Format, LayerTxn,
+    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, Feature, LayerTxn,
     Ownership, Place, Read, Tag, Txn, Upcoming, View, Work,
 };
 
@@ -97,7 +97,9 @@ impl<'a, D: Database> Encoded<'a, D> {
         let effect =
             Effect { database: D::NAME, tag: const { Tag::of(D::NAME) }, txn, since: mark };
         let veto = match &response {
-            Response::Rejected(why) if overrun.is_none() && txn.format() >= Format::Seventh => {
+            Response::Rejected(why)
+                if overrun.is_none() && txn.has(Feature::NoRoomKeepsNoAnswer) =>
+            {
                 D::disk_full_message(why).map(|why| FailureKind::DiskFull.because(why))
             }
             _ => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),

@@ -23,8 +23,8 @@ const INLINE_BYTES: usize = 48;
 pub trait Read {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault>;
 
-    /// For a read that both commands and queries make, and that an earlier format did not meter.
-    fn format(&self) -> crate::Format;
+    /// Whether the shard's format has that rule.
+    fn has(&self, feature: crate::Feature) -> bool;
 
     /// The keys and values with `from <= key < until`, or with no end if there is no `until`.
     fn range(

@@ -18,7 +18,7 @@ pub use self::for_layers::{LayerTxn, Tally};
 use self::writes::Writes;
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
-use crate::{Fault, Format, JobRows, Ownership, Read, Tag, View, Work};
+use crate::{Fault, Feature, Format, JobRows, Ownership, Read, Tag, View, Work};
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
 /// memory. The second bounds what later entries' ranges pass without being metered for it.
@@ -141,6 +141,11 @@ impl Txn {
         self.base.format
     }
 
+    /// Whether this entry is applied by that rule.
+    pub fn has(&self, feature: Feature) -> bool {
+        self.format().has(feature)
+    }
+
     /// The same on every replica, and never earlier than before. It is zero without a time layer.
     pub fn now(&self) -> WallTime {
         self.now
@@ -194,7 +199,7 @@ impl Txn {
     /// does from here to its next part counts towards rejection only beyond `allowance`. All
     /// parts together get at most ten times a command's own limit, and may write no more bytes.
     pub fn begin_part(&mut self, allowance: Work) {
-        if self.format() >= Format::Second {
+        if self.has(Feature::PartsHaveAllowances) {
             self.meter.begin_part(allowance);
         }
     }
@@ -348,8 +353,8 @@ impl Txn {
 }
 
 impl Read for Txn {
-    fn format(&self) -> Format {
-        Txn::format(self)
+    fn has(&self, feature: Feature) -> bool {
+        Txn::has(self, feature)
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {

@@ -10,7 +10,7 @@ use stratum_types::{Mark, Position, wire};
 use super::read::{open_range, store_key, untag};
 use super::{CONDEMNED, EARLIER_ERAS, ERA, Era, Eras, PLAYER, ReadMeter, cursor, work};
 use crate::ownership::UNDIVIDED;
-use crate::{Fault, Format, Ownership, Read, Tag, Work};
+use crate::{Fault, Feature, Format, Ownership, Read, Tag, Work};
 
 /// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
 /// it for long keeps old data in memory and on disk, so [hold](crate::Handle::hold) it across a wait.
@@ -53,6 +53,10 @@ impl View {
 
     pub fn format(&self) -> Format {
         self.format
+    }
+
+    pub fn has(&self, feature: Feature) -> bool {
+        self.format.has(feature)
     }
 
     pub fn era(&self) -> Result<Era, Fault> {
@@ -157,8 +161,8 @@ impl View {
 }
 
 impl Read for View {
-    fn format(&self) -> Format {
-        View::format(self)
+    fn has(&self, feature: Feature) -> bool {
+        View::has(self, feature)
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use stratum_access::Right;
-use stratum_stack::Format;
+use stratum_stack::Feature;
 use tonic::Status;
 
 use super::hub::topic_of;
@@ -29,7 +29,7 @@ impl Stream {
     async fn create(&mut self, mut request: pb::WatchCreate) -> Result<(), Status> {
         let view = self.frontend.fresh_view().await?;
         let totals = self.frontend.sound(Totals::load(&view))?;
-        let (now, counts_imports) = (totals.revision, view.format() >= Format::Fourth);
+        let (now, counts_imports) = (totals.revision, view.has(Feature::ImportsHaveOwnRows));
         // Copied, or they would keep the whole buffer that they came in.
         request.key =
             Bytes::copy_from_slice(if request.key.is_empty() { &[0] } else { &request.key });

@@ -1,0 +1,116 @@
+//! The table of features: each rule that a format brought, by name.
+//!
+//! Code asks for a feature, and never compares formats, so that it says why it branches. The newest
+//! format takes new features until it is released. See `docs/formats.md`.
+
+use crate::Format;
+
+macro_rules! features {
+    ($($format:ident { $($(#[$doc:meta])+ $feature:ident,)* })+) => {
+        /// A rule that holds from some format on.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Feature {
+            $($($(#[$doc])+ $feature,)*)+
+        }
+
+        impl Feature {
+            /// The first format that has it.
+            pub const fn since(self) -> Format {
+                match self {
+                    $($(Self::$feature => Format::$format,)*)+
+                }
+            }
+        }
+    };
+}
+
+features! {
+    Second {
+        /// A large deletion of kv has a timer of its own, and ends although new keys keep coming.
+        KvDeletionIsOwnJob,
+        /// The namespace refuses writes below ZooKeeper's node of quotas.
+        NamespaceRefusesQuotas,
+        /// The deletion of a TTL node lowers its creator's count of them.
+        TtlNodesAreCounted,
+        /// A few entries of expiry outlive their rows, to break up runs of tombstones.
+        ExpiryLeavesEntries,
+        /// Fencing locks go with their dataset, and full disks take no new one.
+        FencingLocksAreBounded,
+        /// A session keeps a digest of each command, and of its sender.
+        SessionsKeepDigests,
+        /// Sessions keep few answers on full disks, and rewrite their most wasteful rows first.
+        SessionsAreBounded,
+        /// Each part of a long command has its own allowance of work.
+        PartsHaveAllowances,
+    }
+    Third {
+        /// Background work takes its steps as jobs, and not by timers.
+        Jobs,
+        /// Each database's timers have a turn at each tick.
+        TimersTakeTurns,
+        /// An empty container stays for a time that depends on its zxid.
+        ContainerGraceVaries,
+        /// Each new row of a store ends with a checksum.
+        RowChecksums,
+    }
+    Fourth {
+        /// Each import into kv stamps its values from `Totals::records_imported` on, so no two share a row.
+        ImportsHaveOwnRows,
+        /// No lease or session expires while an import opens, and all begin anew at its end.
+        ImportSuspendsExpiry,
+        /// A published import's `highest_token` includes the source's last token.
+        ImportKeepsLastToken,
+        /// An import into the namespace takes its zxids out of those that a restore or a recovery leapt over.
+        ImportFillsLeaps,
+        /// A lease's end is one revision, and a row hides the keys that are still to be recorded.
+        LeaseEndsAtOnce,
+        /// A large deletion numbers its changes from 2^30, which tells watchers to sort them.
+        LargeDeletionsAreUnsorted,
+        /// A step of a lease's or a session's end lists at most 1 MiB of keys.
+        EndingStepsAreBounded,
+        /// The namespace keeps its latest deletions and replaced ACLs.
+        NamespaceKeepsEndings,
+        /// On full disks, a table with a feed refuses deletes.
+        FeedNeedsRoom,
+    }
+    Fifth {
+        /// kv's compaction frees the values that the compacted revision replaced, if they are many or large.
+        CompactionFreesValues,
+        /// An entry gives the latest that the time could be, too. TTLs count from that, and are cut back later.
+        TimeHasTwoBounds,
+        /// On full disks, each table's rows expire at 128 KB of keys a second.
+        ExpiryIsPaced,
+    }
+    Sixth {
+        /// kv's sweep waits for 3 s after a large deletion that a compaction has overtaken.
+        SweepWaitsForDeletion,
+        /// On full disks, the tables of a shard share one pace of expiry.
+        TablesShareExpiryPace,
+        /// An imported session belongs to the client that first resumes it.
+        SessionsHaveAdopters,
+        /// A long multi moves a parent's data to a row of its own, if that has over 64 bytes.
+        ParentDataIsSetApart,
+        /// A table's large rows have reverse entries in its indexes.
+        IndexesHaveReverseEntries,
+        /// Full disks take 64 KiB of new fencing locks.
+        FullDisksTakeLocks,
+    }
+    Seventh {
+        /// A row names the latest end of its TTL, and has an entry of expiry at each bound.
+        RowsNameLatestEnd,
+        /// A change log's slots keep the clocks' uncertainty.
+        ChangeLogKeepsUncertainty,
+        /// A write to the namespace is deferred if it would meet nodes of a session that has ended.
+        EndingSessionsDeferWrites,
+        /// A write that is rejected for want of disk is refused, so its session keeps no answer.
+        NoRoomKeepsNoAnswer,
+    }
+    Eighth {
+    }
+}
+
+impl Format {
+    pub fn has(self, feature: Feature) -> bool {
+        self >= feature.since()
+    }
+}

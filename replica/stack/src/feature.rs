@@ -106,6 +106,8 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
+        OperationsByRelay,
     }
 }
 

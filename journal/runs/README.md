@@ -12,6 +12,7 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [The main figure at 91d6ee70](main-figure-at-91d6ee70.md)
 - [The promises at 6c36c60d and 91d6ee70](promises-at-91d6ee70.md)
 - [What the fixes of format 4 cost](cost-of-the-fixes-of-format-4.md)
+- [Kestrel's whole load on 400 servers](four-hundred-servers.md), on a branch from a3b352b3
 - [The promises at e48733ea](promises-at-e48733ea.md)
 - [What the fixes of format 5 cost](cost-of-the-fixes-of-format-5.md)
 - [2,000 disasters at e739189d](disasters-at-e739189d.md)

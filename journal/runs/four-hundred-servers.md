@@ -1,6 +1,6 @@
 # Kestrel's whole load on 400 servers
 
-*2027-01-08.*
+*2027-01-08.* These builds branched from a3b352b3, and ec261224 has their code and `scripts/kestrel`. The changes to fetches came with this entry, and those to placement and hedging did not.
 
 ## The question
 **Do 400 servers carry 2,000,000 reads and 250,000 writes a second at Zipf 0.99, a tenth of it through 60,000 ZooKeeper sessions,

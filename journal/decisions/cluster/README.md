@@ -6,6 +6,8 @@
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [What quiet costs, and a saturated machine](what-quiet-costs.md)
+- [The wake-ups of a thousand nodes](wake-ups-of-a-thousand-nodes.md)
+- [Outages of a large cluster](outages-of-a-large-cluster.md)
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md)

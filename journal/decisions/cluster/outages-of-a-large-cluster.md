@@ -1,6 +1,7 @@
 # Outages of a large cluster
 
 *2027-01-08.* Code: `base/net/src/introductions.rs`, `cluster/serving/src/forward/outages.rs`, `log/meta/src/client/proxy.rs`. The start was a3b352b3.
+The work was kept in ec261224, and first shipped with format 8.
 
 ## The problem
 400 nodes and the referee share ten cores, at 1,000 ops/s, and all nodes are killed and started again. The goal is that all serve after 10 s.

@@ -1,6 +1,7 @@
 # The wake-ups of a thousand nodes
 
-*2027-01-08.* Code: `base/host/src/real/loops/timers.rs`, `base/net/src/pings.rs`. The goal is 2 cores idle, and 12 under `kestrel-small.json` and `failover.json`
+*2027-01-08.* Code: `base/net/src/pings.rs`. Of the changes below, only the second was taken from ec261224 with this entry; that commit has the others.
+ The goal is 2 cores idle, and 12 under `kestrel-small.json` and `failover.json`
 within their limits. **Both are missed.**
 
 ## Where it goes

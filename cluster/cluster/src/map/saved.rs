@@ -48,7 +48,8 @@ pub(crate) struct Gist {
 impl Map {
     /// `None` while it lacks the chain of one of the node's shards.
     fn gist_for(&self, node: NodeId) -> Option<Gist> {
-        let mut gist = Gist { relays: relays_in(node, &self.nodes, self.format), ..Gist::default() };
+        let mut gist =
+            Gist { relays: relays_in(node, &self.nodes, self.format), ..Gist::default() };
         for &shard in self.shards.keys().filter(|&&shard| self.puts_log_on(shard, node)) {
             let record = self.registers.get(&Key::Shard(shard).to_string())?;
             gist.shards.insert(shard, (record.version, self.chains.get(&shard)?.live().number));

@@ -54,7 +54,8 @@ pub async fn keep_polling(
     let polling = async {
         loop {
             let is_current = own.borrow_and_update().is_current();
-            let usable = if is_current { Relays::default() } else { relays.borrow_and_update().clone() };
+            let usable =
+                if is_current { Relays::default() } else { relays.borrow_and_update().clone() };
             tokio::select! {
                 biased;
                 _ = own.wait_for(|own| own.is_current() != is_current) => {}

@@ -30,6 +30,11 @@ const (
 	// gap. That is enough for a few dead nodes. If all fail, more connections would only add load.
 	detoursAtOnce = 8
 	detourGap     = time.Second
+
+	// Calls stay with their shards' replicas for failoverTime, since no other node can shorten a failover.
+	failoverTime = time.Second
+	// Trouble that no call has met for troubleMemory is over.
+	troubleMemory = 5 * time.Second
 )
 
 type node struct {
@@ -59,6 +64,8 @@ type nodes struct {
 	known []*node
 	// detoursPaid is when the detours so far will have been paid for, at one in each gap.
 	detoursPaid time.Time
+	// troubleBegan is when calls began to run out of replicas, and troubleSeen when one last did.
+	troubleBegan, troubleSeen time.Time
 }
 
 func newNodes(life context.Context, seeds []string, config *tls.Config) (*nodes, error) {
@@ -121,7 +128,7 @@ func (all *nodes) dial(ctx context.Context, address string, options ...grpc.Dial
 	return connection, err
 }
 
-// pick takes the first usable one of a shard's replicas, or else of all nodes, since any node
+// pick takes the first usable one of a shard's replicas, or in the end of all nodes, since any node
 // serves any call.
 func (all *nodes) pick(replicas, tried []*node) *node {
 	all.mu.Lock()
@@ -135,10 +142,13 @@ func (all *nodes) pick(replicas, tried []*node) *node {
 			}
 			if candidate.wasCalled.Load() {
 				called = append(called, candidate)
-				if candidate.isUsable(nil) {
+				if isTrusted(candidate) {
 					healthy = append(healthy, candidate)
 				}
 			}
+		}
+		if len(called) > 0 && slices.ContainsFunc(replicas, isTrusted) && !all.mayLeaveShard() {
+			break
 		}
 	}
 	// A node is passed by only once it has been called, or once others have used up the detours.
@@ -146,6 +156,19 @@ func (all *nodes) pick(replicas, tried []*node) *node {
 		return called[rand.N(len(called))]
 	}
 	return healthy[rand.N(len(healthy))]
+}
+
+func isTrusted(n *node) bool { return n.isUsable(nil) }
+
+// mayLeaveShard is for a call that has run out of replicas. Another node would have to dial them on
+// its behalf, so that is left for trouble that outlasts a failover, and may be this client's own.
+func (all *nodes) mayLeaveShard() bool {
+	now := time.Now()
+	if now.Sub(all.troubleSeen) >= troubleMemory {
+		all.troubleBegan = now
+	}
+	all.troubleSeen = now
+	return now.Sub(all.troubleBegan) >= failoverTime
 }
 
 func (all *nodes) mayDetour() bool {

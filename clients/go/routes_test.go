@@ -2,6 +2,7 @@ package stratum
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,8 @@ func TestACallGoesToItsShardsBestNodeThatHasNotFailed(t *testing.T) {
 	expect(t, r.pick(nil, reads, nil).address, n[2].address)
 	expect(t, r.pick(nil, changes, nil).address, n[0].address)
 	expect(t, r.pick(nil, changes, n[:1]).address, n[1].address)
+	expect(t, slices.Contains(n[:3], r.pick(nil, changes, n[:3])), true)
+	client.nodes.troubleBegan, client.nodes.troubleSeen = time.Now().Add(-failoverTime), time.Now().Add(time.Hour)
 	expect(t, r.pick(nil, changes, n[:3]).address, "given.invalid:1")
 }
 

@@ -5,6 +5,7 @@
 //! on its own disk, and [its followers' reports](crate::leaders). The rest of the node only reads it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stratum_host::Instant;
@@ -208,7 +209,9 @@ impl Peers {
     fn look_again_at_the_lost(&self, latest: NodeId) {
         let is_lost =
             |link: &&Arc<Link>| link.node != latest && self.health_if_watched(link.node).is_down();
-        for link in self.active_links().iter().filter(is_lost) {
+        // A zone is found down node by node, and once a tick is enough for each.
+        let is_sought = |link: &Link| self.is_cluster_large() && link.is_hastened.load(Relaxed);
+        for link in self.active_links().iter().filter(|it| !is_sought(it)).filter(is_lost) {
             self.note_use(link);
             link.ping();
         }

@@ -4,6 +4,9 @@
 //! said so, the leader is silent. A slow machine or a bad link fools one node, but hardly a majority
 //! whose own messages pass. And the slower that the leader or the follower has lately been, the later
 //! is a ping overdue, so on crowded machines this gives way to the usual half second.
+//!
+//! In a quiet group only one follower may be calling on the leader. So well before its ping is overdue
+//! it has the others ping too, and they need not begin to wait when it has finished.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
@@ -29,6 +32,15 @@ impl Message for Overdue {
     const IS_ROUTINE: bool = true;
 }
 
+/// The sender's ping to this leader is a third of the way to being overdue.
+#[derive(Serialize, Deserialize)]
+struct Suspected(NodeId);
+
+impl Message for Suspected {
+    const NAME: &'static str = "net.suspected";
+    const IS_ROUTINE: bool = true;
+}
+
 /// A leader is [followed](Peers::follow) for as long as this is kept.
 #[must_use]
 pub struct Following(#[expect(dead_code, reason = "it is only held")] Arc<[NodeId]>);
@@ -39,11 +51,14 @@ pub(crate) struct Leadership {
     groups: Vec<Weak<[NodeId]>>,
     /// The nodes that have found it overdue since its last pong, which may include this one.
     reports: BTreeSet<NodeId>,
+    /// Whether its groups have been told since its last pong that it is suspected.
+    is_suspected: bool,
 }
 
 impl Leadership {
     pub fn forget_reports(&mut self) {
         self.reports.clear();
+        self.is_suspected = false;
     }
 
     fn groups(&self) -> impl Iterator<Item = Arc<[NodeId]>> {
@@ -67,19 +82,41 @@ impl Peers {
         Following(group)
     }
 
-    pub(crate) fn hear_of_overdue_leaders(&self) -> Handler {
+    pub(crate) fn hear_of_leaders(&self) -> [Handler; 2] {
         let peers = self.clone();
-        self.on(move |from, Overdue(leader)| {
+        let suspected = self.on(move |_, Suspected(leader)| {
+            let Some(link) = peers.existing_link(leader).filter(|it| it.seems_up()) else { return };
+            peers.probe_groups_of(&link);
+        });
+        let peers = self.clone();
+        let overdue = self.on(move |from, Overdue(leader)| {
             let Some(link) = peers.existing_link(leader).filter(|it| it.seems_up()) else { return };
             link.vitals.lock().leadership.reports.insert(from);
             peers.probe(leader);
             peers.look_at_leader(&link);
-        })
+        });
+        [suspected, overdue]
+    }
+
+    /// Pings a leader that is suspected, and its followers, since a failover would wait for any that
+    /// were lost with it. Returns them all, unless it has done so since the leader's last pong.
+    fn probe_groups_of(&self, link: &Link) -> BTreeSet<NodeId> {
+        let mut nodes = BTreeSet::new();
+        {
+            let leadership = &mut link.vitals.lock().leadership;
+            if !std::mem::replace(&mut leadership.is_suspected, true) {
+                leadership.groups().for_each(|group| nodes.extend(group.iter()));
+            }
+        }
+        nodes.remove(&self.me());
+        nodes.iter().for_each(|&node| self.probe(node));
+        nodes
     }
 
     /// Follows each tick and each report.
     pub(crate) fn look_at_leader(&self, link: &Link) {
         let (own_delay, mut to_tell) = (self.pace().lock().own_delay_max(), BTreeSet::new());
+        let mut is_suspected = false;
         self.update(link, |vitals| {
             let waited = TICK * vitals.pings.ticks_unanswered();
             if waited.is_zero() || !vitals.health.is_up() {
@@ -87,6 +124,7 @@ impl Peers {
             }
             let (leadership, delay) = (&mut vitals.leadership, vitals.pings.round_trip_max);
             let patience = OVERDUE_AFTER_MIN.max(delay.max(own_delay) * OVERDUE_AFTER_DELAYS);
+            is_suspected = waited >= patience / 3;
             if waited >= patience && leadership.reports.insert(self.me()) {
                 leadership.groups().for_each(|group| to_tell.extend(group.iter()));
             }
@@ -95,6 +133,11 @@ impl Peers {
                 vitals.health = Health::Silent;
             }
         });
+        if is_suspected && self.shares_suspicions() {
+            for node in self.probe_groups_of(link).into_iter().filter(|&node| node != link.node) {
+                self.send(node, &Suspected(link.node));
+            }
+        }
         for node in to_tell.into_iter().filter(|&node| node != self.me() && node != link.node) {
             self.send(node, &Overdue(link.node));
         }

@@ -10,6 +10,7 @@ mod duplicate_id;
 mod frame;
 mod handshake;
 mod health;
+mod hedging;
 mod inbound;
 mod introductions;
 mod leaders;

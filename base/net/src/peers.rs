@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -46,6 +47,7 @@ struct Shared {
     calls: Calls,
     pace: Mutex<Pace>,
     introductions: Introductions,
+    shares_suspicions: AtomicBool,
     health_changes: watch::Sender<()>,
     last_complaint: Mutex<String>,
     duplicate_refusals: watch::Sender<String>,
@@ -85,6 +87,7 @@ impl Peers {
             tunnels: Tunnels::default(),
             pace: Mutex::default(),
             introductions: Introductions::default(),
+            shares_suspicions: AtomicBool::new(false),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
             duplicate_refusals: watch::Sender::default(),
@@ -150,7 +153,21 @@ impl Peers {
 
     /// Whether there are too many nodes for all to call on one, or one on all, at every retry.
     pub fn is_cluster_large(&self) -> bool {
-        self.shared.addresses.read().len() > FEW_NODES_MAX
+        self.cluster_size() > FEW_NODES_MAX
+    }
+
+    /// How many nodes this one has heard of.
+    pub fn cluster_size(&self) -> usize {
+        self.shared.addresses.read().len()
+    }
+
+    /// From now on, a [follower](Self::follow) that misses its leader has the others look at once.
+    pub fn start_sharing_suspicions(&self) {
+        self.shared.shares_suspicions.store(true, Relaxed);
+    }
+
+    pub(crate) fn shares_suspicions(&self) -> bool {
+        self.shared.shares_suspicions.load(Relaxed)
     }
 
     /// The last few nodes that opened a connection to this one, newest first.

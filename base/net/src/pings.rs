@@ -90,6 +90,7 @@ impl Traffic {
 pub(crate) struct Pings {
     /// When the oldest ping that has no answer was sent, and the ticks since.
     unanswered: Option<(Instant, u32)>,
+    pub last_sent: Option<Instant>,
     /// Whether a ping is due, and waits for the peer to go quiet.
     is_put_off: bool,
     /// How many more ticks it is pinged in while it is down, since it was last sent something.
@@ -127,13 +128,17 @@ impl Pings {
         self.unanswered.map_or(0, |(_, ticks)| ticks)
     }
 
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        self.unanswered.map(|(since, _)| since)
+    }
+
     fn needs_idle_ticks(&self) -> bool {
         self.is_watched() || self.idle_ticks_routine > 0
     }
 
     fn send(&mut self, link: &Link, now: Instant) {
         self.unanswered.get_or_insert((now, 0));
-        self.is_put_off = false;
+        (self.last_sent, self.is_put_off) = (Some(now), false);
         link.ping();
     }
 }
@@ -236,7 +241,13 @@ impl Peers {
     /// a [routine](crate::Message::IS_ROUTINE) request.
     pub fn probe(&self, node: NodeId) {
         let link = self.link(node);
-        link.vitals.lock().pings.send(&link, self.host().now());
+        let (mut vitals, now) = (link.vitals.lock(), self.host().now());
+        let pings = &mut vitals.pings;
+        // Many calls may miss their replies at once.
+        if pings.unanswered.is_none() || pings.last_sent.is_none_or(|then| now - then >= TICK) {
+            pings.send(&link, now);
+        }
+        drop(vitals);
         self.hasten(&link);
     }
 
@@ -316,7 +327,6 @@ impl Peers {
                 let lateness = |link: Arc<Link>| link.vitals.lock().take_lateness();
                 let peers = Vec::from_iter(self.active_links().into_iter().filter_map(lateness));
                 self.pace().lock().adjust(&peers);
-                self.introductions().note_idle_tick();
                 self.have_callees_pinged();
             }
             let stretch = self.pace().lock().stretch();
@@ -326,6 +336,7 @@ impl Peers {
                 self.look_at_leader(&link);
             }
             if is_idle_tick {
+                self.introductions().note_idle_tick(stretch, pings_idle);
                 self.age_watches();
             }
             self.until_next_tick(TICK * stretch, next_idle_tick).await;

@@ -26,6 +26,10 @@ const REPLACEMENT_GAP: Duration = Duration::from_millis(500);
 /// enough for a few dead nodes. If all fail, more connections would not help, and cost much.
 const DETOURS_AT_ONCE: u32 = 8;
 const DETOUR_GAP: Duration = Duration::from_secs(1);
+/// Calls stay with their shards' replicas for this long, since no other node can shorten a failover.
+pub(crate) const FAILOVER_TIME: Duration = Duration::from_secs(1);
+/// Trouble that no call has met for this long is over.
+const TROUBLE_MEMORY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Node {
     pub address: String,
@@ -68,6 +72,8 @@ pub(crate) struct Nodes {
     contacts: Mutex<Contacts>,
     /// When the detours that were opened will have been paid for, at one in each gap.
     detours_paid: Mutex<Instant>,
+    /// When calls began to run out of replicas, and when one last did.
+    trouble: Mutex<Option<(Instant, Instant)>>,
     dialer: Dialer,
     silence_max: Duration,
     calls: AtomicUsize,
@@ -82,10 +88,18 @@ struct Contacts {
 impl Nodes {
     pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
-        let (known, contacts) = Default::default();
+        let (known, contacts, trouble) = Default::default();
         let detours_paid = Mutex::new(Instant::now());
-        let mut nodes =
-            Self { seeds: Vec::new(), known, contacts, detours_paid, dialer, silence_max, calls };
+        let mut nodes = Self {
+            seeds: Vec::new(),
+            known,
+            contacts,
+            detours_paid,
+            trouble,
+            dialer,
+            silence_max,
+            calls,
+        };
         nodes.seeds = seeds.iter().map(|address| nodes.at(address)).collect();
         nodes.contacts.get_mut().nodes =
             nodes.seeds.choose_multiple(&mut rand::rng(), CONTACTS_MAX).cloned().collect();
@@ -117,6 +131,16 @@ impl Nodes {
             *paid = next;
         }
         may
+    }
+
+    /// For a call that has run out of replicas. Another node would have to dial them on its behalf,
+    /// so that is left for trouble that outlasts a failover, and may be this client's own.
+    pub fn may_leave_shard(&self) -> bool {
+        let (mut trouble, now) = (self.trouble.lock(), Instant::now());
+        let lasting = trouble.filter(|&(_, last)| now - last < TROUBLE_MEMORY);
+        let since = lasting.map_or(now, |(since, _)| since);
+        *trouble = Some((since, now));
+        now - since >= FAILOVER_TIME
     }
 
     /// A contact at random, since any node serves any call. It is a usable one if there is one.

@@ -45,15 +45,15 @@ struct Route {
 
 impl Route {
     /// A replica for a call that has had to pass the best ones by. Any other node could only pass
-    /// the call on to these, so that is left for when the client cannot reach them, or the call
-    /// keeps failing.
+    /// the call on to these, so that is left for when the client cannot reach them, or calls
+    /// keep failing.
     fn detour(&self, nodes: &Nodes, tried: &[Arc<Node>]) -> Option<Arc<Node>> {
         let (open, closed): (Vec<_>, Vec<_>) =
             self.writers.iter().cloned().partition(|node| node.is_open());
         let again = || first_usable(&open, rand::random::<u32>() as usize, &[]);
         first_usable(&open, 0, tried).or_else(|| match first_usable(&closed, 0, tried) {
             Some(node) if nodes.may_open_detour() => Some(node),
-            _ if tried.len() == TRIED_MAX => None,
+            _ if tried.len() == TRIED_MAX && nodes.may_leave_shard() => None,
             Some(_) => again().or_else(|| self.writers.iter().find(|it| it.was_heard()).cloned()),
             None => again(),
         })
@@ -142,6 +142,7 @@ mod tests {
     use stratum_table_api::pb::{Code, GetRequest, Key};
 
     use super::*;
+    use crate::nodes::FAILOVER_TIME;
 
     /// The nodes, of 200, that 1,000 calls try if each is refused four times. The table's shards
     /// are on the first ones, and share none.
@@ -191,6 +192,10 @@ mod tests {
         while client.nodes().may_open_detour() {}
         let after = |failures| routes.pick(&client, &get, &vec![failing.clone(); failures]);
         assert_eq!(after(TRIED_MAX - 1).address, failing.address);
+        assert_eq!(after(TRIED_MAX).address, failing.address, "it may be a failover");
+        tokio::time::advance(FAILOVER_TIME).await;
+        while client.nodes().may_open_detour() {}
+        let _again = failing.link_for(&get).call(&get, Instant::now() + AGE_MAX);
         assert_eq!(after(TRIED_MAX).address, contact.address);
     }
 }

@@ -97,7 +97,10 @@ impl<D: Database> Directory<D> for Node {
         let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
         let is_down = |node: NodeId| self.peers().health_if_watched(node).is_down();
         let leads = |node: NodeId| Some(node) == map.sequencer(shard);
-        replicas.sort_by_cached_key(|&node| (is_down(node), !leads(node)));
+        // Whoever turns from the leader should not find the next lost with the same zone.
+        let zone_of = |node: NodeId| map.nodes.get(&node).map(|it| &it.location.zone);
+        let leader_zone = map.sequencer(shard).and_then(zone_of);
+        replicas.sort_by_cached_key(|&it| (is_down(it), !leads(it), zone_of(it) == leader_zone));
         let holds = |first| map.sequencer(shard).is_none_or(|sequencer| sequencer == first);
         let readers = match replicas.first() {
             Some(&leader) if holds(leader) && !map.hot.contains(&shard) => 1,

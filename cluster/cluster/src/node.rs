@@ -13,7 +13,7 @@ use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Affiliation, Identity, Peers};
-use stratum_stack::{CostlyPace, DiskBudget, Format, Parts, Stack};
+use stratum_stack::{CostlyPace, DiskBudget, Feature, Format, Parts, Stack};
 use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
@@ -214,6 +214,12 @@ impl Node {
         self.host().advance_logical_time(map.logical_time);
         if map.cluster.is_some() {
             self.meta().prefer_relays(relays_in(self.id(), &map.nodes, map.format));
+        }
+        if self.peers().is_cluster_large() && map.format.has(Feature::ChainsGoToServers) {
+            self.meta().start_telling_peers();
+        }
+        if self.peers().is_cluster_large() && map.format.has(Feature::FollowersShareSuspicions) {
+            self.peers().start_sharing_suspicions();
         }
         drop(map);
         self.0.map_changes.send_replace(());

@@ -161,6 +161,11 @@ impl<D: Database> Served<D> {
         Frontends { readers: of(readers), writers: of(writers) }
     }
 
+    /// Whether a client that turns from node to node would have them all forward to each other.
+    pub fn is_cluster_large(&self) -> bool {
+        self.shared.peers.is_cluster_large()
+    }
+
     /// This node's replica of the home shard, in whatever condition. It is for a frontend whose
     /// protocol ties a connection to one replica: see [`view_of`](Self::view_of).
     pub fn home_replica(&self) -> Option<Handle<D>> {

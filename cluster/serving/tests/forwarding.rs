@@ -363,3 +363,17 @@ fn in_a_large_cluster_a_shard_that_is_down_is_sent_one_call_a_second_until_it_se
         assert_eq!((cluster.add().await, cluster.add().await), (Ok(1), Ok(2)));
     });
 }
+
+#[test]
+fn in_a_large_cluster_a_read_passes_a_paused_replica_by_long_before_that_is_silent() {
+    with_cluster(&[1, 2, 3], async |cluster| {
+        (100..200).for_each(|node| cluster.peers.set_address(NodeId(node), String::new()));
+        assert_eq!(cluster.add().await, Ok(1));
+        cluster.sim.cut("n1", "n4");
+        let began = cluster.sim.elapsed();
+        for _ in 0..10 {
+            assert_eq!(cluster.count(0).await, Ok(1));
+        }
+        assert!(cluster.sim.elapsed() - began < Duration::from_millis(300));
+    });
+}

@@ -10,9 +10,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Entries, LogletConfig, Mark, Offset, Record, Salt, SegmentId, SegmentNumber};
 
+pub const CHAIN_KEY_PREFIX: &str = "chain/";
+
 /// The MetaStore register that holds a log's chain.
 pub fn chain_key(log: LogId) -> String {
-    format!("chain/{log}")
+    format!("{CHAIN_KEY_PREFIX}{log}")
 }
 
 /// A log's segments, oldest first. Each ends where the next starts, and the last is live.
@@ -261,6 +263,13 @@ impl Chain {
         let ended = [recent, &[ended.outline(end)]].concat();
         let chain = Self { segments, gap: None, ended, ..*self }.trimmed_to(self.trimmed);
         if self.is_doubted() { chain.with_loss_accepted() } else { chain }
+    }
+
+    /// Whether this is `earlier` with a later trim point, and with all of its segments.
+    pub fn is_only_trimmed_from(&self, earlier: &Self) -> bool {
+        let Self { segments, trimmed, gap, ended } = earlier;
+        self.trimmed > *trimmed
+            && (&self.segments, &self.gap, &self.ended) == (segments, gap, ended)
     }
 
     /// This chain without the positions below `before`, which must be committed.

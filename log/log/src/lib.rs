@@ -21,7 +21,7 @@ mod record;
 mod virtual_log;
 
 pub use awaited::{Awaited, resume_command};
-pub use chain::{Chain, Outline, Segment, chain_key};
+pub use chain::{CHAIN_KEY_PREFIX, Chain, Outline, Segment, chain_key};
 pub use errors::{AppendError, Trimmed, Unavailable};
 pub use loglet::{Condition, Loglet};
 pub use memory_meta_store::MemoryMetaStore;

@@ -44,6 +44,17 @@ pub trait MetaStore: Send + Sync {
     /// may have happened, or may yet.
     async fn swap(&self, key: &str, expected: Version, value: Bytes) -> Result<Swap, MetaError>;
 
+    /// The same, for a write that the watches of `nodes` should show as soon as possible.
+    async fn swap_and_tell(
+        &self,
+        key: &str,
+        expected: Version,
+        value: Bytes,
+        _nodes: &[NodeId],
+    ) -> Result<Swap, MetaError> {
+        self.swap(key, expected, value).await
+    }
+
     /// The newest value that this node has heard of, starting from the unwritten one. It may lag
     /// and skip versions, but never goes back, and includes what this node's calls returned.
     fn watch(&self, key: &str) -> watch::Receiver<Versioned>;

@@ -23,6 +23,7 @@ mod healing;
 mod history_file;
 mod member;
 mod meta;
+mod minor;
 mod patience;
 mod protocol;
 mod raft;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -41,8 +41,10 @@ pub struct Meta {
     client: Client,
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
+    tells_peers: AtomicBool,
     _relaying: Handler,
     _proxying: [Handler; 2],
+    _hearing: Handler,
     _tasks: [Task; 5],
 }
 
@@ -63,6 +65,7 @@ impl Meta {
         let relay = Relay::new(watches.clone(), client.directory.clone());
         let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
         let _proxying = client.serve_as_proxy(relay.clone());
+        let (_hearing, tells_peers) = (client.hear_of_writes(watches.clone()), false.into());
         let polling =
             keep_polling(client.clone(), watches.clone(), relay, slots.current().standing());
         let _tasks = [
@@ -72,7 +75,16 @@ impl Meta {
             host.spawn(growth.clone().keep_file(client.directory.changes())),
             host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
-        Ok(Arc::new(Self { client, watches, slots, _relaying, _proxying, _tasks }))
+        Ok(Arc::new(Self {
+            client,
+            watches,
+            slots,
+            tells_peers,
+            _relaying,
+            _proxying,
+            _hearing,
+            _tasks,
+        }))
     }
 
     /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
@@ -272,6 +284,7 @@ impl Meta {
     /// fetches only what they had not heard.
     pub async fn catch_up(&self, prefix: &str) -> Result<(), MetaError> {
         let keys = Keys::Prefix(prefix.to_owned());
+        self.client.until_fed_by_relay(&self.watches).await?;
         let heard = |generation| self.watches.complete_to(generation, &keys);
         let (generation, seen, changes) = self.read_since(&keys, heard).await?;
         self.watches.absorb(generation, &[(keys, seen)], changes);
@@ -282,6 +295,11 @@ impl Meta {
     /// A relay must watch all that this node does, and must never in turn be fed by it.
     pub fn prefer_relays(&self, relays: Relays) {
         self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
+    }
+
+    /// Until this is called, [`swap_and_tell`](MetaStore::swap_and_tell) leaves it to the watches.
+    pub fn start_telling_peers(&self) {
+        self.tells_peers.store(true, Relaxed);
     }
 
     /// Whether a relay stands between this node and the members just now.
@@ -361,6 +379,23 @@ impl MetaStore for Meta {
         };
         let (Swap::Done(current) | Swap::Lost(current)) = &swap;
         self.learn(key, current);
+        Ok(swap)
+    }
+
+    async fn swap_and_tell(
+        &self,
+        key: &str,
+        expected: Version,
+        value: Bytes,
+        nodes: &[NodeId],
+    ) -> Result<Swap, MetaError> {
+        let generation = self.client.directory.generation();
+        let swap = self.swap(key, expected, value).await?;
+        if let Swap::Done(written) = &swap
+            && self.tells_peers.load(Relaxed)
+        {
+            self.client.tell(nodes, generation, key, written);
+        }
         Ok(swap)
     }
 

@@ -87,6 +87,10 @@ impl Directory {
         Self { peers, view: watch::Sender::new(view), growth, before_joining: Arc::default() }
     }
 
+    pub fn me(&self) -> NodeId {
+        self.peers.me()
+    }
+
     pub fn growth(&self) -> &Arc<Growth> {
         &self.growth
     }

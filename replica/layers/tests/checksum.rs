@@ -84,6 +84,20 @@ fn a_replica_that_applies_wrongly_rebuilds_and_no_other_does_even_if_it_proposed
 }
 
 #[test]
+fn only_a_replica_that_a_bare_majority_does_not_bear_out_asks_all() {
+    with_replicas(5, async |sim, shard, victim| {
+        write(&shard, 1, 5).await;
+        sim.sleep(SECOND * 10).await;
+        assert_eq!(sim.marked("checksum.asked_all"), 0);
+        victim.store(1 + sim.seed() as u32 % 5, SeqCst);
+        write(&shard, 1, 5).await;
+        sim.sleep(SECOND * 30).await;
+        assert!(sim.marked("checksum.asked_all") > 0);
+        assert_eq!((sim.marked("checksum.diverged"), rebuilds(sim)), (1, 1));
+    });
+}
+
+#[test]
 fn nobody_rebuilds_until_there_is_a_majority() {
     with_replicas(3, async |sim, shard, victim| {
         shard.isolate(3);

@@ -108,6 +108,10 @@ features! {
     Eighth {
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
+        /// In a large cluster, whoever seals a log sends the new chain straight to its servers.
+        ChainsGoToServers,
+        /// In a large cluster, a follower that misses its leader has the others ping that at once.
+        FollowersShareSuspicions,
     }
 }
 

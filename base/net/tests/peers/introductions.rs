@@ -1,5 +1,6 @@
 //! How many new peers a node of a large cluster meets.
 
+use futures::FutureExt;
 use futures::future::join_all;
 use stratum_types::NodeId;
 
@@ -35,5 +36,26 @@ fn an_outage_costs_one_new_peer_a_second_and_nothing_once_it_is_over() {
         assert!((10..=17).contains(&met), "{met}");
         sim.sleep(ms(6_000)).await;
         assert_eq!(meet_many(&n1, true).await, 300);
+    });
+}
+
+#[test]
+fn a_node_that_is_short_of_cores_meets_few_peers_even_if_they_are_useful() {
+    pair_for(0..5, async |sim, n1, _n2| {
+        assert_eq!(meet_many(&n1, true).await, 300);
+        n1.keep_busy(N2);
+        let mut met = 0;
+        for round in 0..200 {
+            sim.machine("n1").pause();
+            sim.sleep(ms(95)).await;
+            sim.machine("n1").resume();
+            sim.sleep(ms(5)).await;
+            if round >= 100 {
+                assert!(n1.peers.slowdown() > 1);
+                let introduction = n1.peers.introduce(NodeId(round)).now_or_never().flatten();
+                met += introduction.map(|it| it.conclude(true)).into_iter().count();
+            }
+        }
+        assert!((1..=7).contains(&met), "{met} in ten seconds");
     });
 }

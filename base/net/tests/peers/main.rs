@@ -1,6 +1,7 @@
 //! The peer network, on the simulator and on real sockets.
 
 mod health;
+mod hedging;
 mod introductions;
 mod loopback;
 mod messages;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,9 @@ use crate::Node;
 
 /// What a speaker is given on top of the time that it may wait for its group.
 const SPEAKING_TIME: Duration = Duration::from_millis(100);
+const SPEAKERS_MAX: usize = 3;
+/// Enough to find two of them late.
+const HEDGING_TIME: Duration = Duration::from_millis(200);
 
 /// The reports of the nodes that answered.
 type Answers = BTreeMap<NodeId, Reports>;
@@ -65,7 +69,7 @@ struct Heard {
 }
 
 impl Census {
-    /// Gives each of `nodes` `wait` to answer, and is done in a little over twice that.
+    /// Gives each of `nodes` `wait` to answer, and is done in a little over twice that, unless a large cluster is overloaded.
     pub async fn take(&mut self, peers: &Peers, nodes: &[NodeId], wait: Duration) {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         nodes.iter().for_each(|&node| groups.entry(Group::of(node)).or_default().push(node));
@@ -112,12 +116,20 @@ impl Census {
 
 impl Heard {
     async fn renew(mut self, peers: &Peers, nodes: Vec<NodeId>, wait: Duration) -> Self {
-        if !nodes.contains(&peers.me())
-            && let Some(speaker) = self.choose_speaker(peers, &nodes)
-        {
-            let known = self.source.filter(|&(last, _)| last == speaker).map(|(_, it)| it);
-            let question = AskGroup { nodes: nodes.clone(), wait, known };
-            if let Ok(amendment) = peers.call(speaker, &question, wait + SPEAKING_TIME).await {
+        if !nodes.contains(&peers.me()) {
+            // To ask each directly takes many connections, just when the cluster is in trouble.
+            let (speakers_max, slowdown) =
+                if peers.is_cluster_large() { (SPEAKERS_MAX, peers.slowdown()) } else { (1, 1) };
+            let limit = (wait + SPEAKING_TIME) * slowdown;
+            let ask = |speaker| {
+                let known = self.source.filter(|&(last, _)| last == speaker).map(|(_, it)| it);
+                let question = AskGroup { nodes: nodes.clone(), wait, known };
+                peers.call(speaker, &question, limit).map(move |it| Some((speaker, it.ok()?)))
+            };
+            let speakers = self.choose_speakers(peers, &nodes, speakers_max);
+            let asking =
+                peers.host().timeout(limit + HEDGING_TIME, peers.ask_in_turn(speakers, ask));
+            if let Ok(Some((speaker, amendment))) = asking.await {
                 self.amend(speaker, amendment);
                 return self;
             }
@@ -125,11 +137,13 @@ impl Heard {
         Self { answers: ask_each(peers, &nodes, wait).await, source: None }
     }
 
-    /// The first that is known to answer, since that one already talks to the others as their
-    /// relay.
-    fn choose_speaker(&self, peers: &Peers, nodes: &[NodeId]) -> Option<NodeId> {
-        let may_answer = || nodes.iter().filter(|&&node| !peers.health_if_watched(node).is_down());
-        may_answer().find(|node| self.answers.contains_key(node)).or(may_answer().next()).copied()
+    /// The first that are known to answer, since those already talk to the others as their relays.
+    fn choose_speakers(&self, peers: &Peers, nodes: &[NodeId], count: usize) -> Vec<NodeId> {
+        let may_answer = nodes.iter().filter(|&&node| !peers.health_if_watched(node).is_down());
+        let mut speakers = Vec::from_iter(may_answer.copied());
+        speakers.sort_by_key(|node| !self.answers.contains_key(node));
+        speakers.truncate(count);
+        speakers
     }
 
     fn amend(&mut self, speaker: NodeId, amendment: Amendment) {

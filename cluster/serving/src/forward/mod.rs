@@ -82,8 +82,12 @@ impl<D: Database> Served<D> {
         readers.rotate_left(first_reader);
         let fallbacks = Vec::from_iter(writers.iter().filter(|it| !readers.contains(it)).copied());
         readers.extend(fallbacks);
+        let peers = &self.shared.peers;
         for nodes in [&mut readers, &mut writers] {
-            nodes.retain(|&node| node != self.shared.peers.me());
+            nodes.retain(|&node| node != peers.me());
+            if peers.is_cluster_large() {
+                nodes.sort_by_cached_key(|&node| peers.is_late(node));
+            }
         }
         Detour { readers, writers }
     }
@@ -103,11 +107,22 @@ impl<D: Database> Served<D> {
         let is_trial = outages.admit(target.shard, self.host().now())?;
         self.shared.counters.forwarded.inc();
         self.host().mark("serving.forwarded");
-        for &node in if J::IS_WRITE { &detour.writers } else { &detour.readers } {
+        let nodes = if J::IS_WRITE { &detour.writers } else { &detour.readers };
+        // There this node may share no shard with the leader, and so not hear that it is lost.
+        let may_hedge = !J::IS_WRITE && nodes.len() > 1 && self.shared.peers.is_cluster_large();
+        for (place, &node) in nodes.iter().enumerate() {
             if self.host().now() >= deadline {
                 return Err(late());
             }
             let sending = sender.send((node, is_large), encoded.clone(), &self.account, deadline);
+            let sending = async {
+                tokio::select! {
+                    biased;
+                    delivery = sending => delivery,
+                    // Only once, or an overload would bring each read to every replica.
+                    () = self.shared.peers.until_late(node), if may_hedge && place == 0 => Delivery::Lost,
+                }
+            };
             refusal = Some(match self.until(deadline, sending).await {
                 Some(Delivery::Answered(Err(why), _)) if why.kind == FailureKind::Unavailable => {
                     why

@@ -30,6 +30,7 @@ use crate::limits::{CALL_OVERHEAD, PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, o
 const LARGE_JOBS_MAX: usize = 32;
 /// Most batches are answered well within this, and so cost no ping.
 const PROBE_PAUSE_MIN: Duration = Duration::from_millis(50);
+const INTRODUCTION_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// A node, and whether the way is for large jobs.
 type Way = (NodeId, bool);
@@ -133,7 +134,15 @@ impl<T: Wire> Sender<T> {
             self.host.spawn(self.post::<IS_LARGE>(node, batch).map(drop)).detach();
         }
         self.pass_on((node, IS_LARGE));
-        introduction.conclude(OptionFuture::from(last).await == Some(true));
+        let mut last = pin!(OptionFuture::from(last));
+        if introduction.is_of_stranger() {
+            // A watch may wait for long, and must not keep this node from meeting others meanwhile.
+            if let Ok(has_served) = self.host.timeout(INTRODUCTION_TIME_MAX, &mut last).await {
+                return introduction.conclude(has_served == Some(true));
+            }
+            drop(introduction);
+        }
+        last.await;
     }
 
     /// Sends a batch now. The result hands out its outcomes, and says whether the node served any job.

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::Stream;
+use futures::{FutureExt, Stream};
 use prost::{DecodeError, Message};
 use stratum_frontend::{Requests, permit_of, requests_of};
 use stratum_host::Instant;
@@ -30,6 +30,11 @@ const TURN_BYTES_MAX: usize = 48 << 10;
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.
 const CALL_OVERHEAD_MAX: usize = 16;
+/// A stream whose calls all wait, as for a failover, sends an empty message this often. A client that
+/// took the node for dead would turn to any other, which in a large cluster must dial the shard for it.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(100);
+/// Only the room for gRPC's prefix.
+const EMPTY_MESSAGE: [u8; 5] = [0; 5];
 
 pub(super) struct Pipeline {
     backlog: Backlog<Requests, Status>,
@@ -74,7 +79,10 @@ impl Pipeline {
                     self.backlog.end_with(Failure::malformed(&error).into());
                 }
             }
-            poll_fn(|context| self.poll_turn(context)).await;
+            if !self.until_turn_has_news().await {
+                self.exchange.served().host().mark("table.kept_alive");
+                return Ok(Some(EMPTY_MESSAGE.to_vec()));
+            }
             if let Some(replies) = self.exchange.outbox.end_batch().take_framed() {
                 return Ok(Some(replies));
             }
@@ -82,6 +90,23 @@ impl Pipeline {
                 return ended.clone().map(|()| None).map_err(explain_too_large);
             }
         }
+    }
+
+    /// Gives `false` if it is time to show the client that this node is alive.
+    async fn until_turn_has_news(&mut self) -> bool {
+        let mut keep_alive = None;
+        poll_fn(|context| {
+            if self.poll_turn(context).is_ready() {
+                return Poll::Ready(true);
+            }
+            let served = self.exchange.served();
+            if self.exchange.is_settled() || !served.is_cluster_large() {
+                return Poll::Pending;
+            }
+            let alarm = keep_alive.get_or_insert_with(|| served.host().sleep(KEEP_ALIVE_AFTER));
+            alarm.poll_unpin(context).map(|()| false)
+        })
+        .await
     }
 
     /// The output ends as the input did, once every call has its reply.

@@ -55,7 +55,7 @@ pub struct Node {
     pub json: axum::Router,
     /// Stands in front of its port for other nodes.
     pub peer_relay: Relay,
-    peers: Peers,
+    pub peers: Peers,
     directory: Arc<StaleDirectory>,
     /// Dropping these stops its replicas, and leaves its frontend open.
     players: Vec<Task>,

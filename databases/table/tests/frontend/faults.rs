@@ -55,6 +55,21 @@ async fn a_stuck_barrier_holds_up_only_its_own_reads_and_not_for_ever() {
 }
 
 #[tokio::test]
+async fn in_a_large_cluster_a_stream_whose_calls_all_wait_sends_empty_messages() {
+    let cluster = Cluster::start().await;
+    (100..200).for_each(|node| cluster.node(1).peers.set_address(NodeId(node), String::new()));
+    cluster.logs[0].hold_barriers(true);
+    let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
+    pipeline.send([(1, a_get())]);
+    let mut empty_messages = 0;
+    while pipeline.try_next().await.unwrap().is_none() {
+        empty_messages += 1;
+        assert!(empty_messages <= 30, "the call fails after three seconds");
+    }
+    assert!(empty_messages > 0);
+}
+
+#[tokio::test]
 async fn a_client_that_reads_no_replies_stops_only_its_own_stream() {
     const GETS: u64 = 10_000;
     let cluster = Cluster::start().await;

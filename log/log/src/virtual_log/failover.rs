@@ -18,6 +18,9 @@ const LEISURELY_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a halted loglet may resist replacing before callers are refused instead of delayed.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// A plan that has waited longer for the MetaStore is made again, since more servers may have gone.
+const PLAN_AGE_MAX: Duration = Duration::from_millis(250);
+
 /// Why this node has not managed to replace a segment.
 pub(super) struct Obstacle {
     segment: SegmentNumber,
@@ -97,11 +100,16 @@ impl Shared {
         halted: bool,
         damper: &mut Damper,
     ) -> Result<(), Unavailable> {
-        let live = view.chain.live();
-        if self.refresh().await?.chain.live().number != live.number {
+        // No seal comes before the MetaStore's answer: without a sequencer a segment still serves
+        // reads, and one that is sealed in vain does not. But nothing else need wait for an election.
+        let (live, began) = (view.chain.live(), self.host.now());
+        let refreshing = async { (self.refresh().await, self.host.now() - began) };
+        let ((newest, took), successor) = futures::join!(refreshing, self.prepare(view, change));
+        if newest?.chain.live().number != live.number {
             return Ok(());
         }
-        let successor = self.prepare(view, change).await?;
+        let successor =
+            if took < PLAN_AGE_MAX { successor? } else { self.prepare(view, change).await? };
         if !halted && successor.live == live.config {
             return Ok(());
         }

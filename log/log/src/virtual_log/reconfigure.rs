@@ -173,14 +173,18 @@ impl Shared {
     ) -> Result<(), Unavailable> {
         let mut view = self.view();
         while let Some(updated) = update(&view.chain) {
-            let mut value = updated.encode();
+            // A new segment commits nothing until its servers have heard of it.
+            let is_sealed = updated.live().number != view.chain.live().number;
+            let waiting =
+                if is_sealed { updated.live().config.servers.clone() } else { Vec::new() };
+            let (key, mut value) = (chain_key(self.id), updated.encode());
             if value.len() > CHAIN_BYTES_MAX {
                 value = updated.without_reasons().encode();
             }
             if value.len() > CHAIN_BYTES_MAX {
                 return Err(self.too_long(&view.chain));
             }
-            view = match self.meta.swap(&chain_key(self.id), view.version, value).await? {
+            view = match self.meta.swap_and_tell(&key, view.version, value, &waiting).await? {
                 Swap::Done(register) => self.adopt(&register)?,
                 Swap::Lost(register) => {
                     self.host.mark("log.swap_lost");

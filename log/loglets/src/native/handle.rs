@@ -20,6 +20,7 @@ use super::monitor::Symptoms;
 use super::seal::Evidence;
 use super::sequencer::{Event, Inbox};
 use super::server::Service;
+use super::shared_reads::SharedReads;
 use super::thrifty::HURRY_PERIOD;
 use crate::copies::{Copies, Phase, SegmentCopy};
 
@@ -33,6 +34,7 @@ pub(super) struct Native {
     pub condition: watch::Sender<Condition>,
     /// The majority that answered the last read barrier.
     pub last_confirmers: Mutex<Vec<NodeId>>,
+    pub shared_reads: SharedReads,
     next_hurry: Mutex<Instant>,
 }
 
@@ -62,6 +64,7 @@ pub(crate) fn open(
         symptoms: watch::Sender::default(),
         condition: watch::Sender::default(),
         last_confirmers: Mutex::default(),
+        shared_reads: SharedReads::default(),
         next_hurry: Mutex::default(),
     });
     let mut tasks = vec![
@@ -165,7 +168,11 @@ impl Loglet for Handle {
         range: Range<Offset>,
         bytes_max: usize,
     ) -> Result<Vec<Record>, Unavailable> {
-        self.native.copies.read(self.native.copy.id, &self.servers, range, bytes_max).await
+        let Native { copies, copy, .. } = &*self.native;
+        if self.native.may_share(&range) {
+            return self.native.read_shared(range, bytes_max).await;
+        }
+        copies.read(copy.id, &self.servers, range, bytes_max).await
     }
 
     async fn check_tail(&self) -> Result<Offset, Unavailable> {

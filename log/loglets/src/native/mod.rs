@@ -29,6 +29,7 @@ mod relays;
 mod seal;
 mod sequencer;
 mod server;
+mod shared_reads;
 mod stream;
 mod survey;
 mod tail;

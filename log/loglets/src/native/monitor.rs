@@ -9,7 +9,7 @@ use stratum_types::NodeId;
 
 use super::blockage::Blockage;
 use super::handle::Native;
-use super::survey::Outlooks;
+use super::survey::{Outlooks, is_passed_by};
 use crate::copies::Phase;
 use crate::wording::list;
 
@@ -20,6 +20,13 @@ const GRACE: Duration = Duration::from_millis(200);
 /// How long a node that has returned is given to start, and to open a segment that takes it back.
 /// Nothing waits for that, and when a zone returns, all other nodes would call the MetaStore at once.
 const RETURN_GRACE: Duration = Duration::from_secs(3);
+/// In a large cluster, returning nodes are taken into one log in each such time. They often come by
+/// the hundred, and each log stands still from its seal until the MetaStore has taken its new chain.
+const RETURN_GAP: Duration = Duration::from_millis(25);
+/// No log waits behind more than so many others.
+const RETURN_QUEUE_MAX: usize = 128;
+/// Before the first, a node is given this long to finish starting, or it would be slow to finish its seal.
+const RETURN_PAUSE: Duration = Duration::from_millis(500);
 /// How often a node that has doubts asks the others again.
 const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
 /// The others find a dead sequencer within a moment of this node, so at first they are asked sooner.
@@ -254,7 +261,17 @@ impl Native {
                 RETURN_GRACE * self.peers().slowdown() + turn,
             )
         };
-        Some(Condition::Impaired { why: format!("{node} is back"), turn })
+        Some(Condition::Impaired { why: format!("{node} is back"), turn: self.admission() + turn })
+    }
+
+    /// How long a returning server waits for this log's place among the others. All of a log's
+    /// servers find the same, so those that return together share a seal.
+    fn admission(&self) -> Duration {
+        if !self.peers().is_cluster_large() {
+            return Duration::ZERO;
+        }
+        let logs = (self.peers().cluster_size() / self.membership.servers.len()).max(1);
+        RETURN_PAUSE + RETURN_GAP * (self.copy.id.log.0 % logs.min(RETURN_QUEUE_MAX) as u32)
     }
 
     fn is_in_another_incarnation(&self, node: NodeId) -> bool {
@@ -267,6 +284,7 @@ impl Native {
         let start = self.copy.id.log.0 as usize % self.membership.servers.len();
         let order = self.membership.nodes().cycle().skip(start).take(self.membership.servers.len());
         let ahead = order.take_while(|node| *node != self.peers().me());
-        TURN * self.peers().slowdown() * ahead.filter(|node| !self.is_down(*node)).count() as u32
+        let may_act = |&node: &NodeId| !self.is_down(node) && !is_passed_by(self.peers(), node);
+        TURN * self.peers().slowdown() * ahead.filter(may_act).count() as u32
     }
 }

@@ -15,6 +15,12 @@ const SURVEY_TIME_MAX: Duration = Duration::from_secs(1);
 /// Once enough have answered, how much longer those that seem to be up are given.
 const GRACE: Duration = Duration::from_millis(50);
 
+/// Whether a failover should not wait for this node, though it has not been found down yet. Only in a
+/// large cluster are a leader's followers pinged as soon as it is missed, and often lost with it.
+pub(super) fn is_passed_by(peers: &Peers, node: NodeId) -> bool {
+    peers.is_cluster_large() && peers.is_late(node)
+}
+
 /// The answers to a survey. They are hints, for planning: no promise rests on them.
 #[derive(Default)]
 pub(super) struct Outlooks(BTreeMap<NodeId, Outlook>);
@@ -27,7 +33,7 @@ impl Outlooks {
         let mut expected: BTreeSet<NodeId> = survey.0.iter().copied().collect();
         let (host, mut outlooks, mut deadline) = (peers.host(), Self::default(), None);
         loop {
-            expected.retain(|node| !peers.health(*node).is_down());
+            expected.retain(|&node| !peers.health(node).is_down() && !is_passed_by(peers, node));
             let next = if !enough(&outlooks) {
                 replies.next().await
             } else if expected.is_empty() {

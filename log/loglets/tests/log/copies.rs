@@ -117,6 +117,20 @@ fn a_trim_stops_at_what_is_committed_and_frees_every_server() {
 }
 
 #[test]
+fn a_node_that_holds_no_records_fetches_each_once_for_its_appender_and_its_reader() {
+    simulate(&["native.fetch_shared"], async |cluster| {
+        cluster.found_five().await;
+        cluster.start(&[6]).await;
+        let before = cluster.sim.marked("copies.read_from_peer");
+        for _ in 0..20 {
+            let position = cluster.log(6).append_async("entry".into()).await.unwrap();
+            assert_eq!(cluster.log(6).read(position, 1 << 20).await.unwrap(), ["entry"]);
+        }
+        assert_eq!(cluster.sim.marked("copies.read_from_peer") - before, 20);
+    });
+}
+
+#[test]
 fn a_reader_whose_holders_are_all_slow_does_not_fetch_everything_twice() {
     simulate(&["copies.read_from_peer"], async |cluster| {
         cluster.found_five().await;

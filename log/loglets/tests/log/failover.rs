@@ -273,3 +273,37 @@ fn a_log_that_is_only_slow_is_left_to_finish() {
         assert_eq!(cluster.log(2).status().segment.0, 0);
     });
 }
+
+#[test]
+fn in_a_large_cluster_servers_that_return_together_wait_their_turn_and_share_one_seal() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 5).await;
+        let before = cluster.log(1).status().segment;
+        for node in [4, 5] {
+            cluster.boot(&[node]).await;
+            let peers = cluster.node(node).peers;
+            (100..500).for_each(|it| peers.set_address(NodeId(it), String::new()));
+            cluster.open(&[node]).await;
+            cluster.append_paced(2, 10, 16, ms(10)).await;
+            assert_eq!(cluster.log(1).status().segment, before);
+        }
+        cluster.settle(&FIVE).await;
+        assert_eq!(cluster.log(1).status().segment, before + 1);
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn no_seal_begins_while_the_meta_store_is_down_so_reads_outlive_the_sequencer() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 5).await;
+        cluster.sim.sleep(ms(500)).await;
+        cluster.meta.set_down(true);
+        cluster.machine(1).kill();
+        cluster.sim.sleep(ms(3000)).await;
+        assert_eq!(cluster.sim.marked("log.failover"), 0);
+        assert!(cluster.soon(cluster.log(2).barrier()).await.unwrap() >= end);
+    });
+}

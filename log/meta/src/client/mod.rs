@@ -1,6 +1,7 @@
 //! The side of the MetaStore that every node has: it gets operations to the leader, by way of any
 //! member that can reach it.
 
+mod news;
 mod poller;
 mod proxy;
 mod relay;
@@ -77,13 +78,13 @@ impl Client {
             if let Some(answer) = self.ask_proxies(operation).await {
                 return answer;
             }
-            for node in self.contacts(self.directory.view().leader()) {
+            let ask = |node| async move {
                 let ask = Ask { operation: operation.clone(), relay: true };
-                if let Ok(reply) = self.patience.call(node, ask, ATTEMPT_TIME_MAX).await
-                    && let Some(answer) = self.directory.hear(reply)
-                {
-                    return answer;
-                }
+                self.directory.hear(self.patience.call(node, ask, ATTEMPT_TIME_MAX).await.ok()?)
+            };
+            let members = self.contacts(self.directory.view().leader());
+            if let Some(answer) = self.peers.ask_in_turn(members, ask).await {
+                return answer;
             }
             self.pause(rounds).await;
             rounds += 1;

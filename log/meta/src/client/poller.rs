@@ -81,6 +81,7 @@ impl Poller {
             callers.retain(|caller| !members.contains(caller));
             members.extend(callers);
             let (relayed, mut cut_off) = (relays.iter().copied().map(Source::Relay), 0);
+            let mut has_relay_waited = false;
             for (place, source) in
                 relayed.chain(members.into_iter().map(Source::Member)).enumerate()
             {
@@ -99,7 +100,8 @@ impl Poller {
                     Source::Relay(relay) if is_relayed && rounds_to_wait > 0 => {
                         let obstacle = client.obstacle_of(relay).await;
                         cut_off += usize::from(obstacle == Some(Obstacle::CutOff));
-                        if obstacle == Some(Obstacle::NoLeader) || cut_off == CUT_OFF_RELAYS_MAX {
+                        has_relay_waited = obstacle == Some(Obstacle::NoLeader);
+                        if has_relay_waited || cut_off == CUT_OFF_RELAYS_MAX {
                             rounds_to_wait -= 1;
                             break;
                         }
@@ -114,7 +116,7 @@ impl Poller {
             if failed_rounds >= RELAY_PATIENCE_ROUNDS {
                 self.relay.pass_on(false);
             }
-            if failed_rounds > 0 && !relays.is_empty() {
+            if failed_rounds > 0 && !relays.is_empty() && !has_relay_waited {
                 host.sleep(host.jitter(RELAYED_RETRY_PAUSE * client.peers.slowdown())).await;
             }
             client.pause(failed_rounds).await;
@@ -166,6 +168,7 @@ impl Poller {
                     watches.absorb(generation, &seen, changes);
                     watches.is_fed.store(true, Relaxed);
                     relay.pass_on(true);
+                    watches.fed.notify_waiters();
                     (has_answered, *failed_rounds) = (true, 0);
                 }
                 Err(CallError::TimedOut(_)) if has_answered => {}

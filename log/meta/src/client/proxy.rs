@@ -4,18 +4,22 @@
 //! and pings then cost the members their leader, which keeps them all coming.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stratum_log::MetaError;
 use stratum_net::{CallError, Handler, Message, Request};
 use stratum_types::NodeId;
 use tokio::sync::Semaphore;
 
-use super::{ATTEMPT_TIME_MAX, Client, Relay};
+use super::{ATTEMPT_TIME_MAX, CALL_TIME_MAX, Client, Relay, Watches};
 use crate::protocol::{Answer, Operation, Reply};
 use crate::reach::Reach;
 
 /// Further callers go to another relay.
 const OPERATIONS_MAX: usize = 256;
+const LEADER_WAIT: Duration = Duration::from_millis(800);
 /// If so many relays are cut off, it is the members that are in trouble, perhaps from too many callers.
 pub(super) const CUT_OFF_RELAYS_MAX: usize = 2;
 
@@ -37,6 +41,7 @@ struct AskObstacle;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Obstacle {
+    /// It says so only after [`LEADER_WAIT`], or once that is over.
     NoLeader,
     /// It does not reach a majority of the members.
     CutOff,
@@ -71,9 +76,15 @@ impl Client {
         });
         let client = self.clone();
         let telling = self.peers.serve(move |_, AskObstacle, responder| {
-            let obstacle =
-                || if client.reaches_members() { Obstacle::NoLeader } else { Obstacle::CutOff };
-            responder.reply(&(!relay.is_open()).then(obstacle));
+            if relay.is_open() || !client.reaches_members() {
+                return responder.reply(&(!relay.is_open()).then_some(Obstacle::CutOff));
+            }
+            let (host, relay) = (client.peers.host().clone(), relay.clone());
+            let waiting = async move {
+                let _ = host.timeout(LEADER_WAIT, relay.until_open()).await;
+                responder.reply(&Some(Obstacle::NoLeader));
+            };
+            client.peers.host().spawn(waiting).detach();
         });
         [asking, telling]
     }
@@ -98,27 +109,41 @@ impl Client {
         self.peers.call_unless_down(relay, AskObstacle, ATTEMPT_TIME_MAX).await.ok()?
     }
 
+    /// Must come before catching up. Otherwise each node that starts would have the leader send it the
+    /// whole map, which its relay is about to.
+    pub async fn until_fed_by_relay(&self, watches: &Watches) -> Result<(), MetaError> {
+        let fed = watches.fed.notified();
+        if watches.is_fed.load(Relaxed) || self.proxies.lock().is_empty() {
+            return Ok(());
+        }
+        let limit = self.patience.stretch(CALL_TIME_MAX);
+        self.peers.host().timeout(limit, fed).await.map_err(|_| self.leaderless())
+    }
+
     /// Keeps asking the relays, unless this node might do better by itself.
     pub(super) async fn ask_proxies(&self, operation: &Operation) -> Option<Answer> {
         for round in 0.. {
-            let (proxies, mut cut_off, mut is_in_hand) = (self.proxies.lock().clone(), 0, false);
-            for proxy in proxies {
+            let (proxies, cut_off) = (self.proxies.lock().clone(), &AtomicUsize::new(0));
+            // A relay that has the operation in hand ends the round, with or without an answer.
+            let ask = |proxy| async move {
                 match self.patience.call(proxy, AskRelay(operation.clone()), ATTEMPT_TIME_MAX).await
                 {
-                    Ok(reply) if reply.answer.is_some() => {
-                        self.peers.host().mark("meta.asked_by_proxy");
-                        return self.directory.hear(reply);
+                    Ok(reply) => Some(Some(reply).filter(|it| it.answer.is_some())),
+                    Err(CallError::TimedOut(_)) => Some(None),
+                    Err(CallError::Unanswered(_)) => {
+                        cut_off.fetch_add(1, Relaxed);
+                        None
                     }
-                    Ok(_) | Err(CallError::TimedOut(_)) => {
-                        is_in_hand = true;
-                        break;
-                    }
-                    Err(CallError::Unanswered(_)) => cut_off += 1,
-                    Err(CallError::Unreachable(_) | CallError::Unhandled(_)) => {}
+                    Err(CallError::Unreachable(_) | CallError::Unhandled(_)) => None,
                 }
-            }
-            if !is_in_hand && cut_off < CUT_OFF_RELAYS_MAX {
-                break;
+            };
+            match self.peers.ask_in_turn(proxies, ask).await {
+                Some(Some(reply)) => {
+                    self.peers.host().mark("meta.asked_by_proxy");
+                    return self.directory.hear(reply);
+                }
+                None if cut_off.load(Relaxed) < CUT_OFF_RELAYS_MAX => break,
+                Some(None) | None => {}
             }
             self.pause(round).await;
         }

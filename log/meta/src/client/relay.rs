@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::Host;
+use stratum_log::Versioned;
 use stratum_net::{Handler, Peers, Responder};
 use stratum_types::NodeId;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use super::Watches;
 use crate::protocol::{Changes, Poll, PollRelay, Reply};
-use crate::registers::Keys;
+use crate::registers::{Keys, Revision};
 use crate::view::Directory;
 
 /// Changes under a prefix concern every node, so they go out in rounds at least this far apart,
@@ -43,6 +44,8 @@ struct State {
     is_open: bool,
     /// At most one a node.
     polls: BTreeMap<NodeId, (Poll, Responder<PollRelay>)>,
+    /// What each node watches by name. This one does too, or it would hear late of [minor](crate::minor) changes.
+    named: BTreeMap<NodeId, Vec<watch::Receiver<Versioned>>>,
 }
 
 /// How soon a poll should be answered.
@@ -50,6 +53,7 @@ struct State {
 enum Due {
     Now,
     NextRound,
+    AtRenewal,
     NotYet,
 }
 
@@ -62,13 +66,26 @@ impl Relay {
         let relay = self.clone();
         peers.serve(move |from, PollRelay(poll), responder| {
             let state = &mut *relay.state.lock();
-            state.polls.remove(&from);
-            relay.answer_or_keep(state, from, poll, responder, Due::Now);
+            let is_renewed = state.polls.remove(&from).is_some();
+            let named = poll.seen.iter().filter_map(|(keys, _)| match keys {
+                Keys::One(key) => relay.watches.single_out(key),
+                Keys::Prefix(_) => None,
+            });
+            state.named.insert(from, named.collect());
+            let up_to = if is_renewed { Due::AtRenewal } else { Due::Now };
+            relay.answer_or_keep(state, from, poll, responder, up_to);
         })
     }
 
     pub(super) fn is_open(&self) -> bool {
         self.state.lock().is_open
+    }
+
+    pub(super) async fn until_open(&self) {
+        let fed = self.watches.fed.notified();
+        if !self.is_open() {
+            fed.await;
+        }
     }
 
     /// Follows each answer that this node gets, and the loss of its feed.
@@ -104,7 +121,9 @@ impl Relay {
         let answer = state.is_open.then(|| self.watches.changes(generation, &poll.seen)).flatten();
         let Reply { answer, view } = self.directory.reply(generation, answer);
         let due = match &answer {
-            Some(changes) if !poll.at_once && !view.has_news_for(poll.view) => due(&poll, changes),
+            Some(changes) if !poll.at_once && !view.has_news_for(poll.view) => {
+                due(&poll, changes, self.watches.last_major())
+            }
             _ => Due::Now,
         };
         if due <= up_to {
@@ -117,12 +136,9 @@ impl Relay {
     }
 }
 
-fn due(poll: &Poll, changes: &Changes) -> Due {
-    // An answer that does not move the poll on would only be asked for again.
-    let behind = || poll.seen.iter().filter(|(_, seen)| *seen < changes.revision);
-    let has_changed = |keys: &Keys| keys.among(&changes.registers).next().is_some();
+fn due(poll: &Poll, changes: &Changes, last_major: Revision) -> Due {
     let urgency =
         |keys: &Keys| if matches!(keys, Keys::One(_)) { Due::Now } else { Due::NextRound };
-    let changed = behind().map(|(keys, _)| keys).filter(|keys| has_changed(keys));
-    changed.map(urgency).min().unwrap_or(Due::NotYet)
+    let of_minor = || poll.woken_by(changes, changes.revision).next().map(|_| Due::AtRenewal);
+    poll.woken_by(changes, last_major).map(urgency).min().or_else(of_minor).unwrap_or(Due::NotYet)
 }

@@ -13,6 +13,7 @@ use stratum_log::Versioned;
 use tokio::sync::{Notify, watch};
 
 use super::Relays;
+use crate::minor::is_minor;
 use crate::protocol::{Changes, PAGE_BYTES_MAX, weight};
 use crate::registers::{Keys, Revision};
 
@@ -23,6 +24,8 @@ pub struct Watches {
     pub(super) widened: Notify,
     /// Whether a member that is up to date is feeding these watches.
     pub is_fed: AtomicBool,
+    /// Follows each answer to a poll.
+    pub(super) fed: Notify,
     pub relays: watch::Sender<Relays>,
     /// What this node had heard before it last started. Only a recovery survey is told of it.
     pub remembered: Mutex<BTreeMap<String, Versioned>>,
@@ -41,6 +44,10 @@ struct State {
     heard_at: BTreeMap<String, Revision>,
     /// The same, in the order of revisions.
     news: BTreeSet<(Revision, String)>,
+    /// The answers since this revision have brought only [minor](crate::minor) changes.
+    last_major: Revision,
+    /// The registers with other changes that no answer has brought yet, since they were heard of otherwise.
+    undated_major: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -151,6 +158,10 @@ impl Watches {
         state.complete_to(keys).filter(|_| state.generation == generation).unwrap_or_default()
     }
 
+    pub(super) fn last_major(&self) -> Revision {
+        self.state.lock().last_major
+    }
+
     /// Answers another node's poll from what this one has heard, unless that asks for more than is
     /// watched here, or than fits in a message: only a member can cut that into pages. The answer may
     /// repeat what the other has seen, and may be behind it.
@@ -172,6 +183,17 @@ impl Watches {
         (bytes <= PAGE_BYTES_MAX).then_some(Changes { registers, revision, has_more: false })
     }
 
+    /// Watches a register by name that is watched under a prefix, and so misses nothing by beginning there.
+    pub(super) fn single_out(&self, key: &str) -> Option<watch::Receiver<Versioned>> {
+        let (state, keys) = (&mut *self.state.lock(), Keys::One(key.to_owned()));
+        let complete = state.complete_to(&keys)?;
+        state.seen.entry(keys).or_insert_with(|| {
+            self.widened.notify_one();
+            complete
+        });
+        Some(state.known.entry(key.to_owned()).or_default().subscribe())
+    }
+
     fn widen(&self, state: &mut State, keys: Keys) {
         state.seen.entry(keys).or_insert_with(|| {
             self.widened.notify_one();
@@ -187,7 +209,7 @@ impl State {
             self.generation = generation;
             self.outdated = self.known.keys().cloned().collect();
             self.seen.values_mut().for_each(|seen| *seen = Revision::ZERO);
-            (self.heard_at, self.news) = Default::default();
+            (self.heard_at, self.news, self.last_major) = Default::default();
         }
         generation == self.generation
     }
@@ -203,6 +225,9 @@ impl State {
     }
 
     fn date(&mut self, key: String, revision: Revision) {
+        if self.undated_major.remove(&key) {
+            self.last_major = self.last_major.max(revision);
+        }
         let heard_at = self.heard_at.entry(key.clone()).or_default();
         if *heard_at < revision {
             self.news.remove(&(std::mem::replace(heard_at, revision), key.clone()));
@@ -215,7 +240,10 @@ impl State {
         if !self.outdated.remove(key) && heard.version <= known.borrow().version {
             return;
         }
-        known.send_replace(heard.clone());
+        let before = known.send_replace(heard.clone());
+        if !is_minor(key, &before.value, &heard.value) {
+            self.undated_major.insert(key.to_owned());
+        }
         let watching = self.prefixes.iter().filter(|(keys, _)| keys.contains(key));
         for unread in watching.filter_map(|(_, unread)| unread.upgrade()) {
             unread.registers.lock().insert(key.to_owned(), heard.clone());

@@ -7,8 +7,9 @@ use stratum_log::Swap;
 use stratum_net::Responder;
 use stratum_types::NodeId;
 
+use crate::minor::is_minor;
 use crate::protocol::{Changes, Poll};
-use crate::registers::{Command, Keys, Registers};
+use crate::registers::{Command, Keys, Registers, Revision, Write};
 use crate::view::Directory;
 
 pub struct Feed {
@@ -19,6 +20,8 @@ pub struct Feed {
 #[derive(Default)]
 struct State {
     registers: Registers,
+    /// All writes since were [minor](crate::minor).
+    last_major: Revision,
     /// That of the registers' history.
     generation: usize,
     /// Whether commits are reaching this member. If not, polls are sent elsewhere.
@@ -40,13 +43,22 @@ impl Feed {
 
     pub fn apply(&self, command: Command) -> Option<Swap> {
         let state = &mut *self.state.lock();
-        let woken = match &command {
-            Command::Swap(write) => state.waiting_for(&write.key),
-            _ => state.polls.keys().copied().collect(),
+        let (woken, is_major) = match &command {
+            Command::Swap(Write { key, value, .. }) => {
+                let before = state.registers.value(key);
+                let is_major = !before.is_some_and(|before| is_minor(key, before, value));
+                (state.waiting_for(key, is_major), is_major)
+            }
+            _ => (state.polls.keys().copied().collect(), true),
         };
         let outcome = state.registers.apply(command);
         if !matches!(outcome, Some(Swap::Lost(_))) {
-            woken.into_iter().for_each(|node| self.release(state, node));
+            if is_major {
+                state.last_major = state.registers.revision;
+            }
+            // Its own node renews its poll seldom, and costs no packet.
+            let own = (!is_major).then(|| self.directory.me());
+            woken.into_iter().chain(own).for_each(|node| self.release(state, node));
         }
         outcome
     }
@@ -58,7 +70,7 @@ impl Feed {
 
     pub fn replace(&self, registers: Registers) {
         let state = &mut *self.state.lock();
-        state.registers = registers;
+        (state.last_major, state.registers) = (registers.revision, registers);
         self.release_all(state);
     }
 
@@ -78,9 +90,12 @@ impl Feed {
 
     pub fn poll(&self, from: NodeId, poll: Poll, responder: Responder<Poll>) {
         let state = &mut *self.state.lock();
-        state.take(from);
+        let wants_all = state.take(from).is_some() || from == self.directory.me();
         let reply = self.directory.reply(state.generation, state.changes(&poll));
-        let has_news = reply.answer.as_ref().is_none_or(|changes| !changes.registers.is_empty());
+        let has_news = reply.answer.as_ref().is_none_or(|changes| match wants_all {
+            true => !changes.registers.is_empty(),
+            false => changes.has_more || poll.woken_by(changes, state.last_major).next().is_some(),
+        });
         if poll.at_once || has_news || reply.view.has_news_for(poll.view) {
             return responder.reply(&reply);
         }
@@ -104,8 +119,8 @@ impl Feed {
 }
 
 impl State {
-    fn waiting_for(&self, key: &str) -> BTreeSet<NodeId> {
-        let prefixes = self.waiting.range(Keys::Prefix(String::new())..);
+    fn waiting_for(&self, key: &str, is_major: bool) -> BTreeSet<NodeId> {
+        let prefixes = self.waiting.range(Keys::Prefix(String::new())..).filter(|_| is_major);
         let by_prefix = prefixes.filter(|(keys, _)| keys.contains(key)).map(|(_, nodes)| nodes);
         by_prefix.chain(self.waiting.get(&Keys::One(key.to_owned()))).flatten().copied().collect()
     }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use stratum_log::{MetaStore, Version};
+use bytes::Bytes;
+use stratum_log::{Chain, LogletConfig, MetaStore, Offset, Salt, Version};
 use stratum_meta::{PrefixWatch, Relays};
 use stratum_net::Health;
+use stratum_types::Position;
 
 use crate::cluster::{Cluster, for_seeds, ids, millis};
 
@@ -130,5 +132,62 @@ fn relays_that_take_only_polls_are_sent_no_operation() {
         cluster.sim.sleep(millis(1_000)).await;
         cluster.put(7, "map/k", "v").await.unwrap();
         assert_eq!(cluster.sim.marked("meta.asked_by_proxy"), 0);
+    });
+}
+
+#[test]
+fn a_paused_relay_holds_up_neither_a_write_nor_those_whom_its_writer_tells() {
+    for_seeds(0..20, 9, async |cluster| {
+        cluster.found(5).await;
+        let _watches = [6, 7, 8, 9].map(|node| watch_through_relays(&cluster, node));
+        let told = cluster.meta(9).watch("map/k");
+        cluster.meta(8).start_telling_peers();
+        cluster.sim.sleep(cluster.sim.between(millis(3_000)..millis(9_000))).await;
+        cluster.machine(6).pause();
+        let began = cluster.sim.elapsed();
+        let writing = cluster.on(8, async |meta| {
+            meta.swap_and_tell("map/k", Version::ZERO, "v".into(), &ids([9])).await
+        });
+        writing.await.unwrap();
+        cluster.until("it is told", || told.borrow().version == Version(1)).await;
+        assert!(cluster.sim.elapsed() - began < millis(250), "{:?}", cluster.sim.elapsed() - began);
+    });
+}
+
+#[test]
+fn a_trim_wakes_only_those_who_watch_its_chain_by_name_and_a_seal_wakes_all() {
+    const KEY: &str = "chain/s1";
+    for_seeds(0..10, 10, async |cluster| {
+        cluster.found(5).await;
+        (7..=9).for_each(|node| drop(watch_through_relays(&cluster, node)));
+        // Node 6 relays for nodes 8 and 9, and node 10 polls a member.
+        let all = [6, 7, 8, 9, 10].map(|node| cluster.meta(node).watch_prefix("chain/"));
+        let (bystanders, named) = ([&all[2], &all[4]], cluster.meta(9).watch(KEY));
+        let servers = ids([9]);
+        let config =
+            LogletConfig { kind: "".into(), servers, sequencer: None, details: Bytes::new() };
+        let (mut chain, mut wakes) = (Chain::new(config.clone(), Salt::NONE), 0);
+        let write = async |chain: &Chain| {
+            let (version, value) = (named.borrow().version, chain.encode());
+            cluster.on(1, async move |meta| meta.swap(KEY, version, value).await).await.unwrap();
+            cluster.until("it is seen", || named.borrow().version > version).await
+        };
+        let last_heard = |watch: &PrefixWatch| watch.take().remove(KEY).map(|it| it.value);
+        cluster.sim.sleep(millis(8_000)).await;
+        write(&chain).await;
+        for position in 1..=50 {
+            cluster.sim.sleep(millis(120)).await;
+            wakes += bystanders.into_iter().filter_map(last_heard).count();
+            chain = chain.trimmed_to(Position(position));
+            assert!(write(&chain).await <= millis(10));
+        }
+        assert!(wakes <= 12, "{wakes}");
+        cluster.sim.sleep(millis(2_500)).await;
+        assert_eq!(bystanders.map(last_heard), [Some(chain.encode()), Some(chain.encode())]);
+
+        chain = chain.extended(Offset(100), config, "", Salt::NONE);
+        write(&chain).await;
+        cluster.sim.sleep(millis(120)).await;
+        assert_eq!(bystanders.map(last_heard), [Some(chain.encode()), Some(chain.encode())]);
     });
 }

@@ -17,6 +17,8 @@ use super::Checksum;
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// How long others are waited for before a replica's state is copied on its own word.
 pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a few replicas are waited for, before all are asked.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(200);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -104,6 +106,26 @@ pub(super) async fn seek_second_opinion(
     }
     context.host().mark("checksum.lone_witness");
     Ok(())
+}
+
+/// Whether this replica and just enough of those that follow it make a majority for `mine`. If so, the
+/// others need not be asked.
+pub(super) async fn has_bare_majority(
+    context: &Context<Checksum>,
+    question: Question,
+    mine: u128,
+) -> bool {
+    let mut others = context.log().members().replicas;
+    let needed = others.len() / 2;
+    let Some(own_place) = others.iter().position(|&node| node == context.me()) else {
+        return false;
+    };
+    others.rotate_left(own_place);
+    others.remove(0);
+    others.retain(|&node| !context.peers().health_if_watched(node).is_down());
+    let Some(asked) = others.get(..needed) else { return false };
+    let opinion_of = |&node| ask(context.peers(), node, question, BRIEF_PATIENCE);
+    join_all(asked.iter().map(opinion_of)).await.iter().all(|&digest| digest == Some(mine))
 }
 
 /// Every replica's answer, this one's included.

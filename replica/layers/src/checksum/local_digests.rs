@@ -101,6 +101,7 @@ impl LocalDigests {
     /// Stops this replica if a majority agrees on another digest. `false` means that no majority
     /// agreed on any.
     pub async fn stand_trial(&self, store: u64, question: Question, mine: u128) -> bool {
+        self.context.host().mark("checksum.asked_all");
         let digests = gather(&self.context, question).await;
         let votes = |digest| digests.values().filter(|&&other| other == Some(digest)).count();
         let agreed = digests.values().flatten().find(|&&digest| votes(digest) > digests.len() / 2);

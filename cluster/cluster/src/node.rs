@@ -292,7 +292,7 @@ impl Node {
 
     /// The cluster's, as far as this node has heard. It only rises.
     pub(crate) fn format(&self) -> Format {
-        *self.0.format.lock()
+        (*self.0.format.lock()).max(Format::PREVIOUS)
     }
 
     pub(crate) fn refusal(&self) -> &watch::Sender<Option<String>> {

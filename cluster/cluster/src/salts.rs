@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use stratum_log::{Change, Salt, VirtualLog};
-use stratum_stack::Format;
+use stratum_stack::Feature;
 
 use crate::Node;
 use crate::map::Map;
@@ -15,7 +15,7 @@ const SEQUENCER_PAUSE: Duration = Duration::from_secs(1);
 const OTHERS_PAUSE: Duration = Duration::from_secs(10);
 
 fn allows_salts(map: &Map) -> bool {
-    map.format >= Format::Third
+    map.format.has(Feature::Salts)
 }
 
 impl Node {

@@ -2,7 +2,6 @@
 
 use stratum_access::users::{Change, ChangeError, Rejection, Users};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
-use stratum_stack::Format;
 
 use crate::access::GRANTS;
 use crate::map::{from_json, to_json};
@@ -44,17 +43,10 @@ impl Node {
     /// Waits for no node to hear of the change. Returns whether it takes anything away.
     pub async fn save_users(&self, change: Change) -> Result<bool, ChangeError> {
         self.refresh_whole_map().await.map_err(unavailable)?;
-        if self.format() < Format::Third {
-            return Err(unavailable("some nodes would ignore users; upgrade every node first"));
-        }
         let mut register = self.meta().read(USERS).await.map_err(unavailable)?;
         loop {
             let mut users = parse(&register)?;
-            let times_disabled = users.times_disabled;
             let takes_away = users.apply(change.clone())?;
-            if self.format() < Format::Fourth {
-                users.times_disabled = times_disabled;
-            }
             let json = to_json(&users);
             if json.len() > BYTES_MAX && !takes_away {
                 return Err(Rejection::Full.into());
@@ -70,11 +62,9 @@ impl Node {
 
     /// Rewrites the users as they are. A change that was under way has then landed, or must begin again.
     pub async fn rewrite_users(&self) -> Result<Users, ChangeError> {
-        if self.format() >= Format::Third {
-            let register = self.meta().read(USERS).await.map_err(unavailable)?;
-            let same = to_json(&parse(&register)?);
-            self.meta().swap(USERS, register.version, same).await.map_err(unavailable)?;
-        }
+        let register = self.meta().read(USERS).await.map_err(unavailable)?;
+        let same = to_json(&parse(&register)?);
+        self.meta().swap(USERS, register.version, same).await.map_err(unavailable)?;
         self.users().await
     }
 

@@ -8,7 +8,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Answer, Database, DatasetId, DatasetWide, Failure, FailureKind, Format, Handle, Priority,
+    Answer, Database, DatasetId, DatasetWide, Failure, FailureKind, Handle, Priority,
 };
 use stratum_types::wire;
 
@@ -75,11 +75,6 @@ impl<D: Database> Served<D> {
     /// Writes that wait for the same attachment share one round. Set a deadline.
     async fn deliver_dataset_wide(&self, write: &Write<D>) -> Result<(), Failure> {
         for key in self.undelivered(write) {
-            if self.common_format() < Format::Third {
-                let why =
-                    "some node runs a build that cannot fence a whole table; upgrade it first";
-                return Err(FailureKind::Unavailable.because(why));
-            }
             let (id, attachment, _) = key.clone();
             let delivery = Delivery { attachment, priority: D::priority_of(&write.command) };
             let delivering =

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_serving::{Query, Served};
-use stratum_stack::{Failure, FailureKind, Fault, Format, View};
+use stratum_stack::{Failure, FailureKind, Fault, View};
 use stratum_types::wire;
 
 use crate::{Importable, Phase, Progress, Step, Summary};
@@ -39,16 +39,13 @@ impl<D: Importable> Importer<D> {
     }
 
     pub async fn status(&self) -> Result<Status, Failure> {
-        self.check_format(Format::Third)?;
         self.0.read(ReadStatus(PhantomData)).await
     }
 
     /// Returns the status after the step.
     pub async fn take(&self, step: Step<D::Record>) -> Result<Status, Failure> {
-        match step {
-            Step::Begin(_) => self.check_format(Format::Fourth)?,
-            Step::Publish { .. } => self.check_has_own_rows().await?,
-            _ => self.check_format(Format::Third)?,
+        if let Step::Publish { .. } = step {
+            self.check_has_own_rows().await?;
         }
         let _never_rejected = self.0.propose(D::command_for(step)).await?;
         self.status().await
@@ -56,7 +53,6 @@ impl<D: Importable> Importer<D> {
 
     /// The empty cursor gives the first page. It is empty unless an import is staging.
     pub async fn read_back(&self, from: Bytes) -> Result<Page, Failure> {
-        self.check_format(Format::Third)?;
         self.0.read(ReadBack(from, PhantomData)).await
     }
 
@@ -65,15 +61,6 @@ impl<D: Importable> Importer<D> {
         if staging.is_some_and(|it| !it.has_own_rows) {
             let why = "it began before the upgrade was over, so it could lose values; discard it, \
                        and import again";
-            return Err(FailureKind::Invalid.because(why));
-        }
-        Ok(())
-    }
-
-    /// A replica stops at the first command that it cannot read.
-    fn check_format(&self, needed: Format) -> Result<(), Failure> {
-        if self.0.common_format() < needed {
-            let why = "some node runs a build that cannot import; upgrade every node first";
             return Err(FailureKind::Invalid.because(why));
         }
         Ok(())

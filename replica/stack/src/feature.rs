@@ -52,6 +52,8 @@ features! {
         ContainerGraceVaries,
         /// Each new row of a store ends with a checksum.
         RowChecksums,
+        /// Each segment of a log draws a salt.
+        Salts,
     }
     Fourth {
         /// Each import into kv stamps its values from `Totals::records_imported` on, so no two share a row.

@@ -4,9 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
-use stratum_net::{Handler, Message, Request};
 use stratum_stack::Replica;
 
 use crate::Node;
@@ -20,18 +18,6 @@ const LEASE_CHECK: Duration = Duration::from_millis(5);
 const NOTICE: Duration = Duration::from_millis(150);
 /// For the last answers to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(100);
-
-/// Only a142a9c6 asks this, when it stops for its upgrade.
-#[derive(Serialize, Deserialize)]
-struct AreYouStaying;
-
-impl Message for AreYouStaying {
-    const NAME: &'static str = "cluster.are_you_staying";
-}
-
-impl Request for AreYouStaying {
-    type Reply = bool;
-}
 
 impl Node {
     /// Hands over whatever this node leads, and answers what it has taken on. That takes a third of
@@ -58,12 +44,6 @@ impl Node {
 
     pub(crate) fn is_leaving(&self) -> bool {
         *self.departure().borrow()
-    }
-
-    pub(super) fn serve_leavers(&self) -> Handler {
-        let departure = self.departure().subscribe();
-        self.peers()
-            .serve(move |_, AreYouStaying, responder| responder.reply(&!*departure.borrow()))
     }
 
     async fn step(&self, what: &str, work: impl Future) {

@@ -6,6 +6,7 @@ mod health;
 mod inspection;
 mod layers;
 mod leaving;
+mod legacy;
 mod membership;
 mod moves;
 mod orders;
@@ -55,7 +56,6 @@ pub(crate) fn unavailable(why: impl ToString) -> AdminError {
 impl Node {
     pub(crate) fn serve_peers(&self) -> Vec<Handler> {
         vec![
-            self.serve_leavers(),
             self.serve_orders(),
             self.serve_reports(),
             self.serve_build_checks(),

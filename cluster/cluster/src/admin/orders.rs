@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::{DatasetId, DatasetState, FailureKind, Format, StuckEntry};
+use stratum_stack::{DatasetId, DatasetState, FailureKind, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{AdminError, unavailable};
@@ -112,9 +112,9 @@ impl Node {
         live: SegmentNumber,
         change: Change,
     ) -> Result<(), AdminError> {
-        let replaces = (self.format() >= Format::Fourth).then_some(live);
         self.check_ticket().await.map_err(unavailable)?;
-        self.delegate(shard, Task::Reconfigure(Change { replaces, ..change })).await.map(drop)
+        let change = Change { replaces: Some(live), ..change };
+        self.delegate(shard, Task::Reconfigure(change)).await.map(drop)
     }
 
     pub async fn switch_layer(
@@ -129,9 +129,6 @@ impl Node {
     }
 
     async fn next_turn(&self, shard: LogId, layer: &str) -> Result<u64, AdminError> {
-        if self.format() < Format::Fourth {
-            return Ok(0);
-        }
         match self.delegate(shard, Task::NextTurn(layer.into())).await? {
             Done::Turn(turn) => Ok(turn),
             _ => Err(unavailable("a node gave an answer of the wrong kind")),

@@ -10,16 +10,14 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_log::{Awaited, Change};
 use stratum_loglets::native;
-use stratum_net::{CallError, Handler, Message, Request};
 use stratum_types::{LogId, NodeId};
 
 use super::{AdminError, unavailable};
 use crate::Node;
-use crate::fleet::Census;
 use crate::map::CHAINS;
 
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
-/// For a node to start, and for nodes to open their logs once there is a MetaStore again.
+/// For nodes to open their logs once there is a MetaStore again.
 const OPENING_WAIT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -32,19 +30,6 @@ pub struct Resumed {
     pub waiting: BTreeMap<LogId, Awaited>,
 }
 
-/// Builds before format 3 do not know this request.
-#[derive(Serialize, Deserialize)]
-struct CheckBuild;
-
-impl Message for CheckBuild {
-    const NAME: &'static str = "cluster.check_build";
-    const REACHES_BLANK_NODES: bool = true;
-}
-
-impl Request for CheckBuild {
-    type Reply = ();
-}
-
 impl Node {
     /// Has every group that waits go on, if the silent nodes that it awaits are all in `without`.
     pub async fn resume(&self, without: &BTreeSet<NodeId>) -> Result<Resumed, AdminError> {
@@ -54,13 +39,6 @@ impl Node {
         if let Some(node) = without.iter().find(|&node| !nodes.is_empty() && !is_known(node)) {
             return Err(AdminError::Invalid(format!(
                 "there is no node {node}; see `stratum status`"
-            )));
-        }
-        let old = Vec::from_iter(self.old_builds_among(&nodes).await.iter().map(NodeId::to_string));
-        if !old.is_empty() {
-            return Err(unavailable(format!(
-                "an earlier build runs on {}; upgrade those nodes, and give this command again",
-                old.join(", ")
             )));
         }
         self.meta().resume(without).await.map_err(unavailable)?;
@@ -114,31 +92,5 @@ impl Node {
         let outcomes = join_all(Vec::from_iter(seals)).await;
         resumed.shards.extend(outcomes.iter().flatten());
         outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
-    }
-
-    /// Those of `nodes` that answer, and run a build from before format 3.
-    async fn old_builds_among(&self, nodes: &[NodeId]) -> Vec<NodeId> {
-        let may_answer = nodes.iter().filter(|&&it| !self.peers().health_if_watched(it).is_down());
-        let checks = may_answer.map(async |&node| self.runs_old_build(node).await.then_some(node));
-        join_all(Vec::from_iter(checks)).await.into_iter().flatten().collect()
-    }
-
-    /// A node that is still starting does not serve the request either, so this waits for its start.
-    async fn runs_old_build(&self, node: NodeId) -> bool {
-        let (peers, deadline) = (self.peers(), self.host().now() + OPENING_WAIT);
-        let mut has_started = false;
-        while let Err(CallError::Unhandled(_)) = peers.call(node, &CheckBuild, ANSWER_WAIT).await {
-            if has_started || self.host().now() >= deadline {
-                return has_started;
-            }
-            self.host().sleep(RETRY_PAUSE).await;
-            has_started =
-                Census::take_directly(peers, &[node], ANSWER_WAIT).await.has_answered(node);
-        }
-        false
-    }
-
-    pub(super) fn serve_build_checks(&self) -> Handler {
-        self.peers().serve(|_, CheckBuild, responder| responder.reply(&()))
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::Backup;
-use stratum_stack::{Format, Headroom, Priority, Replica, ReplicaState, Status, StuckEntry};
+use stratum_stack::{Headroom, Priority, Replica, ReplicaState, Status, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -104,17 +104,9 @@ impl Node {
         let (space, headroom) = (self.disk_budget().space(), self.disk_budget().last_headroom());
         let used_percent =
             space.map(|it| (100.0 - 100.0 * it.free_bytes as f64 / it.size_bytes as f64) as u8);
-        // A build of an earlier format drops the connection over a field that it does not know.
-        let is_understood = self.format() >= Format::Third;
+        let port_failure = self.ports().failure();
         Reports {
-            frontends: if is_understood {
-                let port_failure = self.ports().failure();
-                let mut health = FrontendHealth { port_failure, ..self.frontend_health().clone() };
-                health.importing.retain(|_| self.format() >= Format::Sixth);
-                health
-            } else {
-                Default::default()
-            },
+            frontends: FrontendHealth { port_failure, ..self.frontend_health().clone() },
             disk: DiskHealth {
                 used_percent,
                 headroom: space.map(|_| headroom.rounded()),
@@ -123,7 +115,7 @@ impl Node {
             },
             shards: hosted
                 .into_iter()
-                .map(|(shard, hosted)| (shard, report(hosted, has_failed, is_understood)))
+                .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
                 .collect(),
         }
     }
@@ -132,11 +124,7 @@ impl Node {
 impl Report {
     /// Why its replica has halted, if it has.
     pub fn halt(&self) -> Option<&str> {
-        self.outage.as_deref().filter(|why| match self.state {
-            Some(state) => state == ReplicaState::Halted,
-            // During an upgrade from a142a9c6, only these words tell.
-            None => why.contains("has stopped: "),
-        })
+        self.outage.as_deref().filter(|_| self.state == Some(ReplicaState::Halted))
     }
 
     /// A mere log server can vouch only for a bare log.
@@ -145,7 +133,7 @@ impl Report {
     }
 }
 
-fn report(hosted: Hosted, has_disk_failed: bool, is_state_understood: bool) -> Report {
+fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     let outage = hosted.outage();
     let Hosted { log, quota, replica, load, stall } = hosted;
     let state = replica.iter().flatten().next().map(|it| it.status().borrow().state());
@@ -170,7 +158,7 @@ fn report(hosted: Hosted, has_disk_failed: bool, is_state_understood: bool) -> R
         stuck,
         has_disk_failed,
         refused: quota.refused(),
-        state: state.filter(|_| is_state_understood),
+        state,
     }
 }
 

@@ -9,21 +9,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::Chain;
-use stratum_stack::Format;
 use stratum_types::{LogId, Position};
 
 use super::{InstanceChange, describe};
 use crate::admin::unavailable;
 use crate::map::{Key, ShardRecord, Stage, Switches};
-use crate::{AdminError, Instance, MemberState, Node, Purpose};
+use crate::{AdminError, Instance, Node, Purpose};
 
 /// Each costs every node a port, and five nodes a store.
 const INSTANCES_MAX: usize = 256;
 /// For the new shard to take its first entries.
 const START_WAIT: Duration = Duration::from_secs(60);
-/// Earlier builds cannot read the record of an instance's shard. They would leave it out of backups,
-/// repairs and recoveries.
-const FORMAT_NEEDED: Format = Format::Third;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,27 +65,11 @@ impl Node {
             return Err(AdminError::Invalid(why));
         }
         self.refresh_whole_map().await?;
-        self.check_builds_know_instances()?;
         let port_offset = self.map().port_offset(port);
         let port_offset = port_offset.ok_or_else(|| unavailable("no node has joined yet"))?;
         let instance = Instance { database, name, port_offset };
         self.check_room_on_map(&instance).map_err(AdminError::Invalid)?;
         self.check_port_is_free(&instance).await.map(|()| instance)
-    }
-
-    /// A node that is down counts too, since it may return.
-    fn check_builds_know_instances(&self) -> Result<(), AdminError> {
-        let members = self.members().into_iter().filter(|it| it.state != MemberState::Drained);
-        let is_old =
-            |node| self.map().nodes.get(&node).is_some_and(|it| it.format() < FORMAT_NEEDED);
-        let old = Vec::from_iter(members.filter(|it| is_old(it.id)).map(|it| it.id.to_string()));
-        if old.is_empty() {
-            return Ok(());
-        }
-        Err(AdminError::Invalid(format!(
-            "instances need this release on every node; upgrade or drain {} first",
-            old.join(", ")
-        )))
     }
 
     /// What is left of an earlier attempt at the very same instance is no obstacle.

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use stratum_layers::lease::Lease;
 use stratum_log::{Chain, Versioned};
-use stratum_stack::{Dataset, DatasetId, Format, Layer, TokenFloor, WallTime};
+use stratum_stack::{Dataset, DatasetId, Feature, Format, Layer, TokenFloor, WallTime};
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::dropped::{Dropped, DroppedDataset};
@@ -129,7 +129,7 @@ impl Map {
                 let chain = Chain::decode(value)?;
                 // The third format had no register, and a salt is what shows that it began.
                 if chain.is_salted() {
-                    self.format = self.format.max(Format::Third);
+                    self.format = self.format.max(Feature::Salts.since());
                 }
                 if let Some(before) = self.chains.insert(id, chain) {
                     self.history.note_chain(id, &before, &self.chains[&id]);

@@ -127,7 +127,6 @@ impl Node {
     async fn attempt_recovery(&self, progress: &mut Progress) -> Result<(), AdminError> {
         let before = self.recovery_traces();
         let (is_meta_store_down, mut down) = self.find_losses().await;
-        self.check_builds().await?;
         if is_meta_store_down {
             self.rebuild_meta_store(&down, &mut progress.given_up).await?;
             progress.recovered.meta_store = true;

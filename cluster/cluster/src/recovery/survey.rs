@@ -223,29 +223,4 @@ impl Node {
     async fn is_in_cluster(&self, node: NodeId) -> bool {
         self.peers().call(node, &AreYouThere, CALL_WAIT).await.is_ok()
     }
-
-    /// Fails if a node runs an earlier build, whose segments and stores would be left out.
-    pub(super) async fn check_builds(&self) -> Result<(), AdminError> {
-        let (peers, nothing) = (self.peers(), SurveyDisk::default());
-        let mut nodes = self.all_nodes().await;
-        nodes.retain(|&node| !peers.health(node).is_down());
-        let ask = async |&node| {
-            let is_earlier = self.is_in_cluster(node).await
-                && matches!(
-                    peers.call(node, &nothing, CALL_WAIT).await,
-                    Err(CallError::Unhandled(_))
-                );
-            is_earlier.then_some(node)
-        };
-        let earlier = Vec::from_iter(join_all(nodes.iter().map(ask)).await.into_iter().flatten());
-        if earlier.is_empty() {
-            return Ok(());
-        }
-        Err(unavailable(format!(
-            "an earlier build runs on {}. It cannot show all that it holds, and may stop at a \
-             recovered store. Start those nodes with this build, or stop them to go on without, and \
-             give this command again",
-            list_nodes(&earlier)
-        )))
-    }
 }

@@ -2,7 +2,7 @@
 
 use stratum_layers::split::Fork;
 use stratum_log::{Chain, MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version};
-use stratum_stack::{Format, Slice};
+use stratum_stack::Slice;
 use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
@@ -42,8 +42,7 @@ impl Node {
         let mut planned = record.clone();
         planned.lineage.children.push(child);
         planned.lineage.split = Some(plan.clone());
-        let is_understood = self.format() >= Format::Third;
-        planned.lineage.last_split_at = is_understood.then(|| rooms.bulk_of(shard));
+        planned.lineage.last_split_at = Some(rooms.bulk_of(shard));
         // Every split changes the record, so if it is the same the ranges are too.
         let begin = |now: Option<ShardRecord>| (now? == record).then(|| planned.clone());
         if !self.update(Key::Shard(shard), begin).await.map_err(unavailable)? {

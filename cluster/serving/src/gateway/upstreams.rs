@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Instant, Rounds};
 use stratum_net::{Handler, Health, Message, Peers, Request, Tunnel};
-use stratum_stack::{Database, Format, Handle};
+use stratum_stack::{Database, Handle};
 use stratum_types::NodeId;
 use tokio::sync::{Notify, Semaphore, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -106,9 +106,6 @@ impl<D: Database> Shared<D> {
         client: &RelayedClient,
         closed: impl Future<Output = ()>,
     ) -> Option<(NodeId, Tunnel, watch::Receiver<()>)> {
-        if self.served.common_format() < Format::Third {
-            return None;
-        }
         let upstreams = &self.upstreams;
         let reaching = async {
             if !self.is_vetted() {

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use stratum_access::{Keys, Permit, Right};
-use stratum_stack::{Database, Fault, Format, View};
+use stratum_stack::{Database, Fault, View};
 use tonic::Status;
 
 use super::rights::keys;
@@ -70,9 +70,6 @@ impl Frontend {
         }
         self.check_leases(permit, &[id]).await?;
         let (prefixes, spans) = writable(permit);
-        if !spans.is_empty() && self.handle.replica().format() < Format::Third {
-            return Err(Status::unavailable("not every replica is known to have roles; ask again"));
-        }
         self.revoke_by(Command::RevokeWithin { id, prefixes, spans }, id).await
     }
 

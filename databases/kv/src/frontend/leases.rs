@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, poll, stream};
 use stratum_access::Permit;
-use stratum_stack::{Fault, Format, View};
+use stratum_stack::{Fault, View};
 use tonic::Status;
 
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
@@ -51,8 +51,7 @@ impl Frontend {
             client_leases_max: self.settings.leases_max.div_ceil(CLIENTS_TO_FILL_QUOTA),
             leases_max: self.settings.leases_max,
         });
-        let has_owners = self.served().common_format() >= Format::Fourth;
-        let owner = permit.holder_name().filter(|_| has_owners).map(String::from);
+        let owner = permit.holder_name().map(String::from);
         let reply = self.propose(Command::Grant { id, ttl_seconds: ttl, quota, owner }).await?;
         Ok(pb::LeaseResponse { header: self.header(reply.revision), id, ttl })
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_serving::Query;
-use stratum_stack::{Fault, Format, View};
+use stratum_stack::{Fault, View};
 
 use super::Frontend;
 use super::queries::{Answered, Found};
@@ -81,9 +81,8 @@ impl Frontend {
         request: pb::RangeRequest,
     ) -> Answered<pb::RangeRequest> {
         let (asked, span) = (request.revision, Span::new(&request.key, &request.range_end));
-        // An older node, to which the query may be forwarded, does not know it.
-        let is_usable = !span.is_empty() && self.served().common_format() >= Format::Third;
-        let (header, page) = match self.listings.nearest(asked, &span).filter(|_| is_usable) {
+        let (header, page) = match self.listings.nearest(asked, &span).filter(|_| !span.is_empty())
+        {
             Some(known) => self.query_from(needed, NextPage(Proto(request), known)).await?,
             None => self.read_from(needed, request).await?,
         };

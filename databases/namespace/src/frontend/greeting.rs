@@ -8,7 +8,7 @@ use stratum_access::users::Login;
 use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
 use stratum_serving::Pinned;
-use stratum_stack::{BriefReader, FailureKind, Fault, Format, View};
+use stratum_stack::{BriefReader, FailureKind, Fault, View};
 use stratum_types::Principal;
 
 use super::claimant::Claimant;
@@ -304,10 +304,8 @@ impl Frontend {
             let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
             let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
             let command = match claimant.as_adopter() {
-                Some(name) if self.handle.replica().format() >= Format::Sixth => {
-                    Command::Adopt { connect: connect.clone(), client: name.into() }
-                }
-                _ => Command::Connect(connect.clone()),
+                Some(name) => Command::Adopt { connect: connect.clone(), client: name.into() },
+                None => Command::Connect(connect.clone()),
             };
             let proposing = pinned.propose(&command).waiting(&caller);
             match if held_since.is_some() { proposing.first() } else { proposing }.await {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stratum_serving::Served;
-use stratum_stack::{Failure, Format, Handle, View};
+use stratum_stack::{Failure, Handle, View};
 use stratum_types::NodeId;
 
 use crate::Namespace;
@@ -23,7 +23,7 @@ pub async fn keep_listing_servers(
     let mut known = None;
     loop {
         let (lines, replica) = (lines_for(servers()), handle.replica());
-        if replica.members().leader != replica.node() || served.common_format() < Format::Third {
+        if replica.members().leader != replica.node() {
             known = None;
         } else if known.as_ref() != Some(&lines) {
             known = list(&served, &handle, &lines).await.ok().map(|()| lines);

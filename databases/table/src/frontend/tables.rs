@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stratum_access::Account;
 use stratum_serving::{Listing, Page, Served};
-use stratum_stack::{DatasetId, FailureKind, Format};
+use stratum_stack::{DatasetId, FailureKind};
 use stratum_table_api::limits::{INDEXES_MAX, ROW_BYTES_MAX};
 use stratum_table_api::pb::{self, Code, Failure, Value, value::Kind};
 use stratum_table_api::shallow::RowsPage;
@@ -71,7 +71,7 @@ impl Tables {
             shards: table.ranges.len() as u32,
             indexes: indexes.into_iter().map(index).collect(),
             feed_retention_ms,
-            takes_row_ends: self.0.common_format() >= Format::Seventh,
+            takes_row_ends: true,
         })
     }
 

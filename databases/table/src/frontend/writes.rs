@@ -3,7 +3,7 @@
 use stratum_access::Permit;
 use stratum_layers::fencing::{Fence, ShardLocal};
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, Attachments, Dataset, DatasetId, Format};
+use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
 use stratum_table_api::fields;
 use stratum_table_api::pb::{self, Code};
 use stratum_table_api::shallow::{WriteResponse, reply::Response};
@@ -36,7 +36,7 @@ pub(super) fn prepare(
     }
     let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
     let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
-    let mutations = write.mutations.into_iter().map(|it| mutation(frontend, it));
+    let mutations = write.mutations.into_iter().map(mutation);
     let mutations = mutations.collect::<Result<_, _>>()?;
     Ok((Command::Write { table, partition, mutations }, attachments))
 }
@@ -60,7 +60,6 @@ fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
 }
 
 fn mutation(
-    frontend: &Frontend,
     pb::Mutation { key, if_version, change }: pb::Mutation,
 ) -> Result<Mutation, pb::Failure> {
     let change = match change {
@@ -70,10 +69,7 @@ fn mutation(
             Some(match (put.expires_at_ms, put.ttl_ms) {
                 (0, 0) => Change::Put(columns),
                 (0, ttl_ms) => Change::PutFor { columns, ttl_ms },
-                (expires_at_ms, ttl_ms) if frontend.served.common_format() >= Format::Seventh => {
-                    Change::PutUntil { columns, expires_at_ms, ttl_ms }
-                }
-                _ => return Err(Code::Refused.because("`expires_at_ms` needs every node upgraded")),
+                (expires_at_ms, ttl_ms) => Change::PutUntil { columns, expires_at_ms, ttl_ms },
             })
         }
         Some(pb::mutation::Change::Update(pb::mutation::Update { columns, remove, ttl_ms })) => {

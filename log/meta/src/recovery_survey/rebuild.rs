@@ -43,10 +43,6 @@ impl RecoverySurvey {
         let Some(best) = self.best().filter(|_| self.outage().is_some()) else {
             return refuse("it has a leader, or no node that answers holds any of it".into());
         };
-        let old_builds = self.survey.old_builds();
-        if !old_builds.is_empty() {
-            return refuse(format!("upgrade {} first", list(old_builds)));
-        }
         let diverged = self.survey.diverged();
         if !diverged.is_empty() {
             return refuse(format!(

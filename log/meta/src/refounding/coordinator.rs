@@ -92,10 +92,8 @@ pub async fn resume(slot: &MemberSlot, seeds: &[NodeId], without: &Nodes) -> Res
         if survey.best().is_none() {
             survey.ask(Nodes::from_iter(slot.peers().recent_callers()), SURVEY_TIME_MAX).await;
         }
-        let old_builds = survey.old_builds();
         let refusal = match verdict_here(&survey, mode) {
             Verdict::HasLeader => return Ok(()),
-            _ if !old_builds.is_empty() => Some(format!("upgrade {} first", list(old_builds))),
             Verdict::LeaderExpected => None,
             Verdict::Waits(awaited) if awaited.is_empty() => Some("no member answers".into()),
             Verdict::Waits(awaited) => Some(format!("it awaits {}", explain(&awaited))),

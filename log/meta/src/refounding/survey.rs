@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 pub use stratum_log::Awaited;
-use stratum_net::{CallError, Peers};
+use stratum_net::Peers;
 use stratum_types::{History, NodeId};
 
 use super::{MemberState, ReadState, WasPutBack};
 use crate::growth::Growth;
-use crate::member::{Enquire, Occupancy, majority};
+use crate::member::majority;
 use crate::raft::{LogId, Membership};
 use crate::reach::Reach;
 use crate::storage::Founding;
@@ -45,8 +45,6 @@ pub struct Survey {
     growth: Arc<Growth>,
     asked: Nodes,
     pub(super) states: BTreeMap<NodeId, MemberState>,
-    /// Nodes whose build cannot refound, and whether each is empty.
-    old_builds: BTreeMap<NodeId, bool>,
     /// Nodes that count as one more set of voters.
     remembered: Nodes,
     /// Nodes that must answer as voters must, but may be empty.
@@ -65,15 +63,13 @@ pub struct Survey {
 
 impl Survey {
     pub fn new(peers: Peers, growth: Arc<Growth>) -> Self {
-        let (asked, states, old_builds, remembered, witnesses, were_living, put_back) =
-            Default::default();
+        let (asked, states, remembered, witnesses, were_living, put_back) = Default::default();
         let (history, is_for_recovery) = (peers.history(), false);
         Self {
             peers,
             growth,
             asked,
             states,
-            old_builds,
             remembered,
             witnesses,
             were_living,
@@ -113,22 +109,13 @@ impl Survey {
             let peers = self.peers.clone();
             let read = async |&node| (node, peers.call_unless_down(node, ReadState, limit).await);
             for (node, reply) in join_all(Vec::from_iter(nodes.iter().map(read))).await {
-                match reply {
-                    Ok(state) => {
-                        if state.is_rolled_back
-                            && let Ok(true) = peers.call_unless_down(node, WasPutBack, limit).await
-                        {
-                            self.put_back.insert(node);
-                        }
-                        self.add(node, state);
-                    }
-                    Err(CallError::Unhandled(_)) => {
-                        if let Ok(found) = peers.call_unless_down(node, Enquire, limit).await {
-                            self.old_builds.insert(node, matches!(found, Occupancy::Empty(_)));
-                        }
-                    }
-                    Err(_) => {}
+                let Ok(state) = reply else { continue };
+                if state.is_rolled_back
+                    && let Ok(true) = peers.call_unless_down(node, WasPutBack, limit).await
+                {
+                    self.put_back.insert(node);
                 }
+                self.add(node, state);
             }
             self.asked.extend(nodes);
             nodes = &self.voters() - &self.asked;
@@ -196,10 +183,6 @@ impl Survey {
         self.voter_sets().into_iter().flatten().collect()
     }
 
-    pub fn old_builds(&self) -> Nodes {
-        self.old_builds.keys().copied().collect()
-    }
-
     /// The lowest term that is above every vote.
     pub fn next_term(&self) -> u64 {
         self.states.values().filter_map(|it| it.ballot).fold(0, |top, it| top.max(it.term)) + 1
@@ -232,11 +215,6 @@ impl Survey {
             && state.membership.voter_ids().all(|id| id.node == node)
     }
 
-    /// An empty node of an older build has said all that a witness has to.
-    fn witnesses(&self) -> Nodes {
-        self.witnesses.iter().copied().filter(|it| self.old_builds.get(it) != Some(&true)).collect()
-    }
-
     pub fn verdict(&self, mode: Mode) -> Verdict {
         let answers = || self.states.keys().filter_map(|&node| self.answer(node));
         let is_under_way = answers().any(|state| state.is_coordinating);
@@ -256,8 +234,8 @@ impl Survey {
             return Ok(());
         }
         let members = &self.voters() | &self.remembered;
-        let silent = self.silent_among(&(&members | &self.witnesses()));
-        let can_resume = self.old_builds.is_empty() && self.is_enough(Mode::Resume(&silent));
+        let silent = self.silent_among(&(&members | &self.witnesses));
+        let can_resume = self.is_enough(Mode::Resume(&silent));
         Err(Awaited { silent, lost: self.lost_among(&members), can_resume })
     }
 
@@ -292,7 +270,7 @@ impl Survey {
             best.history == self.history && !self.growth.has_outgrown(&best.membership);
         self.voter_sets().iter().all(|voters| allows(voters, lost(voters)))
             && allows(&self.remembered, self.lost_among(&self.remembered).len())
-            && allows(&self.witnesses(), 0)
+            && allows(&self.witnesses, 0)
             && self.diverged().is_empty()
             && (matches!(mode, Mode::Recover) || is_current)
     }

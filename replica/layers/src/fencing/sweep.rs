@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{
-    Applied, Context, DatasetId, Direction, Entry, FailureKind, Fault, Format, Freed, LayerTxn,
-    Position, Read, Txn, View, after_prefix,
+    Applied, Context, DatasetId, Direction, Entry, FailureKind, Fault, Freed, LayerTxn, Position,
+    Read, Txn, View, after_prefix,
 };
 
 use super::{Fence, Fencing, rows};
@@ -53,7 +53,7 @@ pub(super) async fn keep_sweeping(context: Context<Fencing>) {
         if context.log().members().leader != context.me() {
             continue;
         }
-        if context.format() >= Format::Sixth && context.quota().refused().is_none() {
+        if context.quota().refused().is_none() {
             count_anew(&context, &mut uncounted_at).await;
         }
         let Ok(dropped) = context.view().map(|it| Vec::from_iter(it.ownership().dropped())) else {

@@ -11,13 +11,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use stratum_host::Instant;
-use stratum_net::{Handler, Request};
+use stratum_net::Handler;
 use stratum_stack::Position;
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use super::clock::{Clock, Delay, OUTAGE};
-use super::report::{Attributed, Receipt, Report};
+use super::report::{Attributed, Receipt};
 use super::{Header, Key, Liveness, State, Term};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -56,10 +56,7 @@ impl Liveness {
                 && self.holds(&Header::Claim { over, by, support }).await
                 && by == self.context.me()
             {
-                let _serving = [
-                    self.take_reports::<Report>(Self::attribute),
-                    self.take_reports(|_, it, _| it),
-                ];
+                let _serving = self.take_reports();
                 self.preside(over + 1).await;
                 self.state.lock().was_deposed = true;
                 // Their senders then turn to the next leader at once.
@@ -130,13 +127,10 @@ impl Liveness {
         }
     }
 
-    fn take_reports<R: Request<Reply = Receipt>>(
-        self: &Arc<Self>,
-        attribute: fn(&Self, R, NodeId) -> Attributed,
-    ) -> Handler {
+    fn take_reports(self: &Arc<Self>) -> Handler {
         let this = self.clone();
-        self.context.peers().serve(move |from, report, responder| {
-            this.hear(attribute(&this, report, from), Box::new(|receipt| responder.reply(receipt)));
+        self.context.peers().serve(move |_, report, responder| {
+            this.hear(report, Box::new(|receipt| responder.reply(receipt)));
         })
     }
 

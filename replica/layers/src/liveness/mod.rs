@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 
 use self::deadlines::Deadlines;
 use self::expiry_leader::PendingReports;
-use self::report::{Attributed, Renewals, Report};
+use self::report::Renewals;
 use self::reporters::Reporters;
 use crate::time::Time;
 
@@ -250,7 +250,7 @@ impl Liveness {
     }
 
     async fn run(self: Arc<Self>) {
-        let _forwarding = [self.forward::<Report>(), self.forward::<Attributed>()];
+        let _forwarding = self.forward();
         loop {
             self.needed.notified().await;
             tokio::select! {

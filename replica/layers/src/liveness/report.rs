@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use stratum_host::{FutureSet, Instant};
 use stratum_net::{Message, Request};
-use stratum_stack::{Database, Failure, FailureKind, Format, Position, Status, Tag};
+use stratum_stack::{Database, Failure, FailureKind, Position, Status, Tag};
 use stratum_types::{Incarnation, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,11 +28,11 @@ pub(super) struct Report {
     pub renewed: Vec<(Key, Duration)>,
     /// Someone waits to hear how long these have left.
     pub asked: Vec<Key>,
-    /// Clients wait to be heard at the sender. It is false before the third format.
+    /// Clients wait to be heard at the sender.
     pub has_backlog: bool,
 }
 
-/// A report that says whose it is, from the fifth format on.
+/// A report that says whose it is.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Attributed {
     pub report: Report,
@@ -45,27 +45,12 @@ pub(super) struct Attributed {
     pub backlogs: BTreeSet<Client>,
 }
 
-impl Attributed {
-    pub fn without_attribution(&self) -> Report {
-        let has_backlog = self.report.has_backlog || !self.backlogs.is_empty();
-        Report { has_backlog, ..self.report.clone() }
-    }
-}
-
 /// The sender was still the expiry leader after the report came, with the log at `position`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Receipt {
     pub position: Position,
     /// For each that was asked about.
     pub left: Vec<Option<Duration>>,
-}
-
-impl Message for Report {
-    const NAME: &'static str = "liveness.report";
-}
-
-impl Request for Report {
-    type Reply = Receipt;
 }
 
 impl Message for Attributed {
@@ -171,8 +156,7 @@ impl Liveness {
         asked: Vec<Key>,
     ) -> Result<Vec<Option<Duration>>, Failure> {
         let report = Report { renewed, asked, has_backlog: false };
-        let (host, report) =
-            (self.context.host(), Arc::new(self.attribute(report, self.context.me())));
+        let (host, report) = (self.context.host(), Arc::new(self.attribute(report)));
         let asking = async {
             let mut deliveries = FutureSet::default();
             loop {
@@ -214,10 +198,9 @@ impl Liveness {
     /// There is none while nothing is watched and nothing waits.
     fn next_report(&self, now: Instant) -> Option<Attributed> {
         let is_idle = self.state.lock().deadlines.is_empty();
-        let may_tell_backlog = self.context.format() >= Format::Third;
         let mut renewals = self.renewals.lock();
-        let noted = (take(&mut renewals.has_backlog), take(&mut renewals.backlogs));
-        let (has_backlog, backlogs) = if may_tell_backlog { noted } else { Default::default() };
+        let has_backlog = take(&mut renewals.has_backlog);
+        let backlogs = take(&mut renewals.backlogs);
         if is_idle && renewals.unconfirmed.is_empty() {
             renewals.confirmed = None;
             return None;
@@ -231,10 +214,11 @@ impl Liveness {
         renewed.sort_unstable();
         let (renewed, clients) = renewed.into_iter().unzip();
         let report = Report { renewed, asked: Vec::new(), has_backlog };
-        Some(Attributed { clients, backlogs, ..self.attribute(report, self.context.me()) })
+        Some(Attributed { clients, backlogs, ..self.attribute(report) })
     }
 
-    pub(super) fn attribute(&self, report: Report, from: NodeId) -> Attributed {
+    fn attribute(&self, report: Report) -> Attributed {
+        let from = self.context.me();
         let incarnation = self.context.peers().incarnation(from);
         Attributed { report, from, incarnation, clients: Vec::new(), backlogs: BTreeSet::new() }
     }

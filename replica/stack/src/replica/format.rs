@@ -30,7 +30,7 @@ impl Format {
     pub const NEWEST: Self = Self::Eighth;
     /// The oldest in which this release logs entries. A shard in an earlier format is raised to it by
     /// its next entry, so only code that applies entries has to know the earlier ones.
-    pub const PREVIOUS: Self = Self::Second;
+    pub const PREVIOUS: Self = Self::Seventh;
     pub const ALL: [Self; 8] = [
         Self::First,
         Self::Second,
@@ -80,12 +80,6 @@ impl Replica {
     /// A command that is proposed after this call is applied in this format, or a later one.
     pub fn format(&self) -> Format {
         self.shared.format()
-    }
-
-    /// The names of the formats that this build has, which replicas of earlier releases ask for.
-    pub(super) fn format_names(&self) -> impl Iterator<Item = String> {
-        let newest = *self.shared.newest_format.lock();
-        Format::ALL.into_iter().filter(move |&format| format <= newest).map(Format::name)
     }
 
     pub(super) fn stored_format(&self, player: &View) -> Result<Format, Fault> {

@@ -132,8 +132,7 @@ impl Replica {
     }
 
     pub(super) fn serve_layer_checks(&self) -> Handler {
-        let layers = self.levels.iter().map(|level| level.name.to_owned());
-        let names = Vec::from_iter(layers.chain(self.format_names()));
+        let names = Vec::from_iter(self.levels.iter().map(|level| level.name.to_owned()));
         self.shared.peers.serve(move |_, HasLayer(name), responder| {
             responder.reply(&names.contains(&name));
         })

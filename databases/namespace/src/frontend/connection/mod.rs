@@ -23,7 +23,6 @@ use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
 use stratum_frontend::{COPIES, Frame, FramedSocket};
 use stratum_host::Instant;
 use stratum_serving::Pinned;
-use stratum_stack::Format;
 use stratum_types::Principal;
 
 use self::barriers::Barriers;
@@ -220,12 +219,10 @@ impl<'a> Connection<'a> {
             && (self.frontend.handle.replica().is_leaving() || self.frontend.moves.take_one())
     }
 
-    /// Credentials go into the log with each write, where a build without the third format could not
-    /// read a certificate's subject. A connection may be older than its shard's format.
+    /// Credentials go into the log with each write.
     fn adopt_subject(&mut self, permit: &Permit) {
         if let Principal::Client(name) = permit.principal()
             && self.credentials.x509.is_none()
-            && self.frontend.handle.replica().format() >= Format::Third
         {
             self.credentials.x509 = name.subject.clone();
         }

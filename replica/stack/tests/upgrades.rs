@@ -179,7 +179,7 @@ fn a_shard_keeps_its_format_until_the_cluster_has_a_newer_one() {
             assert_eq!(format_after_a_command(&shard, 1).await, Format::PREVIOUS);
             shard.assert_same_contents(1, 3).await;
         }
-        for format in [Format::Third, Format::NEWEST] {
+        for format in [Format::PREVIOUS, Format::NEWEST] {
             shard.log.set_cluster_format(format);
             assert_eq!(format_after_a_command(&shard, 1).await, format);
             shard.assert_same_contents(1, 3).await;

@@ -239,20 +239,6 @@ fn grants_and_roles_add_up_for_a_revocation_and_keys_need_not_be_text() {
 }
 
 #[test]
-fn a_roles_ranges_stay_out_of_a_log_that_the_previous_release_may_play() {
-    simulate_in(Format::Second, async |mut rig| {
-        let role = writer_with_role(&[], &[(b"k", b"")]).await;
-        let lease = pb::LeaseId { id: grant(&rig, 0).await.unwrap() };
-        assert_eq!(rig.frontend.revoke_within(&role, lease).await.unwrap_err().code(), Unavailable);
-        let other = pb::LeaseId { id: grant(&rig, 0).await.unwrap() };
-        rig.frontend.revoke_within(&writer_of(&["k"]).await, other).await.unwrap();
-        rig.upgrade().await;
-        rig.sim.sleep(SETTLING).await;
-        rig.frontend.revoke_within(&role, lease).await.unwrap();
-    });
-}
-
-#[test]
 fn a_revocation_needs_the_right_to_every_key_of_the_lease() {
     simulate(async |rig| {
         let id = grant(&rig, 0).await.unwrap();

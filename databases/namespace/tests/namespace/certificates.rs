@@ -1,25 +1,21 @@
-//! A certificate's subject as an identity, during an upgrade.
+//! A certificate's subject as an identity.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use parking_lot::Mutex;
 use stratum_access::{Entrance, Gate};
 use stratum_host::sim::Sim;
 use stratum_host::{Handshake, Listener};
-use stratum_namespace::model::Code;
 use stratum_namespace::model::acl::{Grant, permission};
 use stratum_namespace::protocol::opcode::CREATE;
 use stratum_namespace::{Namespace, frontend};
 use stratum_serving::testing::serve_alone;
-use stratum_stack::Format;
 use stratum_stack::testing::TestShard;
 use stratum_types::{ClientName, Principal};
 
 use crate::support::calls::*;
-use crate::support::client::{Client, Session, TIMEOUT, refused};
+use crate::support::client::{Client, Session, TIMEOUT};
 use crate::support::cluster::{NODES, address, stack};
 
 /// Every caller has root's certificate.
@@ -36,21 +32,10 @@ impl Listener for Certifying {
 }
 
 #[test]
-fn a_subject_counts_on_an_open_connection_as_soon_as_every_replica_can_read_it() {
-    [Format::Third, Format::NEWEST].into_iter().for_each(check_subject_counts_from);
-}
-
-fn check_subject_counts_from(raised_to: Format) {
+fn a_subject_counts_as_the_creator_of_a_node() {
     let sim = Sim::new(0);
     sim.run(async {
-        let newest_format = Arc::new(Mutex::new(Format::Second));
-        let build = newest_format.clone();
-        let stack = move |parts| stack(parts).newest_format(*build.lock());
-        let mut shard = TestShard::start(&sim, NODES, stack).await;
-        shard.log.set_cluster_format(Format::Second);
-        *newest_format.lock() = Format::NEWEST;
-        shard.restart(1).await;
-
+        let shard = TestShard::start(&sim, NODES, stack).await;
         let handle = shard.database::<Namespace>(1);
         let host = handle.host().clone();
         let listener = Box::new(Certifying(host.network().listen(&address(1)).await.unwrap()));
@@ -62,15 +47,6 @@ fn check_subject_counts_from(raised_to: Format) {
             Client::connect(&sim.host(), &address(1), Session::new(TIMEOUT)).await.unwrap();
 
         let creator = Grant { permissions: permission::ALL, scheme: "auth".into(), id: "".into() };
-        let create_own = || call(CREATE, ("/own", "", vec![creator.clone()], PERSISTENT));
-        assert_eq!(client.ask(create_own()).await, refused(Code::InvalidAcl));
-        for node in 2..=NODES {
-            shard.restart(node).await;
-            sim.sleep(Duration::from_secs(5)).await;
-            client.ok(exists("/")).await;
-            assert_eq!(client.ask(create_own()).await, refused(Code::InvalidAcl));
-        }
-        shard.log.set_cluster_format(raised_to);
-        client.ok(create_own()).await;
+        client.ok(call(CREATE, ("/own", "", vec![creator], PERSISTENT))).await;
     });
 }

@@ -23,6 +23,8 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(64);
 const RESUME_TIME_MAX: Duration = Duration::from_secs(60);
 /// `resume` reports a wait once it has lasted this long, since a node may be just starting.
 const RESUME_WAIT_MAX: Duration = Duration::from_secs(1);
+/// The same while a node is known to be starting.
+const START_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Surveys whenever this member has a log and no leader, and refounds the store if that is due.
 pub async fn keep_refounding(slot: &MemberSlot) -> Infallible {
@@ -104,8 +106,10 @@ pub async fn resume(slot: &MemberSlot, seeds: &[NodeId], without: &Nodes) -> Res
             }
         };
         refused_since = refusal.is_some().then(|| refused_since.unwrap_or(host.now()));
+        let wait_max =
+            if survey.starting.is_subset(without) { RESUME_WAIT_MAX } else { START_WAIT_MAX };
         if let Some((refusal, since)) = refusal.zip(refused_since)
-            && host.now() - since >= RESUME_WAIT_MAX
+            && host.now() - since >= wait_max
         {
             return Err(refusal);
         }

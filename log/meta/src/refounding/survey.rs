@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 pub use stratum_log::Awaited;
-use stratum_net::Peers;
+use stratum_net::{CallError, Peers};
 use stratum_types::{History, NodeId};
 
 use super::{MemberState, ReadState, WasPutBack};
@@ -45,6 +45,8 @@ pub struct Survey {
     growth: Arc<Growth>,
     asked: Nodes,
     pub(super) states: BTreeMap<NodeId, MemberState>,
+    /// Nodes that listen, but whose members have not opened their files yet.
+    pub(super) starting: Nodes,
     /// Nodes that count as one more set of voters.
     remembered: Nodes,
     /// Nodes that must answer as voters must, but may be empty.
@@ -63,13 +65,15 @@ pub struct Survey {
 
 impl Survey {
     pub fn new(peers: Peers, growth: Arc<Growth>) -> Self {
-        let (asked, states, remembered, witnesses, were_living, put_back) = Default::default();
+        let (asked, states, starting, remembered, witnesses, were_living, put_back) =
+            Default::default();
         let (history, is_for_recovery) = (peers.history(), false);
         Self {
             peers,
             growth,
             asked,
             states,
+            starting,
             remembered,
             witnesses,
             were_living,
@@ -109,6 +113,9 @@ impl Survey {
             let peers = self.peers.clone();
             let read = async |&node| (node, peers.call_unless_down(node, ReadState, limit).await);
             for (node, reply) in join_all(Vec::from_iter(nodes.iter().map(read))).await {
+                if let Err(CallError::Unhandled(_)) = reply {
+                    self.starting.insert(node);
+                }
                 let Ok(state) = reply else { continue };
                 if state.is_rolled_back
                     && let Ok(true) = peers.call_unless_down(node, WasPutBack, limit).await

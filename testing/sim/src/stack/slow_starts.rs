@@ -7,7 +7,7 @@ use crate::faults::USUAL_LATENCY;
 use crate::meta::site::GROUP;
 use crate::ms;
 
-/// Such a node serves few requests, as one of an earlier build does.
+/// Such a node serves few requests.
 pub fn resume_waits_for_a_node_that_is_starting(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, GROUP, async |scene| {
         let [through, slow, dead] = [0, 3, 4].map(|index| scene.servers[index]);

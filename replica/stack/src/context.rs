@@ -13,8 +13,8 @@ use tokio::sync::watch;
 
 use crate::replica::{Event, READY_CHECK, Shared};
 use crate::{
-    Addressed, DiskQuota, Entries, Failure, Fault, Format, JobRows, Layer, Log, Outcome, Proposal,
-    Service, Status, Tag, TimeNeed, Trimmed, View, skip,
+    Addressed, DiskQuota, Entries, Failure, Fault, Format, JobRows, Layer, Log, Outcome, Passage,
+    Proposal, Service, Status, Tag, TimeNeed, Trimmed, View, skip,
 };
 
 /// Given to a layer or a service when it is made.
@@ -151,6 +151,17 @@ impl<L: Layer> Context<L> {
         let Some(levels) = self.shared.levels.get().and_then(Weak::upgrade) else { return false };
         let need = TimeNeed { refuses_doubt: true, ..TimeNeed::default() };
         self.format() < Format::Fifth && levels.read_time(need).await.is_err()
+    }
+
+    /// Waits until this replica has applied, or given up on, all that it was sending to the log.
+    pub async fn until_sent_are_answered(&self) {
+        self.shared.inbox.until_sent_are_answered().await;
+    }
+
+    /// What an entry from the [log](Self::log) has for this layer. No layer below it may rewrite entries.
+    pub fn header_in(&self, entry: &[u8]) -> Passage<L::Header> {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade);
+        levels.and_then(|levels| Passage::of(entry, self.tag, &levels)).unwrap_or(Passage::Bare)
     }
 
     /// The first rows from one key and until another that the job with this `step` wants. *Slow.*

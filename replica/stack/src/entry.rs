@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_types::wire;
 
-use crate::replica::Levels;
+use crate::replica::{Levels, Ticket};
 use crate::review::{Judgement, Review};
 use crate::{Applied, Database, Effect, Failure, Fault, JobRows, LayerTxn, Skip, Sweep, skip};
 
@@ -143,6 +143,34 @@ impl<'a> Entry<'a> {
         let (value, rest) = wire::decode_prefix(self.bytes).map_err(unreadable)?;
         self.bytes = rest;
         Ok(value)
+    }
+}
+
+/// How an entry has passed one layer on its way down.
+pub enum Passage<Header> {
+    Wrapped(Header),
+    /// It came from above, and got no header.
+    Bare,
+    /// It began below the layer.
+    Missed,
+}
+
+impl<Header: DeserializeOwned> Passage<Header> {
+    /// `None` if the entry cannot be read.
+    pub(crate) fn of(entry: &[u8], layer: Tag, levels: &Levels) -> Option<Self> {
+        let (own, (_, mut rest)) =
+            (levels.find(layer).ok()?.0, wire::decode_prefix::<Ticket>(entry).ok()?);
+        while !rest.is_empty() {
+            let (tag, body) = wire::decode_prefix(rest).ok()?;
+            match levels.find(tag).ok()? {
+                (index, _) if index > own => return Some(Self::Bare),
+                (index, _) if index == own => {
+                    return Some(Self::Wrapped(wire::decode_prefix(body).ok()?.0));
+                }
+                (_, level) => rest = level.machine.after_header(body)?,
+            }
+        }
+        Some(Self::Missed)
     }
 }
 

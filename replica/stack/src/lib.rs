@@ -46,7 +46,7 @@ pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
 pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
-pub use entry::{Addressed, Entry, Tag};
+pub use entry::{Addressed, Entry, Passage, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feature::Feature;
 pub use feed::{Feed, Played};

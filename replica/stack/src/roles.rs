@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use stratum_host::Instant;
 use stratum_types::{Position, wire};
 
-use crate::{Fault, JobRows, Layer, LayerTxn, View};
+use crate::{Fault, JobRows, Layer, LayerTxn, Proposal, View};
 
 /// Takes a method for each role that a layer or a service opts into:
 ///
@@ -28,6 +28,9 @@ type Write = dyn Fn(&mut LayerTxn) -> Result<(), Fault> + Send + Sync;
 type Lengths = dyn Fn(&[u8]) -> Option<Vec<usize>> + Send + Sync;
 type ReadJobRows = dyn Fn(&[u8]) -> Option<JobRows> + Send + Sync;
 type ReadTime = dyn Fn(TimeNeed) -> BoxFuture<'static, Result<(), String>> + Send + Sync;
+/// Puts one layer's header in front.
+pub(crate) type Stamp = Box<dyn Fn(&mut Proposal) + Send>;
+type AskForStamp = dyn Fn() -> Option<BoxFuture<'static, Option<Stamp>>> + Send + Sync;
 type Start<T> = dyn Fn() -> BoxFuture<'static, T> + Send + Sync;
 
 /// The roles of all of a stack's layers and services.
@@ -46,6 +49,7 @@ pub(crate) struct Hooks {
     pub barrier: List<Start<Option<Position>>>,
     pub check_ready: List<dyn Fn() -> Result<(), String> + Send + Sync>,
     pub read_time: List<ReadTime>,
+    pub stamp: List<AskForStamp>,
     pub examine: List<Start<Result<(), String>>>,
     pub examine_writes: List<Start<Result<(), String>>>,
 }
@@ -178,6 +182,20 @@ impl<L: Layer> Roles<'_, L> {
         self.hooks
             .read_time
             .push((self.level, Box::new(move |it| read(owner.clone(), it).boxed())));
+        self
+    }
+
+    /// Chooses one header for all entries that are about to pass the layer, if it wants any. It is called
+    /// after they were made, and they wait for its future, so that must end soon.
+    pub fn stamps<F>(&mut self, ask: fn(&L) -> Option<F>) -> &mut Self
+    where
+        F: Future<Output = Option<L::Header>> + Send + 'static,
+        L::Header: Send,
+    {
+        let owner = self.owner.clone();
+        let with = |header| Box::new(move |it: &mut Proposal| it.wrap::<L>(&header)) as Stamp;
+        let ask = move || Some(ask(&owner)?.map(move |header| header.map(with)).boxed());
+        self.hooks.stamp.push((self.level, Box::new(ask)));
         self
     }
 

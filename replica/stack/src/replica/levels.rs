@@ -13,7 +13,7 @@ use super::progress::Progress;
 use super::sweep::Finding;
 use crate::entry::unreadable;
 use crate::job_rows::JobFilter;
-use crate::roles::Hooks;
+use crate::roles::{Hooks, Stamp};
 use crate::rules::{Declared, Kind};
 use crate::state::WantedRows;
 use crate::{
@@ -79,6 +79,17 @@ impl Levels {
 
     pub fn is_time_read_below(&self, depth: usize) -> bool {
         self.hooks.read_time.iter().any(|(level, _)| *level < depth)
+    }
+
+    /// The headers that layers [choose](Roles::stamps) for what is sent next, each with its level.
+    pub async fn stamps(&self) -> Vec<(usize, Stamp)> {
+        let mut stamps = Vec::new();
+        for (level, ask) in self.hooks.stamp.iter().filter(|(level, _)| self[*level].is_on()) {
+            if let Some(asking) = ask() {
+                stamps.extend(asking.await.map(|stamp| (*level, stamp)));
+            }
+        }
+        stamps
     }
 
     pub fn check_ready(&self) -> Result<(), String> {
@@ -152,6 +163,10 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn look_ahead<'a>(&self, entry: &'a [u8], wanted: &mut WantedRows) -> Option<&'a [u8]> {
         None
     }
+    /// What follows a layer's header.
+    fn after_header<'a>(&self, entry: &'a [u8]) -> Option<&'a [u8]> {
+        None
+    }
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
     /// While muted it drops its events.
@@ -183,6 +198,9 @@ impl<L: Layer> Machine for L {
         Layer::load(self, view)
     }
     fn look_ahead<'a>(&self, entry: &'a [u8], _: &mut WantedRows) -> Option<&'a [u8]> {
+        self.after_header(entry)
+    }
+    fn after_header<'a>(&self, entry: &'a [u8]) -> Option<&'a [u8]> {
         wire::decode_prefix::<L::Header>(entry).ok().map(|(_, rest)| rest)
     }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {

@@ -43,6 +43,7 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::costly::CostlyPace;
 pub use self::format::Format;
+pub(crate) use self::inbox::Ticket;
 pub(crate) use self::levels::{AsService, Levels, Machine};
 pub use self::load::Load;
 pub(crate) use self::proposer::READY_CHECK;

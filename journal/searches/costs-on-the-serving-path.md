@@ -15,7 +15,7 @@ free: the allocator keeps a freed page for a second, and meanwhile each of twent
 | fewer threads for one client | One certificate often stands for a whole fleet. Not built. |
 | purge while clients hold much | Built first. It missed large replies, which churn gigabytes and are never many at once. |
 | purge when the node outgrows what it has lately needed | Built next. On a busy machine one task could not keep up: 322 MB for calls that are reset at once. |
-| **the same, and if that freed much, a short delay for 5 s** | 171 MB for those calls. [`free_memory.rs`](../../stratum/src/node/free_memory.rs) |
+| **the same, and if that freed much, a short delay for 5 s** | 171 MB for those calls. [`free_memory.rs`](../../stratum/node/src/free_memory.rs) |
 
 We also guessed that the 4,000 requests in flight were the rest, and had a client that holds much [read slowly](../../base/frontend/src/backpressure.rs).
 That bounds them, where before only eviction did. It made no difference that we could measure in this case.

@@ -46,7 +46,7 @@ live data did not grow. Seven splits came in the first 15 minutes. No connection
 Each began at 50 MB. Open files stayed at about 125. Three more nodes, with one shard, 32 MiB, no huge pages and an allocator that kept nothing free, took
 four times that rate. They had 140 MB after 6 to 9 minutes, and then means of 159, 162 and 163 in minutes 18 to 35, over 300,000 writes.
 
-The rise was not traced. It fits the caches filling, [huge pages](../../stratum/src/node/huge_pages.rs) and each shard's own buffers. These runs
+The rise was not traced. It fits the caches filling, [huge pages](../../stratum/node/src/huge_pages.rs) and each shard's own buffers. These runs
 could not show a leak of a megabyte in a few minutes.
 
 ## The known limits

@@ -1,17 +1,15 @@
 //! The `stratum` program.
 //!
 //! ```text
-//! node       one server: its config, its frontends and its HTTP endpoints
+//! node       one server, which is the crate in `node/`
 //! commands   one module for each other command
 //! prelude    what a database of your own imports
 //! ```
 
 pub mod admin_client;
-mod archive;
 pub mod cluster_file;
 pub mod commands;
 mod https;
-pub mod node;
 pub mod prelude;
 
 use std::io::Write;
@@ -19,7 +17,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 
-pub use self::node::Extension;
+pub use stratum_node::{self as node, Extension};
 
 /// The whole program: reads the command line, and does what it says.
 pub fn main(extension: impl Extension) -> ExitCode {

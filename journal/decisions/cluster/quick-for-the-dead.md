@@ -1,6 +1,6 @@
 # Quick for the dead, patient with the slow
 
-*2027-01-08.* Code: `base/net/src/{health,pings,leaders,pace}.rs`, `cluster/cluster/src/stalls/handover.rs`, `stratum/src/node/free_memory.rs`.
+*2027-01-08.* Code: `base/net/src/{health,pings,leaders,pace}.rs`, `cluster/cluster/src/stalls/handover.rs`, `stratum/node/src/free_memory.rs`.
 Tests: `testing/sim/src/stack/failovers.rs`. The start was 151918b8.
 
 ## The problem

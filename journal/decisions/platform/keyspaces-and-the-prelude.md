@@ -1,6 +1,6 @@
 # What a newcomer had to know
 
-*2027-01-01.* Code: `replica/stack/src/keyspace.rs`, `stratum/src/prelude.rs` and `stratum/src/node/http_cursors.rs`.
+*2027-01-01.* Code: `replica/stack/src/keyspace.rs`, `stratum/src/prelude.rs` and `stratum/node/src/http_cursors.rs`.
 
 The tutorial's queue lived on one shard. Sharding it was the first use of the serving path from outside, and the test kit's own
 sharded database showed what that would take. Its author chooses a hash function, lays a dataset and a big-endian hash into each key,

@@ -1,6 +1,6 @@
 # Handshakes and the HTTP port
 
-*2027-01-01.* Code: `base/tls/src/handshakes`, and `stratum/src/node/{shared_pages,tree}.rs`.
+*2027-01-01.* Code: `base/tls/src/handshakes`, and `stratum/node/src/{shared_pages,tree}.rs`.
 
 ## The problem
 

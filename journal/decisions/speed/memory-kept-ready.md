@@ -1,6 +1,6 @@
 # Memory that is kept ready
 
-*2027-01-08.* Code: `stratum/src/node/{free_memory,reserve}.rs`.
+*2027-01-08.* Code: `stratum/node/src/{free_memory,reserve}.rs`.
 
 ## The problem
 At 200,000 ops/s of `kestrel.json`, with half of the cores idle, reads had a p99 of 12 ms. Page faults were only 1% of the CPU. But in a profile with stacks,

@@ -5,7 +5,7 @@ use stratum_stack::Stack;
 
 use super::config::Config;
 
-/// Pass one to [`main`](crate::main), and your program is `stratum` with more in it: the same
+/// Pass one to `stratum::main`, and your program is `stratum` with more in it: the same
 /// commands, the same cluster, the same log. `docs/write-a-database.md` builds one.
 #[allow(unused_variables)]
 pub trait Extension: Send + Sync + 'static {

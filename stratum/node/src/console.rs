@@ -14,12 +14,12 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 
 macro_rules! files {
     ($($name:literal),+) => {
-        [$((concat!("/console/", $name), include_str!(concat!("../../console/", $name)))),+]
+        [$((concat!("/console/", $name), include_str!(concat!("../console/", $name)))),+]
     };
 }
 
 pub(super) fn routes() -> Router<Node> {
-    let page = ("/", include_str!("../../console/index.html"));
+    let page = ("/", include_str!("../console/index.html"));
     let parts = files!(
         "icon.svg",
         "style.css",

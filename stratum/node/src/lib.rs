@@ -1,5 +1,6 @@
 //! `stratum node`: one server.
 
+pub mod archive;
 mod backups;
 mod bare_logs;
 pub mod config;
@@ -13,7 +14,7 @@ pub mod grants;
 pub mod http;
 pub mod http_cursors;
 pub mod http_frontend;
-pub(crate) mod huge_pages;
+pub mod huge_pages;
 mod import_reports;
 mod imports;
 pub mod instances;
@@ -27,7 +28,7 @@ mod privacy;
 mod reserve;
 mod shared_pages;
 mod stores;
-pub(crate) mod tickets;
+pub mod tickets;
 mod tree;
 mod zookeeper_frontend;
 
@@ -58,10 +59,10 @@ use self::stores::RocksStores;
 pub struct Args {
     /// The node's config file; `stratum up` writes examples
     #[arg(long)]
-    pub(crate) config: PathBuf,
+    pub config: PathBuf,
     /// Listen beyond loopback without TLS, so that whoever reaches a port may do anything
     #[arg(long)]
-    pub(crate) insecure: bool,
+    pub insecure: bool,
 }
 
 impl Args {
@@ -264,12 +265,12 @@ fn stack(parts: Option<Parts>, settings: LayerSettings, extension: &impl Extensi
 }
 
 /// It needs no shard, so a wrong program stops before it has touched a file or met a peer.
-pub(crate) fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
+pub fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
     stack(None, LayerSettings::default(), extension).check()
 }
 
 /// Fails as starting the node would, for want of a certificate or of its address.
-pub(crate) fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Result<()> {
+pub fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Result<()> {
     config.check_port()?;
     let runtime = real::event_loop()?;
     runtime.block_on(network::credentials(config, insecure))?;
@@ -279,7 +280,7 @@ pub(crate) fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Resul
 }
 
 /// What the map is to say of a node.
-pub(crate) fn record(config: &Config) -> NodeRecord {
+pub fn record(config: &Config) -> NodeRecord {
     NodeRecord {
         peer_address: config.address(Port::Peer),
         frontends: frontends::addresses(config),

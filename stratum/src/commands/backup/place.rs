@@ -7,8 +7,8 @@ use humantime_serde::re::humantime::{format_rfc3339_millis, parse_rfc3339_weak};
 use stratum_cluster::backup::{Contents, Destination};
 use stratum_stack::WallTime;
 
-use crate::node::archive;
 use crate::commands::runtime;
+use crate::node::archive;
 
 #[derive(clap::Args)]
 pub struct Place {

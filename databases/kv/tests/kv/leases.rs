@@ -9,7 +9,7 @@ use stratum_access::{Budget, Gate, Grant, Permit, Right};
 use stratum_kv::{Kv, pb};
 use stratum_stack::{Format, Read};
 use stratum_types::{NodeId, Principal};
-use tonic::Code::{PermissionDenied, ResourceExhausted, Unavailable};
+use tonic::Code::{PermissionDenied, ResourceExhausted};
 
 use crate::limits::put_many;
 use crate::{

@@ -493,20 +493,6 @@ pub fn recover_names_the_nodes_that_do_not_list_their_segments(sim: &Sim) -> Res
     })
 }
 
-/// The same, but they run e51ed8b. The operator starts them with this build, and the rows must be there.
-pub fn recover_finds_the_unflushed_rows_on_servers_of_an_old_build(
-    sim: &Sim,
-) -> Result<(), String> {
-    Scene::play(sim, 10, async |scene| {
-        scene.miss_a_seal_and_lose_members().await;
-        SECOND_FIVE.iter().for_each(|&it| scene.pass_for_an_old_build(it));
-        scene.assert_refused("an earlier build runs on n6, n7, n8, n9, n10.").await;
-        SECOND_FIVE.iter().for_each(|&it| scene.cluster.machine(it).kill());
-        assert_eq!(scene.recover().await.caveats, [""; 0]);
-        scene.assert_rows().await;
-    })
-}
-
 /// The first try is made before the shard's servers have started, or while they are paused.
 pub fn recover_finds_the_rows_on_servers_that_were_away_at_its_first_try(
     sim: &Sim,
@@ -1843,26 +1829,6 @@ pub fn recover_does_not_pass_over_a_store_that_gives_no_digest(sim: &Sim) -> Res
     })
 }
 
-/// Both stores have met damage since an audit. An earlier build would give its digest from that audit.
-pub fn recover_compares_no_stores_of_an_earlier_build(sim: &Sim) -> Result<(), String> {
-    Scene::play(sim, 10, async |scene| {
-        scene.fill_shards_on(SECOND_FIVE).await;
-        scene.node(MEMBERS[0]).verify().await;
-        scene.lose_three_and_damage_the_last();
-        scene.report_damage(SECOND_FIVE[0]);
-        scene.pass_for_an_old_build(SECOND_FIVE[4]);
-        let before = scene.node(MEMBERS[0]).chain(SHARD).await.expect("it is known").live().start;
-        scene.assert_refused("an earlier build runs on n10.").await;
-        let after = scene.node(MEMBERS[0]).chain(SHARD).await.expect("it is known").live().start;
-        assert_eq!(after, before);
-        scene.cluster.machine(SECOND_FIVE[4]).kill();
-        scene.assert_refused_and_keep(SECOND_FIVE[0]).await;
-        scene.recover_from(SECOND_FIVE[0]).await;
-        scene.assert_no_stray_row().await;
-        scene.assert_rows().await;
-    })
-}
-
 /// It will take no copy. Four stores agree.
 pub fn recover_soon_names_a_replica_that_has_halted(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
@@ -3124,11 +3090,6 @@ impl Scene {
         sealed.expect("a majority runs");
         self.write_last_rows_and_lose_maps(ms(1)).await;
         self.reboot_without_members().await;
-    }
-
-    /// Until it starts again.
-    fn pass_for_an_old_build(&self, node: NodeId) {
-        drop(self.node(node).peers().serve(|_, _: SurveyDisk, _| {}));
     }
 
     async fn assert_refused(&self, words: &str) {

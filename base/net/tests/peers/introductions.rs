@@ -47,9 +47,9 @@ fn a_node_that_is_short_of_cores_meets_few_peers_even_if_they_are_useful() {
         let mut met = 0;
         for round in 0..200 {
             sim.machine("n1").pause();
-            sim.sleep(ms(95)).await;
+            sim.sleep(sim.between(ms(60)..ms(140))).await;
             sim.machine("n1").resume();
-            sim.sleep(ms(5)).await;
+            sim.sleep(ms(1)).await;
             if round >= 100 {
                 assert!(n1.peers.slowdown() > 1);
                 let introduction = n1.peers.introduce(NodeId(round)).now_or_never().flatten();

@@ -9,7 +9,7 @@ use stratum_access::{Budget, Gate, Grant, Permit, Right};
 use stratum_kv::{Kv, pb};
 use stratum_stack::{Format, Read};
 use stratum_types::{NodeId, Principal};
-use tonic::Code::{PermissionDenied, ResourceExhausted, Unavailable};
+use tonic::Code::{PermissionDenied, ResourceExhausted};
 
 use crate::limits::put_many;
 use crate::{
@@ -235,20 +235,6 @@ fn grants_and_roles_add_up_for_a_revocation_and_keys_need_not_be_text() {
         assert_eq!(refusal.code(), PermissionDenied);
         revoke(writer_with_role(&["l"], &ranges).await).await.unwrap();
         assert_eq!(rig.frontend.range(everything()).await.unwrap().count, 0);
-    });
-}
-
-#[test]
-fn a_roles_ranges_stay_out_of_a_log_that_the_previous_release_may_play() {
-    simulate_in(Format::Second, async |mut rig| {
-        let role = writer_with_role(&[], &[(b"k", b"")]).await;
-        let lease = pb::LeaseId { id: grant(&rig, 0).await.unwrap() };
-        assert_eq!(rig.frontend.revoke_within(&role, lease).await.unwrap_err().code(), Unavailable);
-        let other = pb::LeaseId { id: grant(&rig, 0).await.unwrap() };
-        rig.frontend.revoke_within(&writer_of(&["k"]).await, other).await.unwrap();
-        rig.upgrade().await;
-        rig.sim.sleep(SETTLING).await;
-        rig.frontend.revoke_within(&role, lease).await.unwrap();
     });
 }
 

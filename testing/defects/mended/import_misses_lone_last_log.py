@@ -42,7 +42,7 @@ logs = numbered(source.data, "log")
 say([path.name for path in logs + numbered(source.data, "snapshot")])
 if not CONTROL:
     logs[-1].unlink()
-code, text = cluster.cli("import", "zookeeper", "--snapshot", source.data)
+code, text = cluster.cli("import", "zookeeper", "--snapshot", source.data, "--without-last-zxid")
 if code == 1 and not CONTROL and "nothing was imported" in text:
     succeed(f"it is refused: {text}")
 need(code == 0, text)

@@ -261,7 +261,7 @@ async fn files_of_zookeepers_that_are_damaged_missing_or_still_written_are_refus
     let mut source = ZooKeeper::start(&cluster).await;
     let mut holder = source.fill().await;
     let (snapshot, logs) = (source.files("snapshot").remove(1), source.files("log"));
-    let command = format!("zookeeper --snapshot {}", snapshot.display());
+    let command = format!("zookeeper --without-last-zxid --snapshot {}", snapshot.display());
     let halfway = Halfway::start(&cluster, &command);
     holder.ok(set("/null", "late")).await;
     let why = halfway.finish().unwrap_err();

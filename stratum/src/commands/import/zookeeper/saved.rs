@@ -22,10 +22,13 @@ pub struct LogOptions {
     /// Take the snapshot alone, and lose the writes from when it began
     #[arg(long, requires = "snapshot", conflicts_with = "logs")]
     without_logs: bool,
-    /// The leader's last zxid, as `srvr` shows it. The files must reach it. An ensemble's need it
+    /// The leader's last zxid, as `srvr` shows it. The files must reach it
     #[arg(long, value_name = "ZXID", requires = "snapshot", conflicts_with = "without_logs")]
     #[arg(value_parser = parse_zxid)]
     last_zxid: Option<Zxid>,
+    /// A lone server's last zxid cannot be had. Accept that the copy may lack its newest files
+    #[arg(long, requires = "snapshot", conflicts_with_all = ["without_logs", "last_zxid"])]
+    without_last_zxid: bool,
 }
 
 pub struct Saved {
@@ -106,6 +109,13 @@ impl Source for Saved {
         }
         history.check_has_no_gap(tree)?;
         history.check_end(elected, self.options.last_zxid)?;
+        ensure!(
+            self.options.last_zxid.is_some() || self.options.without_last_zxid,
+            "a copy cannot show that it has the newest files, and these end at zxid {:#x}. Give \
+             the source's last zxid as --last-zxid: that of `srvr`, or the one that this message \
+             shows for the server's own folder. If neither can be had, give --without-last-zxid",
+            history.last.0
+        );
         tree.describe(history.last.max(elected))
     }
 

@@ -78,13 +78,15 @@ fn end_of(log: &[u8]) -> usize {
     log.iter().rposition(|&byte| byte != 0).unwrap() + 1
 }
 
+/// Only the files themselves can then show that something is wrong.
+const UNKNOWN: &str = "--without-last-zxid";
 const LEADERS: &str = "--last-zxid 0x300000004";
 
 #[test]
 fn a_folder_that_is_cut_or_damaged_at_any_byte_gives_the_whole_tree_or_is_refused() {
     let mut lone = Folder::copy("lone");
     lone.remove(&["snapshot.8"]);
-    lone.assert_is_whole_or_refused("");
+    lone.assert_is_whole_or_refused(UNKNOWN);
     let mut leader = Folder::copy("leader");
     leader.remove(&["snapshot.200000004"]);
     leader.assert_is_whole_or_refused(LEADERS);
@@ -94,7 +96,7 @@ fn a_folder_that_is_cut_or_damaged_at_any_byte_gives_the_whole_tree_or_is_refuse
 fn a_missing_log_is_shown_by_the_digest_or_by_the_last_zxid() {
     let mut leader = Folder::copy("leader");
     let expected = leader.read(LEADERS).unwrap();
-    leader.assert_refused("", "may be behind");
+    leader.assert_refused(UNKNOWN, "may be behind");
     leader.assert_refused("--last-zxid 0x300000005", "was behind");
     leader.remove(&["snapshot.100000004", "snapshot.200000004"]);
     assert_eq!(leader.read(LEADERS), Ok(expected));
@@ -105,28 +107,27 @@ fn a_missing_log_is_shown_by_the_digest_or_by_the_last_zxid() {
 
     let mut lone = Folder::copy("lone");
     lone.remove(&["log.9"]);
-    lone.assert_refused("", "the last may be missing");
+    lone.assert_refused(UNKNOWN, "the last may be missing");
     lone.read("--last-zxid 0x8").unwrap();
 }
 
 #[test]
 fn a_last_log_is_missed_though_the_one_before_goes_past_the_snapshot() {
     let mut lone = Folder::copy("lone");
-    let expected = lone.read("").unwrap();
+    let expected = lone.read(UNKNOWN).unwrap();
     // A snapshot is named for the last transaction that was applied, and more may be logged by then.
     fs::rename(lone.file("snapshot.8"), lone.file("snapshot.7")).unwrap();
-    assert_eq!(lone.read(""), Ok(expected));
+    assert_eq!(lone.read(UNKNOWN), Ok(expected));
     lone.remove(&["log.9"]);
-    lone.assert_refused("", "the last may be missing");
+    lone.assert_refused(UNKNOWN, "the last may be missing");
 }
 
 #[test]
-#[should_panic = "it is taken for whole"] // known issue
 fn a_copy_without_its_last_snapshot_and_last_log_is_refused() {
     let mut lone = Folder::copy("lone");
     lone.remove(&["snapshot.8", "log.9"]);
     lone.assert_refused("--last-zxid 0xc", "a log is missing");
-    assert!(lone.read("").is_err(), "it is taken for whole");
+    lone.assert_refused("", "cannot show that it has the newest files");
 }
 
 #[test]
@@ -136,15 +137,15 @@ fn a_gap_within_a_log_is_refused() {
     let after = |record: usize| record + 13 + usize::from(log[record + 11]);
     log.drain(after(16)..after(after(16)));
     fs::write(lone.file("log.9"), log).unwrap();
-    lone.assert_refused("", "no file has the transactions from 0xa");
+    lone.assert_refused(UNKNOWN, "no file has the transactions from 0xa");
 }
 
 #[test]
 fn what_a_crash_leaves_at_the_end_is_taken_once_the_last_zxid_is_confirmed() {
     let mut lone = Folder::copy("lone");
-    let expected = lone.read("").unwrap();
+    let expected = lone.read(UNKNOWN).unwrap();
     fs::write(lone.file("log.d"), "").unwrap();
-    lone.assert_refused("", "log.d is empty");
+    lone.assert_refused(UNKNOWN, "log.d is empty");
     lone.assert_refused("--last-zxid 0xb", "log.d is empty");
     assert_eq!(lone.read("--last-zxid 0xc"), Ok(expected));
 
@@ -153,6 +154,6 @@ fn what_a_crash_leaves_at_the_end_is_taken_once_the_last_zxid_is_confirmed() {
     let end = end_of(&log);
     log[end - 20..].fill(0);
     fs::write(lone.file("log.9"), log).unwrap();
-    lone.assert_refused("", "unfinished record");
+    lone.assert_refused(UNKNOWN, "unfinished record");
     lone.read("--last-zxid 0xb").unwrap();
 }

@@ -1,6 +1,7 @@
 """The nodes that a client knows, and the choice of one."""
 
 import random
+import socket
 import threading
 import time
 import weakref
@@ -9,7 +10,6 @@ from collections.abc import Callable, Collection, Iterable
 import grpc
 
 from ._errors import Invalid, Unavailable
-from ._expiry import Expiry
 from ._tls import Credentials, Tls, Trust
 from ._tunnel import Tunnel
 
@@ -42,23 +42,14 @@ class Node:
         self.address = address
         self._avoided_until = 0.0
         self.tunnel: Tunnel | None = None
-        self._expiry: Expiry | None = None
         if trust is None:
             self.channel = grpc.insecure_channel(address, _OPTIONS)
-        elif trust.revoked:
+        else:
             self.tunnel = Tunnel(address, trust)
             options = [*_OPTIONS, ("grpc.default_authority", address)]
             self.channel = grpc.insecure_channel(self.tunnel.target, options)
             # An exit handler may still make calls.
             weakref.finalize(self, self.tunnel.close).atexit = False
-        else:
-            credentials = grpc.ssl_channel_credentials(*trust.pems)
-            self._expiry = Expiry(address, lambda: grpc.secure_channel(address, credentials, _OPTIONS))
-            self.channel = self._expiry.channel
-
-    def has_expired(self) -> bool:
-        """A tunnel sees to that by itself."""
-        return self._expiry is not None and self._expiry.has_come()
 
     def avoid(self) -> None:
         self._avoided_until = time.monotonic() + _AVOID_SECONDS
@@ -79,6 +70,8 @@ class Nodes:
         self._seeds = list(seeds)
         if not self._seeds or not all(it.rpartition(":")[2].isdigit() for it in self._seeds):
             raise Invalid(f"give one or more nodes, each as host:port, instead of {self._seeds}")
+        if tls and not hasattr(socket, "AF_UNIX"):
+            raise Invalid("TLS needs Unix sockets, which this Python lacks; on Windows, use WSL")
         self._lock = threading.Lock()
         self._is_closed = False
         self._credentials = Credentials(tls) if tls else None
@@ -94,7 +87,7 @@ class Nodes:
 
     def pick(self, tried: Collection[str], hinted: Iterable[str] = ()) -> Node:
         """The first good one of `hinted`, or else a contact, since any node serves any call."""
-        self._reload_credentials()
+        self.reload_credentials()
         with self._lock:
             if self._is_closed:
                 raise Invalid("the client is closed; make a new one")
@@ -112,7 +105,6 @@ class Nodes:
                     or [it for it in hinted + self._contacts if it not in tried]
                     or self._contacts
                 )
-            self._close_if_expired(address)
             try:
                 node = self._known[address] = self._known.get(address) or Node(address, self._trust)
             except RuntimeError as error:
@@ -122,19 +114,8 @@ class Nodes:
                 return random.choice(made)
             return node
 
-    def recheck(self, node: Node) -> None:
-        """For a call that lasts. It closes a connection that may no longer be trusted."""
-        self._reload_credentials()
-        with self._lock:
-            self._close_if_expired(node.address)
-
-    def _close_if_expired(self, address: str) -> None:
-        if (node := self._known.get(address)) and node.has_expired():
-            node.close()
-            self._known[address] = None
-
-    def _reload_credentials(self) -> None:
-        """A change ends every connection, since nobody knows which certificates gRPC has accepted."""
+    def reload_credentials(self) -> None:
+        """A change ends every connection, since any may have lost its trust."""
         with self._lock:
             if self._credentials is None or time.monotonic() < self._next_reload:
                 return

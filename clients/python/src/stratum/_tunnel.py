@@ -1,7 +1,7 @@
-"""TLS to a node for a client that has revocation lists.
+"""TLS to a node.
 
-grpcio takes no such list, and does not show a server's certificate. So it speaks in the clear to a socket
-that serves only this user, and the `ssl` module carries that to the node.
+grpcio has no way to judge a server's certificate by its unit, its chain or a revocation list. So it speaks
+in the clear to a socket that serves only this user, and the `ssl` module carries that to the node.
 """
 
 import asyncio

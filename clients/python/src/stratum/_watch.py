@@ -83,8 +83,7 @@ class Watch:
         raise StopIteration
 
     def _receive(self, retry: Retry) -> Batch | None:
-        if opened := self._open:
-            self._nodes.recheck(opened[0])
+        self._nodes.reload_credentials()
         hinted = self._routes.anywhere()
         if self._open is None:
             node = self._nodes.pick(retry.tried, hinted)

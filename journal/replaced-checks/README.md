@@ -49,3 +49,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [A second reading of checks that changed from 19faeba8 to c6f276d1](checks-since-19faeba8.md)
 - [`NotBeforeItsTime`, once a row names the latest end of its life](rows-cut-back.md)
 - [Imports that now say what the last zxid is](imports-with-last-zxid.md)
+- [Recoveries that now send the operator's time](recover-with-a-witness.md)

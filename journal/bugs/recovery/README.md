@@ -60,7 +60,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A paused recovery made the map forget the era of a later one](paused-attempt-overwrote-an-era.md)
 - [A serving parent's old store was replaced, though it had the last rows of a lost child](serving-parent-destroyed-a-childs-last-rows.md)
 - [Tokens fell after a recovery that missed two others](tokens-fell-after-two-missed-recoveries.md)
-- [Tokens fall if most survivors' clocks are behind (open)](tokens-fall-beside-slow-clocks.md)
+- [Tokens fell if most survivors' clocks were behind](tokens-fall-beside-slow-clocks.md)
 - [A replica went past a fork, and swept out the last rows of a lost grandchild](fork-swept-a-lost-grandchild.md)
 - [`recover` waited for a seed that was drained](recover-awaited-a-drained-seed.md)
 - [A `recover` that woke from a pause recovered a shard that served again](woken-recover-recovered-a-serving-shard.md)

@@ -1,9 +1,11 @@
 //! `stratum recover`.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use stratum_cluster::{Overview, Recovered, ShardStatus, check_requested_floor};
+use stratum_host::WallTime;
 use stratum_types::{LogId, NodeId};
 
 use super::listed;
@@ -77,7 +79,8 @@ impl Args {
                  If it never will, give this command again with --accept-loss"
             );
         }
-        let request = Recover { accept_loss: true, from, floor: self.tokens.floor };
+        let now = WallTime(SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?);
+        let request = Recover { accept_loss: true, from, floor: self.tokens.floor, now: Some(now) };
         print_outcome(admin.post("/v1/recover", &request)?);
         Ok(())
     }

@@ -10,10 +10,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_cluster::{
-    AdminError, Consent, Event, Founding, Node, NodeStatus, Overview, Purpose, Recovered,
+    AdminError, Consent, Event, Founding, Node, NodeStatus, OperatorClock, Overview, Purpose, Recovered,
     ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
 };
-use stratum_host::Host;
+use stratum_host::{Host, WallTime};
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
@@ -140,6 +140,9 @@ pub struct Recover {
     /// New tokens are above this too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<u64>,
+    /// What the caller's wall clock shows. It is needed unless there is a `floor`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub now: Option<WallTime>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -226,11 +229,17 @@ async fn assess_losses(State(node): State<Node>) -> Json<Overview> {
 }
 
 async fn recover(State(node): State<Node>, Json(request): Json<Recover>) -> Reply<Recovered> {
-    let Recover { accept_loss, from, floor } = request;
+    let Recover { accept_loss, from, floor, now } = request;
     if !accept_loss {
         return Err(Refusal(AdminError::Invalid("`accept_loss` must be true".into())));
     }
-    reply(node.recover_with(Consent { from, floor: floor.unwrap_or(0) }).await)
+    if floor.is_none() && now.is_none() {
+        let why = "the request has neither `floor` nor `now`, its sender's time in milliseconds \
+                   since 1970; upgrade the program that gives this command";
+        return Err(Refusal(AdminError::Invalid(why.into())));
+    }
+    let witness = now.filter(|_| floor.is_none()).map(|it| OperatorClock::showing(it, node.host()));
+    reply(node.recover_with(Consent { from, floor: floor.unwrap_or(0), witness }).await)
 }
 
 async fn init(State(node): State<Node>, Json(founding): Json<Founding>) -> Reply {

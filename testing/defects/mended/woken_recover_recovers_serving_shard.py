@@ -30,7 +30,7 @@ if not CONTROL:
     need(wait_for(lambda: "At risk" in cluster.output("recover.log"), 30, 0.01), "nothing is down")
     time.sleep(7)
 frozen.send(signal.SIGSTOP)
-say(cluster.ok("POST", "/v1/recover", {"accept_loss": True}, node=other, timeout=60))
+say(cluster.ok("POST", "/v1/recover", {"accept_loss": True, "now": int(time.time() * 1000)}, node=other, timeout=60))
 etcd = Gateway(cluster._address(other, "etcd"))
 
 

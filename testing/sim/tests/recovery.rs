@@ -12,16 +12,8 @@ macro_rules! stories {
     )+};
 }
 
-/// See `journal/bugs/recovery/tokens-fall-beside-slow-clocks.md`.
-#[test]
-#[should_panic = "a token has fallen"] // known issue
-fn tokens_rise_though_most_survivors_clocks_are_behind() {
-    let story = stratum_sim::stack::recovery::tokens_rise_though_most_survivors_clocks_are_behind;
-    let report = runner::run(story, 0..1, 1, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-}
-
 stories!(
+    tokens_rise_though_most_survivors_clocks_are_behind,
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,
     recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order,

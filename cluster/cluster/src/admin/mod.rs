@@ -15,6 +15,7 @@ mod skipping;
 mod status;
 mod switching;
 mod tickets;
+mod operator_clock;
 mod token_floor;
 mod verification;
 
@@ -32,6 +33,7 @@ pub use self::resume::Resumed;
 pub use self::skipping::SkipRequest;
 pub use self::status::{NodeStatus, Overview, ReplicaStatus, ShardStatus};
 pub use self::tickets::{Subject, Ticketed};
+pub use self::operator_clock::OperatorClock;
 pub use self::token_floor::check_requested_floor;
 pub use self::verification::Verification;
 use crate::Node;

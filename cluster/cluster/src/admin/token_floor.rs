@@ -5,7 +5,7 @@
 
 use stratum_stack::TokenFloor;
 
-use super::{AdminError, unavailable};
+use super::{AdminError, OperatorClock, unavailable};
 use crate::Node;
 use crate::map::Key;
 
@@ -44,9 +44,10 @@ impl Node {
         &self,
         found: TokenFloor,
         requested: u64,
+        witness: Option<OperatorClock>,
     ) -> Result<TokenFloor, AdminError> {
         let recorded = self.read_record(Key::TokenFloor).await.map_err(unavailable)?;
-        self.record_token_floor_after(found.max(recorded.unwrap_or_default()), requested).await
+        self.record_token_floor_after(found.max(recorded.unwrap_or_default()), requested, witness).await
     }
 
     /// Returns the floor that follows `last`, once the register has that or a higher one.
@@ -54,10 +55,9 @@ impl Node {
         &self,
         last: TokenFloor,
         requested: u64,
+        witness: Option<OperatorClock>,
     ) -> Result<TokenFloor, AdminError> {
-        let mut nodes = Vec::from_iter(self.map().nodes.keys().copied());
-        nodes.retain(|&node| !self.peers().health(node).is_down());
-        let now = self.agreed_wall_time(nodes).await.map_err(unavailable)?;
+        let now = self.time_of_running_nodes(witness).await?;
         let floor = last.next(now, requested).ok_or_else(|| {
             AdminError::Invalid(format!(
                 "tokens would leap past 2^53, which JSON does not hold exactly. The last floor was \

@@ -47,7 +47,7 @@ impl Backups {
         }
         let last_floor = point.map.token_floor.unwrap_or_default();
         self.node.check_has_tokens_to_spare(last_floor)?;
-        let floor = self.node.raise_token_floor(last_floor, requested_floor).await?;
+        let floor = self.node.raise_token_floor(last_floor, requested_floor, None).await?;
         let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
         let fill = |shard| async move {
             let (datasets, saved_shard) = (Default::default(), Some(saved_shard));

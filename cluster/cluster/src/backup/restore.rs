@@ -101,7 +101,7 @@ impl Backups {
             .await
             .map_err(unavailable)?;
         let last_floor = map.token_floor.unwrap_or_default();
-        let floor = self.node.record_token_floor_after(last_floor, requested_floor).await?;
+        let floor = self.node.record_token_floor_after(last_floor, requested_floor, None).await?;
         let progress = self.note_progress(|it| it.floor = it.floor.or(Some(floor))).await?;
         let floor = progress.floor.expect("it was just noted");
 

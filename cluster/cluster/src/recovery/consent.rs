@@ -9,7 +9,7 @@ use stratum_types::{LogId, NodeId};
 
 use super::list_nodes;
 use crate::AdminError;
-use crate::admin::unavailable;
+use crate::admin::{OperatorClock, unavailable};
 
 /// The nodes that did not answer an attempt's first survey.
 #[derive(Default)]
@@ -46,6 +46,8 @@ pub struct Consent {
     pub from: BTreeMap<LogId, NodeId>,
     /// The recovered shards' new tokens are also above this.
     pub floor: u64,
+    /// The recovery is refused if the nodes' clocks disagree with it.
+    pub witness: Option<OperatorClock>,
 }
 
 impl Consent {

@@ -12,7 +12,7 @@ use stratum_types::{LogId, NodeId};
 use super::consent::GivenUp;
 use super::plan::{affected_shards, full_gap};
 use super::{START_WAIT, list_nodes};
-use crate::admin::unavailable;
+use crate::admin::{OperatorClock, unavailable};
 use crate::map::{
     DATASET_IDS_SKIPPED, Key, Map, SHARD_IDS_SKIPPED, ShardRecord, from_json, to_json,
 };
@@ -75,6 +75,7 @@ impl Node {
         &self,
         down: &BTreeSet<LogId>,
         given_up: &mut GivenUp,
+        witness: Option<OperatorClock>,
     ) -> Result<(), AdminError> {
         let recovery_survey = self.survey_meta_store().await;
         let mut registers = recovery_survey.registers();
@@ -106,7 +107,7 @@ impl Node {
         let skipped = self.widened(self.map_of(&registers).last_shard_id() + SHARD_IDS_SKIPPED);
         registers.entry(Key::LastSkippedShardId.to_string()).or_default().value = to_json(&skipped);
         let nodes = self.map_of(&registers).nodes.into_keys().collect();
-        let now = self.agreed_wall_time(nodes).await.map_err(unavailable)?;
+        let now = self.witnessed_time(nodes, witness).await?;
         recovery_survey.rebuild(registers, now).await.map_err(unavailable)?;
         self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)?;
         Ok(())

@@ -125,15 +125,19 @@ impl Node {
     }
 
     async fn attempt_recovery(&self, progress: &mut Progress) -> Result<(), AdminError> {
-        let before = self.recovery_traces();
+        let (before, witness) = (self.recovery_traces(), progress.consent.witness);
         let (is_meta_store_down, mut down) = self.find_losses().await;
         self.check_builds().await?;
         if is_meta_store_down {
-            self.rebuild_meta_store(&down, &mut progress.given_up).await?;
+            self.rebuild_meta_store(&down, &mut progress.given_up, witness).await?;
             progress.recovered.meta_store = true;
         }
         if !down.is_empty() {
             meta_store::check_no_restore(&self.map())?;
+            if witness.is_some() {
+                // So that a refusal comes before anything is sealed.
+                self.time_of_running_nodes(witness).await?;
+            }
             let attempt = self.begin_attempt().await?;
             let recovering = async {
                 if !is_meta_store_down {
@@ -144,7 +148,7 @@ impl Node {
                 }
                 let plan = self.seal_and_play_out(down, progress).await?;
                 let floor =
-                    self.raise_token_floor(plan.token_floor, progress.consent.floor).await?;
+                    self.raise_token_floor(plan.token_floor, progress.consent.floor, witness).await?;
                 self.restart_shards(&plan, floor, progress).await;
                 Ok::<_, AdminError>(())
             };

@@ -3334,12 +3334,16 @@ impl Scene {
 
     /// The third member is emptied, so that it carries nothing from one history to the next.
     async fn go_on_without(&self, through: NodeId, absent: &[NodeId]) {
+        self.lose_one_disk_and(absent).await;
+        self.node(through).recover().await.expect("three run");
+    }
+
+    async fn lose_one_disk_and(&self, absent: &[NodeId]) {
         self.system.digests.lock().clear();
         self.cluster.release_all();
         absent.iter().for_each(|&it| self.kill(it));
         self.cluster.machine(MEMBERS[2]).wipe();
         self.cluster.sim.sleep(ms(5000)).await;
-        self.node(through).recover().await.expect("three run");
     }
 
     async fn go_on_with_a_stopped_clock(

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use stratum_cluster::Consent;
+use stratum_cluster::{Consent, OperatorClock};
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_types::{LogId, NodeId};
 
@@ -81,7 +81,7 @@ pub fn a_store_made_under_another_rebuilding_does_not_pass_for_a_shard_of_the_sa
 }
 
 pub(super) fn choosing(kept: NodeId) -> Consent {
-    Consent { from: [(SHARD, kept)].into(), floor: 0 }
+    Consent { from: [(SHARD, kept)].into(), ..Consent::default() }
 }
 
 impl Scene {
@@ -117,14 +117,28 @@ pub fn tokens_rise_though_most_survivors_clocks_are_behind(sim: &Sim) -> Result<
     miss_two_recoveries(sim, -86_400_000)
 }
 
-/// The wall clocks of the two nodes that miss them are wrong by `error_ms`.
+/// The wall clocks of the two nodes that miss them are wrong by `error_ms`. The operator's is right,
+/// and sets those right only if `recover` asks for that.
 fn miss_two_recoveries(sim: &Sim, error_ms: i64) -> Result<(), String> {
     Scene::play(sim, 5, async |scene| {
         scene.fill_shards_on(MEMBERS).await;
         MEMBERS[3..].iter().for_each(|&it| scene.cluster.machine(it).step_wall_clock(error_ms));
         let mut floors = Vec::new();
         for (through, absent) in [(0, 3..5), (0, 3..5), (3, 0..2)] {
-            scene.go_on_without(MEMBERS[through], &MEMBERS[absent]).await;
+            scene.lose_one_disk_and(&MEMBERS[absent]).await;
+            let recover = async || {
+                let node = scene.node(MEMBERS[through]);
+                let witness = Some(OperatorClock::showing(sim.host().wall_time(), node.host()));
+                node.recover_with(Consent { witness, ..Consent::default() }).await
+            };
+            if let Err(why) = recover().await {
+                let is_due = through == 3 && error_ms != 0;
+                assert!(is_due && why.to_string().contains("s behind that of the machine"), "{why}");
+                for &node in &MEMBERS[3..] {
+                    scene.cluster.machine(node).step_wall_clock(-error_ms);
+                }
+                recover().await.expect("the clocks are right");
+            }
             let stored = scene.replica(MEMBERS[through]).stored_state().await;
             floors.push(stored.expect("it is sound").token_floor.value);
         }

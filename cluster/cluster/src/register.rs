@@ -42,12 +42,14 @@ impl Node {
     pub(crate) async fn register(&self) {
         let mut changes = self.own_record().subscribe();
         let joining = async {
+            self.ask_to_join().await?;
             self.write_own_record().await;
             self.until_map(|map| self.check_seeds(map).is_ok()).await;
+            Ok::<_, AdminError>(())
         };
         let refusal = tokio::select! {
             biased;
-            () = joining => None,
+            joined = joining => joined.err().map(|why| why.to_string()),
             why = self.peers().until_refused_as_duplicate() => Some(why),
             why = self.until_refused_as_stranger() => Some(why),
         };
@@ -122,7 +124,6 @@ impl Node {
     }
 
     async fn write_own_record(&self) {
-        self.until_map(|map| map.cluster.is_some()).await;
         let own = &self.own_record().borrow().clone();
         loop {
             let known = self.map().nodes.get(&self.id()).cloned();

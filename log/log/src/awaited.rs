@@ -17,8 +17,12 @@ pub struct Awaited {
 }
 
 impl Awaited {
+    /// Nobody is known to be missing, but only an operator can say that none is.
+    pub const OPERATOR: Self =
+        Self { silent: BTreeSet::new(), lost: BTreeSet::new(), can_resume: true };
+
     pub fn is_empty(&self) -> bool {
-        self.silent.is_empty() && self.lost.is_empty()
+        *self == Self::default()
     }
 }
 

@@ -5,8 +5,10 @@
 //!   and writes it before it lets another member vote. It leads alone only with their consent.
 //! - Should the file be lost too, a watermark tells of the growth until the machine reboots.
 //! - Without either, it still listens at each start for nodes that miss it.
-//! - If none runs, it goes on alone. Nodes that know of the growth heed no store of one voter. It
-//!   stops for good as soon as it hears from one, since its history is no longer theirs.
+//! - If none runs, it waits for an operator, unless its [`GrowthIntent`] shows that it cannot have
+//!   grown, or its disk is older than that.
+//! - Nodes that know of the growth heed no store of one voter. Such a one stops for good as soon as
+//!   it hears from them, since its history is no longer theirs.
 
 use std::fmt::Debug;
 use std::io;
@@ -22,7 +24,7 @@ use stratum_net::Peers;
 use stratum_types::{ClusterId, DataOwner, NodeId};
 use tokio::sync::watch;
 
-use crate::Settings;
+use crate::{GrowthIntent, Settings};
 use crate::raft::{Address, MemberId, Membership};
 use crate::reach::Reach;
 use crate::recovery_survey::LEAP;
@@ -102,6 +104,7 @@ fn is_rebuilt_between(earlier: u64, later: u64) -> bool {
 pub struct Growth {
     host: Host,
     started: Instant,
+    pub intent: Arc<GrowthIntent>,
     file: Option<Arc<dyn MembersFile>>,
     /// What the file holds.
     known: Mutex<Option<KnownMembers>>,
@@ -140,6 +143,7 @@ impl Growth {
         Ok(Arc::new(Self {
             started: host.now(),
             host,
+            intent: GrowthIntent::load(peers, settings.members_file.is_some()).await?,
             file: settings.members_file.clone(),
             known: Mutex::new(known),
             saving: Arc::default(),
@@ -248,7 +252,13 @@ impl Growth {
         self.file.is_some() && self.nodes().len() <= 1 && self.grown_at.lock().is_none()
     }
 
-    /// Such a node may have lost all that did. This gives a cluster that runs the time to call.
+    /// Whether nothing but an operator's word can show that this lone voter's store has not grown.
+    pub fn awaits_operator(&self) -> bool {
+        self.knows_no_other() && self.intent.may_have_grown_unseen()
+    }
+
+    /// A node that knows no other may have lost all that did. This gives a cluster that runs the
+    /// time to call.
     pub async fn listen_for_callers(&self) {
         let listened = self.host.now() - self.started;
         if self.knows_no_other() && listened < CALLERS_WAIT {

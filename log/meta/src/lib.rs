@@ -19,6 +19,7 @@
 mod client;
 mod errors;
 mod growth;
+mod growth_intent;
 mod healing;
 mod history_file;
 mod member;
@@ -38,6 +39,7 @@ mod view;
 pub use client::PrefixWatch;
 pub use errors::AdminError;
 pub use growth::{KnownMembers, MembersFile, check_growth};
+pub use growth_intent::GrowthIntent;
 pub use meta::Meta;
 pub use recovery_survey::RecoverySurvey;
 pub use refounding::Awaited;

@@ -27,7 +27,7 @@ use crate::registers::{Keys, Revision, Roster, Write};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
-use crate::{AdminError, Awaited, MEMBERS_MAX, Settings, history_file, refounding};
+use crate::{AdminError, Awaited, GrowthIntent, MEMBERS_MAX, Settings, history_file, refounding};
 
 const ENQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
 const SETTLE_TIME_MAX: Duration = Duration::from_secs(15);
@@ -42,7 +42,7 @@ pub struct Meta {
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
     _relaying: Handler,
-    _tasks: [Task; 5],
+    _tasks: [Task; 6],
 }
 
 impl Meta {
@@ -66,6 +66,7 @@ impl Meta {
             host.spawn(polling),
             host.spawn(history_file::keep_saving(client.peers.clone(), saved_history)),
             host.spawn(slots.clone().keep_healing()),
+            host.spawn(growth.intent.clone().mark_once_leading(slots.current().standing())),
             host.spawn(growth.clone().keep_file(client.directory.changes())),
             host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
@@ -201,6 +202,10 @@ impl Meta {
     /// Why this node does not trust its data folder yet, if that makes it the only member.
     pub fn doubt(&self) -> Option<&'static str> {
         self.growth().doubt()
+    }
+
+    pub fn growth_intent(&self) -> &GrowthIntent {
+        &self.growth().intent
     }
 
     /// Fails if the store has one member, which could not record that it has more.

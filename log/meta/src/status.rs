@@ -37,6 +37,10 @@ pub fn explain(Awaited { silent, lost, can_resume }: &Awaited) -> String {
     let cause = if lost.is_empty() { String::new() } else { format!(", and {disks}") };
     let cause = format!("no majority of the members can vote{cause}");
     match (silent.is_empty(), can_resume) {
+        (true, true) if lost.is_empty() => format!(
+            "`{command}`, since this cluster of one may grow and its machine has rebooted; if it \
+             ever had other nodes, start those instead"
+        ),
         (true, true) => {
             format!("`{command}`: {disks}; that loses nothing if no other disk is")
         }

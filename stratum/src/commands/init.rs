@@ -16,6 +16,10 @@ pub struct Args {
     /// How many shards a table gets by default [default: one for every five nodes]
     #[arg(long)]
     shards: Option<u32>,
+    /// Let a cluster of one take more nodes later. Until it has, it waits for `stratum resume` after
+    /// each reboot
+    #[arg(long)]
+    may_grow: bool,
     #[command(flatten)]
     identity: Identity,
 }
@@ -23,8 +27,11 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let founding = founding(self.nodes, self.shards);
-        AdminClient::new(vec![self.node], &self.identity.dialer()?)
-            .post::<()>("/v1/init", &founding)?;
+        let admin = AdminClient::new(vec![self.node], &self.identity.dialer()?);
+        if self.may_grow {
+            allow_growth(&admin)?;
+        }
+        admin.post::<()>("/v1/init", &founding)?;
         println!("Founded: {} nodes, {} shards.", founding.nodes, founding.shards);
         Ok(())
     }
@@ -32,4 +39,8 @@ impl Args {
 
 pub(super) fn founding(nodes: usize, shards: Option<u32>) -> Founding {
     Founding { nodes, shards: shards.unwrap_or(nodes.div_ceil(5) as u32) }
+}
+
+pub(super) fn allow_growth(admin: &AdminClient) -> anyhow::Result<()> {
+    admin.post("/v1/allow-growth", &())
 }

@@ -48,6 +48,7 @@ pub(super) fn metrics_route(node: &Node, threads: &Host) -> Router {
 fn administration(node: &Node, config: &Config) -> Router<Node> {
     Router::new()
         .route("/v1/init", post(init))
+        .route("/v1/allow-growth", post(allow_growth))
         .route("/v1/resume", post(resume))
         .route("/v1/recover", post(recover))
         .route("/v1/losses", post(assess_losses))
@@ -244,6 +245,10 @@ async fn recover(State(node): State<Node>, Json(request): Json<Recover>) -> Repl
 
 async fn init(State(node): State<Node>, Json(founding): Json<Founding>) -> Reply {
     reply(node.found(founding).await)
+}
+
+async fn allow_growth(State(node): State<Node>) -> Reply {
+    reply(node.allow_growth().await)
 }
 
 async fn verify(State(node): State<Node>) -> Json<Verified> {

@@ -43,6 +43,10 @@ impl Node {
         registers: Vec<(String, Bytes)>,
         nodes: usize,
     ) -> Result<(), AdminError> {
+        if nodes > 1 {
+            self.allow_growth().await?;
+        }
+        self.meta().growth_intent().forbid_unless_allowed().await.map_err(unavailable)?;
         let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
         self.meta().found(members, registers).await.map_err(|error| match error {
             stratum_meta::AdminError::AlreadyFounded(_) => {

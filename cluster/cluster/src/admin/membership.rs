@@ -80,9 +80,7 @@ impl Node {
     pub async fn admit(&self, applicant: Applicant) -> Result<Admission, AdminError> {
         self.refresh_own_map().await?;
         self.check_has_format(&applicant.record)?;
-        let cannot_grow =
-            |why| AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()));
-        self.meta().prepare_to_grow().await.map_err(cannot_grow)?;
+        self.check_can_be_joined().await?;
         let node = loop {
             let (node, known) = name_applicant(&self.map(), &applicant)?;
             if let Some(NodeRecord { peer_address: there, .. }) = &known {

@@ -16,6 +16,7 @@ mod status;
 mod switching;
 mod tickets;
 mod operator_clock;
+mod second_node;
 mod token_floor;
 mod verification;
 
@@ -63,6 +64,7 @@ impl Node {
             self.serve_build_checks(),
             self.speak_for_group(),
             self.serve_presence(),
+            self.serve_second_nodes(),
             self.serve_fitness(),
             self.peers().serve_wall_clock(),
             self.serve_inspections(),

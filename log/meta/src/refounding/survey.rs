@@ -42,7 +42,7 @@ pub enum Verdict {
 
 pub struct Survey {
     pub(super) peers: Peers,
-    growth: Arc<Growth>,
+    pub(super) growth: Arc<Growth>,
     asked: Nodes,
     pub(super) states: BTreeMap<NodeId, MemberState>,
     /// Nodes whose build cannot refound, and whether each is empty.

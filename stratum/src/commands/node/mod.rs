@@ -26,6 +26,12 @@ pub struct Args {
 enum Command {
     /// Add this machine to a running cluster: write its config file, and run it
     Join(join::Args),
+    /// Let a cluster of one that an earlier release founded take more nodes. Until it has, it waits
+    /// for `stratum resume` after each reboot
+    AllowGrowth {
+        #[command(flatten)]
+        target: Target,
+    },
     /// Move everything off a node, and return once it may be switched off
     Drain {
         #[arg(value_name = "NODE")]
@@ -51,6 +57,11 @@ impl Args {
         match self.command {
             None => self.serve.expect("clap requires it").run(extension),
             Some(Command::Join(args)) => args.run(extension),
+            Some(Command::AllowGrowth { target }) => {
+                super::init::allow_growth(&AdminClient::of(&target)?)?;
+                println!("The cluster may grow. Delete any image of its machine from before now.");
+                Ok(())
+            }
             Some(Command::Drain { id, no_wait, cancel, target }) => {
                 let (how, outcome) = match (cancel, no_wait) {
                     (true, _) => (Drain::Cancel, "may be given work again"),

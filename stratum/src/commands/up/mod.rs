@@ -15,7 +15,7 @@ use stratum_types::NodeId;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::processes::Process;
-use super::init::founding;
+use super::init::{allow_growth, founding};
 use crate::admin_client::{AdminClient, BadRequest};
 use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
 use crate::commands::runtime;
@@ -40,6 +40,10 @@ pub struct Args {
     /// How many shards a table gets by default [default: one for every five nodes]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     shards: Option<u32>,
+    /// Let a new cluster of one take more nodes later. Until it has, it waits for `stratum resume`
+    /// after each reboot
+    #[arg(long, env = "STRATUM_MAY_GROW")]
+    may_grow: bool,
     /// Deal the nodes out to this many failure domains
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     zones: Option<u32>,
@@ -111,6 +115,10 @@ impl Args {
         unless_one_ends(processes, spawn_blocking(move || await_process(&asked, pid))).await?;
         let (marker, mut founded) = (dir.join(FOUNDED), None);
         if !marker.exists() {
+            if self.may_grow {
+                let asked = first.clone();
+                unless_one_ends(processes, spawn_blocking(move || allow_growth(&asked))).await??;
+            }
             let (founder, founding) = (first.clone(), founding(configs.len(), self.shards));
             let restoration = self.restoration.clone();
             founded = Some(spawn_blocking(move || found(&founder, founding, restoration, &marker)));

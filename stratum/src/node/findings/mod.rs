@@ -14,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use humantime_serde::re::humantime::format_rfc3339_millis;
 use serde::{Deserialize, Serialize};
 use stratum_cluster::Overview;
-use stratum_log::resume_command;
+use stratum_log::{Awaited, resume_command};
 
 const NAMES_MAX: usize = 8;
 const DETAILS_MAX: usize = 4;
@@ -68,6 +68,11 @@ const RESUMABLE: &str = "It goes on when the wait ends.";
 fn wait(overview: &Overview) -> Vec<Finding> {
     let Some(without) = overview.resumable_without() else { return Vec::new() };
     let (command, silent) = (resume_command(&without), Vec::from_iter(without));
+    if overview.meta_store.awaited == Awaited::OPERATOR {
+        let what = "This cluster of one may grow, so it waits for an operator after a reboot";
+        let advice = format!("If it ever had other nodes, start those. If not, run `{command}`.");
+        return vec![Severity::Down.finding(what, &advice)];
+    }
     let (what, choice) = match &silent[..] {
         [] => ("an operator, since disks are empty or went back".into(), "To go on"),
         silent => (named(silent), "If they return, nothing is lost. To go on without them"),

@@ -108,6 +108,7 @@ impl StackSystem {
 
     async fn found_alone(&self, cluster: &Cluster) {
         let node = self.stage.nodes.started(FIRST).await.node.clone();
+        node.allow_growth().await.expect("its disk is sound");
         cluster.expect_success("it is founded", async || self.init(node.clone()).await).await;
         cluster
             .expect_progress("it is healthy", || Vec::from_iter(cluster.system.awaited(FIRST)))

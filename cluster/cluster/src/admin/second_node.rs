@@ -1,0 +1,82 @@
+//! Lets a second node join only a cluster that [may grow](stratum_meta::GrowthIntent).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_net::{CallError, Handler, Message, Request};
+use stratum_stack::Feature;
+use stratum_types::NodeId;
+
+use super::AdminError;
+use crate::Node;
+
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// To the MetaStore's only member, from a node that is about to put itself on the map.
+#[derive(Serialize, Deserialize)]
+struct MayJoin;
+
+impl Message for MayJoin {
+    const NAME: &'static str = "cluster.may_join";
+}
+
+impl Request for MayJoin {
+    type Reply = Result<(), AdminError>;
+}
+
+impl Node {
+    /// For an empty node, or a cluster of one that an earlier release founded.
+    pub async fn allow_growth(&self) -> Result<(), AdminError> {
+        let allowed = self.meta().growth_intent().allow().await;
+        allowed.map_err(|why| AdminError::Invalid(format!("{} cannot grow: {why}", self.id())))
+    }
+
+    pub(super) async fn check_can_be_joined(&self) -> Result<(), AdminError> {
+        self.check_may_grow()?;
+        self.meta().prepare_to_grow().await.map_err(|why| self.cannot_be_joined(&why))
+    }
+
+    fn check_may_grow(&self) -> Result<(), AdminError> {
+        if self.map().nodes.keys().any(|&node| node != self.id()) {
+            return Ok(());
+        }
+        self.meta().growth_intent().check_is_allowed().map_err(|why| self.cannot_be_joined(&why))
+    }
+
+    fn cannot_be_joined(&self, why: &str) -> AdminError {
+        AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()))
+    }
+
+    /// For a node with a config of its own, which nobody has admitted.
+    pub(crate) async fn ask_to_join(&self) -> Result<(), AdminError> {
+        self.until_map(|map| map.cluster.is_some()).await;
+        loop {
+            if self.map().nodes.contains_key(&self.id()) {
+                return Ok(());
+            }
+            match self.meta().status().members[..] {
+                [] => {}
+                [first] if first != self.id() => {
+                    match self.peers().call(first, &MayJoin, ANSWER_WAIT).await {
+                        Ok(answer) => return answer,
+                        Err(CallError::Unhandled(_)) if self.runs_before_growth_intents(first) => return Ok(()),
+                        Err(_) => {}
+                    }
+                }
+                _ => return Ok(()),
+            }
+            self.host().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// A node that is still starting does not serve the request either.
+    fn runs_before_growth_intents(&self, node: NodeId) -> bool {
+        self.map().nodes.get(&node).is_some_and(|it| !it.format.has(Feature::GrowthIntent))
+    }
+
+    pub(super) fn serve_second_nodes(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |_, MayJoin, responder| responder.reply(&node.check_may_grow()))
+    }
+}

@@ -137,6 +137,9 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	}()
 	must(ctx.Err())
 	up := []string{"up", "--nodes", fmt.Sprint(scenario.nodes), "--shards", fmt.Sprint(scenario.shards), "--tune", scenario.tune}
+	if scenario.nodes == 1 && scenario.spares > 0 {
+		up = append(up, "--may-grow")
+	}
 	if scenario.hasTLS {
 		up = append(up, "--tls")
 	}

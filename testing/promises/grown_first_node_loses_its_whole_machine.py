@@ -14,7 +14,7 @@ from lib.ops_cluster import grow, row, value
 
 
 def put_the_first_machine_back(others_run: bool) -> list[str | bool]:
-    cluster = Cluster(nodes=1)
+    cluster = Cluster(nodes=1, command=("up", "--may-grow"))
     first, copy = cluster.nodes[0], f"{cluster.root}/copy"
     cluster.ok("PUT", "/v1/tables/t")
     cluster.ok("PUT", row(0), {"v": "old"})

@@ -1,8 +1,8 @@
 //! Users, passwords and roles: one MetaStore register, which gates follow with the grants.
 
-use stratum_access::users::{Change, ChangeError, Rejection, Users};
+use stratum_access::users::{Change, ChangeError, Rejection, SealingKey, Users};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
-use stratum_stack::Format;
+use stratum_stack::{Feature, Format};
 
 use crate::access::GRANTS;
 use crate::map::{from_json, to_json};
@@ -17,6 +17,22 @@ const BYTES_MAX: usize = (1 << 20) - (4 << 10);
 impl Node {
     pub async fn users(&self) -> Result<Users, ChangeError> {
         parse(&self.meta().read(USERS).await.map_err(unavailable)?)
+    }
+
+    /// With nothing that logs in. The same users always give the same.
+    pub(crate) async fn users_for_backup(&self) -> Result<Users, ChangeError> {
+        let (users, key) = (self.users().await?, SealingKey::new(&self.settings().secret));
+        if !self.format().has(Feature::BackupsSealLogins) {
+            return Ok(users);
+        }
+        Ok(self.host().unblock(move || users.sealed(&key)).await)
+    }
+
+    /// A backup's users, with those passwords unsealed that this cluster's own secret opens.
+    pub(crate) fn unseal(&self, users: &Users) -> Users {
+        let mut users = users.clone();
+        users.unseal(&SealingKey::new(&self.settings().secret));
+        users
     }
 
     /// Returns once every node that answers goes by the change. One that takes anything away fails,

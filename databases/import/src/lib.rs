@@ -19,7 +19,7 @@ mod service;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Abort, Database, Fault, Read, Txn};
+use stratum_stack::{Abort, Database, Fault, Feature, Read, Txn};
 use stratum_types::wire::{self, Wire};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,6 +41,11 @@ pub trait Importable: Database + Clone + Default {
     /// The same, before the record is sent. No replica runs this, so any release may tighten it.
     fn check_in_importer(record: &Self::Record) -> Result<(), &'static str> {
         Self::check(record)
+    }
+
+    /// What every node must have before the record goes into the log.
+    fn feature_for(_: &Self::Record) -> Option<Feature> {
+        None
     }
 
     /// The highest zxid or revision in a record.

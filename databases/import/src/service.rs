@@ -45,6 +45,13 @@ impl<D: Importable> Importer<D> {
 
     /// Returns the status after the step.
     pub async fn take(&self, step: Step<D::Record>) -> Result<Status, Failure> {
+        if let Step::Stage { records, .. } = &step {
+            let mut needed = records.iter().filter_map(D::feature_for);
+            if !needed.all(|feature| self.0.common_format().has(feature)) {
+                let why = "some node runs a build that cannot read these records; upgrade it first";
+                return Err(FailureKind::Invalid.because(why));
+            }
+        }
         match step {
             Step::Begin(_) => self.check_format(Format::Fourth)?,
             Step::Publish { .. } => self.check_has_own_rows().await?,

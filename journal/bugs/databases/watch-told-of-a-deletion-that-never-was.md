@@ -1,6 +1,6 @@
 # A lasting watch was told of a deletion that never happened
 
-Found by the customer's list. **It is mended for recursive watches, and open for persistent ones.**
+Found by the customer's list.
 
 ## How it showed
 A client came back after more than 16 MB of deleted names. Its watch on `/a/never` was told "deleted".
@@ -10,21 +10,29 @@ If the watched node was absent, and its parent's children had changed, the serve
 
 ## Fix
 A recursive watch in doubt gets "children changed", which no real change ever sends it. There is no doubt if the nearest node above has never lost a child.
-A persistent watch in doubt is still told "deleted". Its node is indeed absent, so a client that acts on it has the right state.
+
+From format 8 a persistent watch is recorded in the log before it is set. Each watched path has one row, with a count of its watches and the zxid of its last deletion.
+So a deletion costs one more read, and one write however many watch it, and nothing while there is no such watch. Past the horizon that row gives the answer.
+
+- A session from format 8 has no watch without a record, so it is never told a guess. An older or imported one is, until its watch has been set again once.
+- To set a watch again reads its record, and writes nothing. So a crowd that reconnects costs the log no more than before.
+- `addWatch` calls that wait on one connection share a command, 256 at most.
+- A client that may only read can now take room on the disks, so it has a share of 256 MB. A session's records go with it, in steps.
+- A removal whose answer is lost may have dropped the record. The watch is recorded again when it is set again, and only a deletion past the horizon in between is missed.
 
 ## The fix that failed
 The first one told a persistent watch nothing. A second reader rejected it: a client that waits for a node to go would wait for ever, and the manual promises that no change goes by in silence.
 
-## Why a persistent watch cannot be told
+## Why a persistent watch cannot be told without a record
 Take n names below `/a`. While the client is away, some half of them are made and deleted. Every choice of that half leaves the same tree, with the same `Stat`s and zxids.
 To tell the choices apart takes nearly n bits, and n has no bound. So a server with bounded room has the same state after two of them, and some name was deleted in one and never existed in the other.
 The client sends the same path and zxid in both, so it gets the same events. The protocol has four events for a node, and to a persistent watch each asserts a change. All four are false of a name that never existed.
 So every answer is false in one history, or silent in the other.
 
-Two ways out were not taken. To expire the session costs a live client its locks. To put each watch in the log makes every `addWatch` a write, and every replica hold all watches.
+There are two ways out. To expire the session costs a live client its locks. To put each watch in the log makes every `addWatch` a write, and every replica hold all watches.
 
 ## A second reading
-The argument holds for a server that learns of a watch only when its client returns. It does not cover watches in the log, which would be exact, and were not built. Each other answer was looked at:
+The argument holds for a server that learns of a watch only when its client returns. It does not cover watches in the log, which are exact, and were built later. Each other answer was looked at:
 
 - *Refuse the connection.* The client brings the same zxid to every server, so its session expires. A client that only listens has an old zxid, so that would be common, and breaks the promise that a live client keeps its locks.
 - *Say that the watch was removed.* Java's client throws at any event of a node but the four.
@@ -33,4 +41,4 @@ The argument holds for a server that learns of a watch only when its client retu
 
 ## Tests
 `past_the_horizon_no_deletion_is_guessed_where_there_is_another_answer`, and `a_frontend_remembers_only_so_many_deletions`.
-`a_watch_past_the_horizon_hears_of_no_deletion_that_never_was` is expected to fail.
+`a_watch_past_the_horizon_hears_of_no_deletion_that_never_was`, which failed before the records, and those in `recorded_watches.rs`.

@@ -1,5 +1,7 @@
 # A2: the first node of a cluster that grew from one
 
+What this entry leaves open was ended by [declaring growth at the founding](../../decisions/log/declared-growth.md).
+
 ## How it showed
 `grown_first_node_starts_first`, `grown_first_node_old_folder`, `grown_first_node_foreign_folder`, `init_founds_second_cluster` and
 `foreign_folder_status`. That node came back on an old, foreign or empty disk, served stale rows, and acknowledged writes that

@@ -36,7 +36,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Running clients went by the files that they had started with](clients-kept-their-first-files.md)
 - [A certificate of version 1 from an intermediate was refused](version-1-from-an-intermediate.md)
 - [A reader learnt who holds a hidden node, and from where](reader-saw-past-acls.md)
-- [A backup's reader can log in by SASL](backup-reader-logs-in-by-sasl.md)
+- [A backup's reader could log in by SASL](backup-reader-logs-in-by-sasl.md)
 - [A full server hung up during a login, and kazoo gave up](full-server-ended-a-login.md)
 - [Any client could take over an imported session](imported-session-taken-over.md)
 - [The lease that `Lock` granted had no owner](locks-lease-had-no-owner.md)

@@ -1,6 +1,6 @@
 # The Go and Python clients took a client's certificate for a node's
 
-**Found by** an independent tester (a model). **One case is open.**
+**Found by** an independent tester (a model).
 
 ## How it showed
 An operator's own authority had given a service a certificate that named its host and was good for servers. The service answered at an address that clients dialled, and got their calls.
@@ -9,11 +9,10 @@ An operator's own authority had given a service a certificate that named its hos
 Only the Rust code asked for the unit `stratum-node`.
 
 ## Fix
-Go asks for it in the handshake, and Python in the tunnel that a client with a revocation list uses.
+Go asks for it in the handshake, and Python in its tunnel.
 
-## What is left
-Without a list, grpcio makes Python's connection, and has no hook by which to judge a peer: `python_without_list_takes_client_for_node`.
-Channelz shows the certificate only after gRPC has sent the waiting calls. The tunnel for every client would mend it, [at a cost to all of them](clients-outlived-certificates.md#options-not-taken).
+At first only a client with a revocation list had that tunnel. Without one, grpcio made the connection, and has no hook by which to judge a peer.
+Channelz shows the certificate only after gRPC has sent the waiting calls. So now every client with TLS has the tunnel, [at a cost](clients-outlived-certificates.md#cost).
 
-## Test
-`clients_take_client_for_node`.
+## Tests
+`clients_take_client_for_node` and `python_without_list_takes_client_for_node`.

@@ -14,12 +14,15 @@ Anyone else is treated as if the password were wrong, and renews nothing. The fr
 
 To hand the owner a new password in its welcome needs no name. But a welcome that is lost would then cost a live client its session.
 
-## What is left, and why
-A writer that comes before the owner gets the session. ZooKeeper's files hold only a session's ID and timeout, and not whose it is. So two sources in which different clients own it give the same files,
-and both clients send the same hello. Any rule admits both, or neither. To admit neither is to import no sessions. `imported_session_taken_first` is expected to fail.
+## A writer that came first
+A writer that came before the owner still got the session. ZooKeeper's files hold only a session's ID and timeout, and not whose it is. So two sources in which different clients own it give the same files,
+and both clients send the same hello. Any rule admits both, or neither. To admit neither is to import no sessions.
 
 A second reader (a model) could not refute that, by reading. An ACL need not name the owner. To put off a close until the import's minute is over would pass the script, but the intruder would still hold the session.
-Only the operator can add what is missing, as by an option that names who may adopt sessions. To grant the right to write only to those, until they are back, does the same today.
+Only the operator can add what is missing. So from format 8 an import with TLS is refused until `--session-owner` names who may adopt each session, or `--expire-unowned-sessions` says that nobody may.
+A session that an older importer staged can be adopted by nobody.
+
+To import without the option, and let nobody resume, would have kept the old command running. But its user would learn of that only when every client lost its session.
 
 A session that was resumed before format 6 is adopted at its next reconnect.
 
@@ -27,4 +30,4 @@ A session that was resumed before format 6 is adopted at its next reconnect.
 One more barrier when an imported session reconnects. Its client must keep its name.
 
 ## Tests
-`imported_session_taken_over`.
+`imported_session_taken_over` and `imported_session_taken_first`. [Both now name owners.](../../replaced-checks/sessions-have-owners.md)

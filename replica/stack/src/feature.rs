@@ -106,6 +106,16 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// A node asks the only member of the MetaStore whether its cluster may grow.
+        GrowthIntent,
+        /// An import names the clients that may resume each session.
+        ImportNamesSessionOwners,
+        /// The namespace records each persistent watch, and the last deletion of its node.
+        PersistentWatchesAreRecorded,
+        /// The namespace stores only a hash of a new session's password.
+        SessionPasswordsAreHashed,
+        /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
+        BackupsSealLogins,
     }
 }
 

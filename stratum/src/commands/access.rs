@@ -9,10 +9,11 @@ use stratum_cluster::Instance;
 
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
-use crate::node::grants::{Amendment, NewPassword};
+use crate::node::grants::{Amendment, NewPassword, Unsealing};
 
 const PATH: &str = "/v1/access";
 const USERS: &str = "/v1/users";
+const SEALED: &str = "/v1/users/sealed";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +35,9 @@ enum Command {
     Confirm { client: String },
     /// Set a client's password for etcd and for ZooKeeper's SASL, from a line of standard input
     Password { client: String },
+    /// After a restore, let SASL use the restored passwords. It reads the `secret` of the cluster
+    /// that was backed up from a line of standard input
+    Unseal,
     /// Show who has which rights
     List,
 }
@@ -112,14 +116,16 @@ impl Args {
             Command::Password { client } => {
                 admin.post::<()>(
                     USERS,
-                    &NewPassword { user: client.clone(), password: read_password()? },
+                    &NewPassword { user: client.clone(), password: read_hidden("password")? },
                 )?;
                 println!("{client} has a new password");
                 return Ok(());
             }
+            Command::Unseal => return unseal(&admin),
             Command::List => {
                 list()?.iter().for_each(|(client, grants)| print(client, grants));
                 users()?.iter().for_each(|(user, roles)| print_user(user, roles));
+                tell_of_sealed_passwords(&admin);
                 return Ok(());
             }
         };
@@ -137,18 +143,34 @@ impl Args {
     }
 }
 
-fn read_password() -> anyhow::Result<String> {
+fn unseal(admin: &AdminClient) -> anyhow::Result<()> {
+    admin.post::<()>(SEALED, &Unsealing { secret: read_hidden("secret")? })?;
+    let left: Vec<String> = admin.get(SEALED)?;
+    ensure!(
+        left.is_empty(),
+        "that secret does not unseal the passwords of {left:?}; give the `secret` from a config of \
+         the cluster that was backed up, without quotes, or set those passwords again"
+    );
+    println!("no password is sealed now");
+    Ok(())
+}
+
+/// It says nothing if the caller may not ask, or the node is of an earlier release.
+pub(super) fn tell_of_sealed_passwords(admin: &AdminClient) {
+    if let Ok(names @ [_, ..]) = admin.get::<Vec<String>>(SEALED).as_deref() {
+        eprintln!(
+            "! {names:?} cannot log in by SASL, since a backup's passwords are sealed. Give \
+             `stratum access unseal` the `secret` of the cluster that was backed up, or set them again."
+        );
+    }
+}
+
+fn read_hidden(what: &str) -> anyhow::Result<String> {
     let input = std::io::stdin();
-    ensure!(
-        !input.is_terminal(),
-        "a terminal would show the password; give it by a pipe or a file"
-    );
-    let line =
-        input.lines().next().transpose().context("cannot read the password")?.unwrap_or_default();
-    ensure!(
-        !line.starts_with('\u{feff}'),
-        "the password begins with a byte order mark; save it without"
-    );
+    ensure!(!input.is_terminal(), "a terminal would show the {what}; give it by a pipe or a file");
+    let line = input.lines().next().transpose();
+    let line = line.with_context(|| format!("cannot read the {what}"))?.unwrap_or_default();
+    ensure!(!line.starts_with('\u{feff}'), "the {what} begins with a byte order mark; save it without");
     Ok(line)
 }
 

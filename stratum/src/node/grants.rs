@@ -7,7 +7,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
-use stratum_access::users::{Change, ChangeError};
+use stratum_access::users::{Change, ChangeError, SealingKey};
 use stratum_cluster::{AdminError, Node};
 use stratum_types::Principal;
 
@@ -35,10 +35,27 @@ pub struct NewPassword {
     pub password: String,
 }
 
+/// The `secret` of the cluster that was backed up. It has no `Debug` either.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Unsealing {
+    pub secret: String,
+}
+
 pub(super) fn routes() -> Router<Node> {
     Router::new()
         .route("/v1/access", get(list).post(amend))
         .route("/v1/users", get(list_users).post(set_password))
+        .route("/v1/users/sealed", get(list_sealed).post(unseal))
+}
+
+async fn list_sealed(State(node): State<Node>) -> Reply<Vec<String>> {
+    Ok(Json(node.users().await.map_err(refusal)?.names_of_sealed()))
+}
+
+async fn unseal(State(node): State<Node>, Json(Unsealing { secret }): Json<Unsealing>) -> Reply {
+    let change = Change::Unseal(SealingKey::new(secret.as_bytes()));
+    node.change_users(change).await.map(Json).map_err(refusal)
 }
 
 /// Each user's roles.

@@ -11,7 +11,7 @@ use stratum_types::NodeId;
 use crate::golden::{
     GOLDEN, ROUNDS, archives, check_holds, check_revisions, packing, run, unpack_for, write,
 };
-use crate::members::{await_copies, join};
+use crate::members::{MAY_GROW, await_copies, join};
 use crate::{printed_by, start, stratum};
 
 /// Enough for both halves of a split to have some.
@@ -61,7 +61,7 @@ fn a_cluster_that_was_killed_in_a_split_is_read() {
 
 /// A cluster that has the first round.
 fn begin(nodes: u32) -> ScratchCluster {
-    let cluster = start(nodes, &["--shards", "1", "--tune", "flush_every='1s'"]);
+    let cluster = start(nodes, &[MAY_GROW, "--shards", "1", "--tune", "flush_every='1s'"]);
     run(&cluster, "table --timeout 120 create hosts");
     run(&cluster, "table --timeout 120 index hosts by");
     run(&cluster, "access grant billing read table hosts");

@@ -21,6 +21,8 @@ impl Drop for Joined {
     }
 }
 
+pub const MAY_GROW: &str = "--may-grow";
+
 fn first_config(cluster: &ScratchCluster) -> Config {
     Config::read(&cluster.folder().join("n1.toml")).unwrap()
 }
@@ -69,7 +71,7 @@ pub fn await_copies(cluster: &ScratchCluster, servers: usize, replicas: usize) {
 
 #[test]
 fn one_node_grows_to_five_copies_and_can_then_leave() {
-    let mut cluster = start(1, &["--shards", "2", "--tune", "flush_every='200ms'"]);
+    let mut cluster = start(1, &[MAY_GROW, "--shards", "2", "--tune", "flush_every='200ms'"]);
     printed(&cluster, &["table", "create", "t"]);
     (0..8)
         .for_each(|n| _ = printed(&cluster, &["table", "put", "t", &format!("p{n}"), "s", "n=7"]));
@@ -100,7 +102,7 @@ fn one_node_grows_to_five_copies_and_can_then_leave() {
 
 #[test]
 fn the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder() {
-    let (mut cluster, mut theirs, first) = (start(1, &[]), start(1, &[]), NodeId(1));
+    let (mut cluster, mut theirs, first) = (start(1, &[MAY_GROW]), start(1, &[MAY_GROW]), NodeId(1));
     let (data, old) = (cluster.node(first).data.clone(), cluster.folder().join("old"));
     let copy = |from: &Path, to: &Path| {
         let _ = fs::remove_dir_all(to);
@@ -137,7 +139,7 @@ fn the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder(
 
 #[test]
 fn a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own() {
-    let (mut cluster, first) = (start(1, &[]), NodeId(1));
+    let (mut cluster, first) = (start(1, &[MAY_GROW]), NodeId(1));
     let joined = join(&cluster, 2, &[]);
     await_copies(&cluster, 2, 2);
     drop(joined);
@@ -154,12 +156,12 @@ fn a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own() {
 
 /// A cluster of one, whose second machine has a folder that another cluster left.
 fn start_beside_a_used_folder() -> ScratchCluster {
-    let earlier = start(1, &[]);
+    let earlier = start(1, &[MAY_GROW]);
     let joined = join(&earlier, 2, &[]);
     await_copies(&earlier, 2, 2);
     drop(joined);
 
-    let cluster = start(1, &[]);
+    let cluster = start(1, &[MAY_GROW]);
     fs::rename(earlier.folder().join("m2"), cluster.folder().join("m2")).unwrap();
     cluster
 }
@@ -189,7 +191,7 @@ fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
 
 #[test]
 fn a_node_that_could_not_note_its_clusters_growth_is_not_joined() {
-    let mut cluster = start(1, &[]);
+    let mut cluster = start(1, &[MAY_GROW]);
     let members_file = Some(cluster.folder().join("missing/members"));
     let config = Config { members_file, ..first_config(&cluster) };
     config.write(&cluster.folder().join("n1.toml")).unwrap();
@@ -203,7 +205,7 @@ fn a_node_that_could_not_note_its_clusters_growth_is_not_joined() {
 
 #[test]
 fn one_node_grows_under_load_and_its_clients_lose_nothing() {
-    let cluster = start(1, &[]);
+    let cluster = start(1, &[MAY_GROW]);
     let record = cluster.folder().join("record").display().to_string();
     let options = "chaos load --run grow --seconds 10 --rate 1000 --namespace-rate 200 --keys 200";
     let mut load = crate::lab(&cluster, &Vec::from_iter(options.split(' ')));
@@ -247,7 +249,7 @@ fn a_second_node_of_one_id_is_refused_and_a_replacement_is_not() {
 
 #[test]
 fn a_node_joins_a_cluster_with_tls_by_its_own_certificate() {
-    let cluster = start(1, &["--tls"]);
+    let cluster = start(1, &[MAY_GROW, "--tls"]);
     let certs = cluster.folder().join("certs").display().to_string();
     printed(&cluster, &["certs", "node", "n2", &spare_host(&cluster, 2), "--certs", &certs]);
     let _joined = join(&cluster, 2, &["--id", "n2", "--certs", &certs]);

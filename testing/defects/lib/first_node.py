@@ -14,7 +14,7 @@ def start_after_reboot(node: Node) -> None:
 
 
 def judge_first_node_put_back(reboots: bool) -> None:
-    cluster = Cluster(nodes=1)
+    cluster = Cluster(nodes=1, command=("up", "--may-grow"))
     first, copy = cluster.nodes[0], f"{cluster.root}/copy"
     cluster.ok("PUT", "/v1/tables/t")
     cluster.ok("PUT", row(0), {"v": "old"})

@@ -11,7 +11,7 @@ import time
 from lib import Cluster, need, say, verdict, wait_for
 from lib.ops_cluster import grow, row, value
 
-cluster = Cluster(nodes=1)
+cluster = Cluster(nodes=1, command=("up", "--may-grow"))
 first, copy = cluster.nodes[0], f"{cluster.root}/copy"
 cluster.ok("PUT", "/v1/tables/t")
 cluster.ok("PUT", row(0), {"v": "old"})

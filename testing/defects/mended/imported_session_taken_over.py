@@ -2,7 +2,7 @@
 """Other clients try to free a lock whose session was imported. That session's password follows from its ID, which `exists` shows.
 
 An ACL lets nobody delete /locks/leader. A client that may only read computes the password, resumes the session, and closes it. Once the owner
-is back, so do two that may write: one with a certificate, and one with a password.
+is back, so do two that may write: one with a certificate, and one with a password. The import names those two as owners too.
 
 docs/security.md: a client cannot "go beyond its grants", or use another's session. The lock must stay. It needs Debian's ZooKeeper.
 """
@@ -22,7 +22,7 @@ source = SourceZooKeeper(cluster)
 old = compat_clients.Session(source.address)
 need(old.make("/locks", rights=acl((READ_AND_CREATE, "world", "anyone"))) == old.make(LOCK, EPHEMERAL) == 0, "ZooKeeper refused a create")
 source.stop()
-cluster.must("import", "zookeeper", *source.files)
+cluster.must("import", "zookeeper", *source.files, *(f"--session-owner={name}" for name in ("owner", "writer", "user")))
 witness, claim = Session(cluster, "root"), (old.id, password_of(old.id))
 need(claim[1] == old.password, "the password is another")
 

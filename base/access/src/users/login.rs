@@ -161,7 +161,7 @@ impl Gate {
                 self.matches(host, client, user, password.clone(), text).await
             }
             Proof::DigestMd5(response) => {
-                response.proves(&password.digest_md5) && password.is_for_sasl()
+                response.proves(password.md5()) && password.is_for_sasl()
             }
         };
         if !is_right {
@@ -240,7 +240,7 @@ impl Login {
 
     /// The server's last message in the exchange that led to this login.
     pub fn confirmation(&self, response: &digest_md5::Response) -> String {
-        response.confirmation(&self.password.digest_md5)
+        response.confirmation(self.password.md5())
     }
 
     /// Ends when the user's password changes or goes, or the user loses any right.

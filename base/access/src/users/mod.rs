@@ -8,6 +8,7 @@ pub mod digest_md5;
 mod login;
 mod password;
 mod permission;
+mod sealing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ pub use self::login::{Login, Proof, TokenKey};
 pub use self::password::Password;
 pub use self::permission::{Bounds, KeyRange, Permission, Use};
 pub(crate) use self::permission::{RoleRights, Roles};
+pub use self::sealing::SealingKey;
 
 /// Its users administer the cluster. It need not be added first.
 pub const ROOT_ROLE: &str = "root";
@@ -67,6 +69,8 @@ pub enum Change {
         user: String,
         password: Password,
     },
+    /// Lets SASL use each restored password that this key has sealed.
+    Unseal(SealingKey),
     GrantRole {
         user: String,
         role: String,
@@ -181,6 +185,10 @@ impl Users {
             Change::SetPassword { user, password } => {
                 check_name(&user, EmptyUser)?;
                 self.users.entry(user).or_default().password.replace(password).is_some()
+            }
+            Change::Unseal(key) => {
+                self.unseal(&key);
+                false
             }
             Change::GrantRole { user, role } => {
                 let user = self.users.get_mut(&user).ok_or(NoUser)?;

@@ -23,9 +23,15 @@ pub struct Password {
     #[serde(with = "as_hex")]
     pbkdf2_sha256: Vec<u8>,
     /// Empty unless SASL may use the password. It is quick to guess from, and enough to log in with.
-    #[serde(with = "as_hex")]
-    pub(super) digest_md5: Vec<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) digest_md5: Option<Hex>,
+    /// In place of that, in a backup and after its restore. See [`SealingKey`](super::SealingKey).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) sealed_md5: Option<String>,
 }
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Hex(#[serde(with = "as_hex")] pub Vec<u8>);
 
 impl Password {
     /// It is slow on purpose.
@@ -40,7 +46,7 @@ impl Password {
             &mut new.pbkdf2_sha256,
         );
         if is_for_sasl {
-            new.digest_md5 = digest_md5::secret(user, digest_md5::REALM, text);
+            new.digest_md5 = Some(Hex(digest_md5::secret(user, digest_md5::REALM, text)));
         }
         Ok(new)
     }
@@ -48,11 +54,15 @@ impl Password {
     /// Nothing matches it, and that takes as long to find as for any other.
     pub(super) fn of_nobody() -> Self {
         let (salt, pbkdf2_sha256) = (random_bytes().into(), vec![0; HASH_BYTES]);
-        Self { iterations: ITERATIONS, salt, pbkdf2_sha256, digest_md5: Vec::new() }
+        Self { iterations: ITERATIONS, salt, pbkdf2_sha256, digest_md5: Some(Hex::default()), sealed_md5: None }
     }
 
     pub fn is_for_sasl(&self) -> bool {
-        !self.digest_md5.is_empty()
+        !self.md5().is_empty()
+    }
+
+    pub(super) fn md5(&self) -> &[u8] {
+        self.digest_md5.as_ref().map_or(&[], |it| &it.0)
     }
 
     /// It is slow on purpose.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_net::{CallError, Handler, Message, Request};
 use stratum_stack::Feature;
-use stratum_types::NodeId;
 
 use super::AdminError;
 use crate::Node;
@@ -60,7 +59,7 @@ impl Node {
                 [first] if first != self.id() => {
                     match self.peers().call(first, &MayJoin, ANSWER_WAIT).await {
                         Ok(answer) => return answer,
-                        Err(CallError::Unhandled(_)) if self.runs_before_growth_intents(first) => return Ok(()),
+                        Err(CallError::Unhandled(_)) if !self.format().has(Feature::GrowthIntent) => return Ok(()),
                         Err(_) => {}
                     }
                 }
@@ -68,11 +67,6 @@ impl Node {
             }
             self.host().sleep(RETRY_PAUSE).await;
         }
-    }
-
-    /// A node that is still starting does not serve the request either.
-    fn runs_before_growth_intents(&self, node: NodeId) -> bool {
-        self.map().nodes.get(&node).is_some_and(|it| !it.format.has(Feature::GrowthIntent))
     }
 
     pub(super) fn serve_second_nodes(&self) -> Handler {

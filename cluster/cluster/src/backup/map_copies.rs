@@ -323,7 +323,7 @@ impl Backups {
         let (dropped, last_dataset_id) = (dropped.unwrap_or_default(), last_id.unwrap_or(0));
         let grants = self.node.grants().await;
         let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
-        let users = self.node.users().await;
+        let users = self.node.users_for_backup().await;
         let users = users.map_err(|why| BackupError::Unavailable(why.to_string()))?;
         let token_floor = self.node.read_record(Key::TokenFloor).await.map_err(unavailable)?;
         Ok(Some(SavedMap {

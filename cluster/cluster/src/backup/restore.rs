@@ -93,7 +93,7 @@ impl Backups {
         }
         self.check_nodes_can_take(&point).await?;
         if let Some(users) = &map.users {
-            self.restore_register(USERS, users).await?;
+            self.restore_register(USERS, &self.node.unseal(users)).await?;
         }
         let last_id = Some(map.last_dataset_id + DATASET_IDS_SKIPPED);
         self.node

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use stratum_access::users::Login;
 use stratum_access::{Permit, Right};
-use stratum_stack::{Fault, View};
+use stratum_stack::{Fault, Feature, View};
 use stratum_types::Principal;
 
-use super::WHOLE;
+use super::{WHOLE, session_password};
 use crate::model::path::ROOT;
 use crate::protocol::handshake::Hello;
 use crate::tree::{Session, ephemerals};
@@ -45,15 +45,17 @@ impl Claimant {
         let Some((id, password)) = self.hello.resume.zip(self.hello.password) else {
             return Ok(None);
         };
-        if let Some(name) = self.as_adopter() {
-            let may_adopt = match Session::adopter(view, id)? {
-                Some(adopter) => adopter == name,
-                None => self.may_write || !ephemerals::any_at_or_below(view, id, ROOT)?,
-            };
-            if !may_adopt {
-                return Ok(None);
-            }
-        }
-        Session::unlock(view, id, &password)
+        let session = Session::unlock(view, id, &session_password::stored(password))?;
+        let (Some(name), Some(Session { owners, held_since, .. })) = (self.as_adopter(), &session) else {
+            return Ok(session);
+        };
+        let may_adopt = match (Session::adopter(view, id)?, owners) {
+            (Some(adopter), _) => adopter == name,
+            (None, Some(owners)) => owners.iter().any(|owner| owner == name),
+            // An older program imported it, and nobody has come back for it yet.
+            (None, None) if held_since.0 == 0 && view.has(Feature::ImportNamesSessionOwners) => false,
+            (None, None) => self.may_write || !ephemerals::any_at_or_below(view, id, ROOT)?,
+        };
+        Ok(session.filter(|_| may_adopt))
     }
 }

@@ -11,6 +11,7 @@ use stratum_serving::Pinned;
 use stratum_stack::{BriefReader, FailureKind, Fault, Format, View};
 use stratum_types::Principal;
 
+use super::session_password;
 use super::claimant::Claimant;
 use super::connection::Connection;
 use super::hangup::Hangup;
@@ -284,7 +285,7 @@ impl Frontend {
     ) -> Result<Option<(ConnectionEpoch, Password)>, Hangup> {
         let hello = &claimant.hello;
         let password = match (hello.resume, hello.password) {
-            (None, _) => self.draw_password(),
+            (None, _) => session_password::draw(self.host(), self.handle.replica().format()),
             (Some(_), None) => return Ok(None),
             (Some(_), Some(password)) => password,
         };
@@ -302,7 +303,7 @@ impl Frontend {
                 return Ok(None);
             }
             let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
-            let connect = Connect { resume: hello.resume, password, timeout, if_held_since };
+            let connect = Connect { resume: hello.resume, password: session_password::stored(password), timeout, if_held_since };
             let command = match claimant.as_adopter() {
                 Some(name) if self.handle.replica().format() >= Format::Sixth => {
                     Command::Adopt { connect: connect.clone(), client: name.into() }
@@ -372,11 +373,6 @@ impl Frontend {
         let read = move |view: &View| Standing::of(view, &claimant);
         let standing = pinned.read_large(self.handle.hold(view), read, |_| 0).await?;
         Ok(standing.map_err(|fault| self.handle.report(fault))?)
-    }
-
-    fn draw_password(&self) -> Password {
-        let [high, low] = [(); 2].map(|()| u128::from(self.host().random()));
-        (high << u64::BITS | low).to_le_bytes()
     }
 }
 

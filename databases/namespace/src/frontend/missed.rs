@@ -16,14 +16,15 @@ use stratum_stack::{Fault, View};
 use super::outlines::{Outlines, Walk};
 use crate::machine::{Notice, planted_children};
 use crate::model::acl::{Credentials, permission::READ};
-use crate::model::{Change, Zxid, path};
+use crate::model::{Change, SessionId, Zxid, path};
 use crate::protocol::AddMode;
-use crate::tree::Node;
+use crate::tree::{Node, Session, watches};
 
 pub(super) struct Absence {
     /// It must be valid, or the ACLs on the way down from it would not be found.
     pub path: String,
     pub mode: AddMode,
+    pub session: SessionId,
     pub since: Zxid,
     pub who: Credentials,
     /// Those that the watch covers, as far as this frontend remembers them, oldest first.
@@ -142,11 +143,29 @@ impl Absence {
             .then(|| (node.children_changed, Change::Children, self.path.clone()))
     }
 
-    /// The watched node is not there, and its deletion may have been forgotten. It is in doubt
-    /// unless the nearest node above shows that it has lost no child. A persistent watch has no event
-    /// for a doubt, so it is told "deleted": the node is absent, whether or not it ever existed.
+    /// The watched node is not there, and its deletion may have been forgotten. A persistent
+    /// watch's record says whether there was one.
     fn perhaps_deleted(&self, view: &View) -> Result<Option<Missed>, Fault> {
-        let mut above = path::lineage(&self.path).take_while(|_| !self.has_all_deletions);
+        if self.has_all_deletions {
+            return Ok(None);
+        }
+        if self.is_recursive() || !self.was_recorded(view)? {
+            return self.doubt_of_deletion(view);
+        }
+        let deleted = watches::last_deletion(view, &self.path)?;
+        Ok((deleted > self.since).then(|| (deleted, Change::Deleted, self.path.clone())))
+    }
+
+    /// Whether the watch has been on record for as long as it has been missing changes.
+    fn was_recorded(&self, view: &View) -> Result<bool, Fault> {
+        Ok(watches::since(view, self.session, &self.path)?.is_some_and(|it| it <= self.since)
+            || Session::load(view, self.session)?.is_some_and(|it| it.is_fully_recorded))
+    }
+
+    /// There is none if the nearest node above shows that it has lost no child. A persistent watch
+    /// from before format 8 or an import has no event for a doubt, so it is told "deleted".
+    fn doubt_of_deletion(&self, view: &View) -> Result<Option<Missed>, Fault> {
+        let mut above = path::lineage(&self.path);
         let nearest = above.find_map(|path| Some((path, Node::load(view, path).transpose()?)));
         let Some((path, node)) = nearest else { return Ok(None) };
         let node = node?;

@@ -20,6 +20,7 @@ mod missed;
 mod outlines;
 mod queries;
 mod servers;
+mod session_password;
 mod spreading;
 mod traffic;
 

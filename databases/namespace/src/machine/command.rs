@@ -43,6 +43,21 @@ pub enum Command {
         connect: Connect,
         client: String,
     },
+    /// From format 8: records persistent watches, at the expense of this client's share.
+    Watch {
+        epoch: ConnectionEpoch,
+        client: String,
+        paths: Vec<String>,
+    },
+    Unwatch {
+        epoch: ConnectionEpoch,
+        path: String,
+    },
+    /// From a job: drops more watches of a session that has ended.
+    ForgetWatches {
+        session: SessionId,
+        from: String,
+    },
 }
 
 /// The limits are a node's settings, so they come with the command.

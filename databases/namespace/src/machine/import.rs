@@ -31,6 +31,8 @@ pub enum Record {
     Session {
         id: SessionId,
         password: Password,
+        /// The only clients that may resume it. There is no such list without TLS.
+        owners: Option<Vec<String>>,
     },
 }
 
@@ -103,6 +105,11 @@ impl Importable for Namespace {
         Self::check(record)
     }
 
+    fn feature_for(record: &Record) -> Option<Feature> {
+        matches!(record, Record::Session { owners: Some(_), .. })
+            .then_some(Feature::ImportNamesSessionOwners)
+    }
+
     fn token_of(record: &Record) -> u64 {
         let highest = match record {
             Record::Node(it) => it.created.0.max(it.modified.0).max(it.children_changed).0,
@@ -135,7 +142,7 @@ impl Importable for Namespace {
             let (cursor, staged) = row?;
             let record = match staged {
                 Staged::Node(path, node) => Record::Node(NodeRecord::of(state, path, node)?),
-                Staged::Session(id, it) => Record::Session { id, password: it.password },
+                Staged::Session(id, it) => Record::Session { id, password: it.password, owners: it.owners },
             };
             Ok((cursor, record))
         })
@@ -197,11 +204,11 @@ impl Rows for Edit<'_> {
                 Ok(None)
             }
             Record::Node(node) => self.stage_node(node),
-            Record::Session { id, password } => {
+            Record::Session { id, password, owners } => {
                 if Session::load(self.txn, id)?.is_some() {
                     return Err(Abort::Rejected(format!("the session {:#x} comes twice", id.0)));
                 }
-                Session { password, held_since: Zxid::default() }.save(self.txn, id);
+                Session { password, owners, ..Session::default() }.save(self.txn, id);
                 self.totals.sessions += 1;
                 let on_expiry = Addressed::to::<Namespace>(&Command::Expire(id));
                 Ok(Some(Deferred::KeepAlive {

@@ -10,6 +10,7 @@ mod reaping;
 mod roots;
 mod sessions;
 mod steps;
+mod watches;
 
 use std::sync::{Arc, LazyLock};
 
@@ -69,6 +70,7 @@ impl Database for Namespace {
         let adds = |step: &Step| !matches!(step, Step::Delete { .. } | Step::Check { .. });
         match command {
             Command::Write { steps, .. } if steps.iter().any(adds) => Priority::Coordination,
+            Command::Watch { .. } => Priority::Coordination,
             Command::Import(step) => step.priority(),
             _ => Priority::Cleanup,
         }
@@ -164,6 +166,9 @@ impl Edit<'_> {
             Command::Reap(path) => self.reap(&path),
             Command::EndLife { path, modified } => self.end_life(&path, modified),
             Command::Clear { session, from } => self.clear(session, &from),
+            Command::Watch { epoch, client, paths } => self.watch(epoch, &client, &paths),
+            Command::Unwatch { epoch, path } => self.unwatch(epoch, &path),
+            Command::ForgetWatches { session, from } => self.forget_watches(session, &from),
             Command::ListServers(lines) => self.list_servers(lines),
             Command::Import(step) => Ok(stratum_import::apply(self, step)?),
         }

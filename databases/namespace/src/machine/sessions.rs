@@ -25,14 +25,18 @@ impl Edit<'_> {
     pub(super) fn connect(&mut self, connect: Connect) -> Checked {
         let (epoch, password) = (connect.epoch(self.zxid), connect.password);
         let id = epoch.session;
-        if connect.resume.is_none() {
+        let session = if connect.resume.is_none() {
             self.totals.sessions += 1;
-        } else if Session::unlock(self.txn, id, &password)?.is_none() {
-            return Err(Code::SessionExpired.into());
-        } else if let Some(since) = connect.if_held_since {
-            Session::check(self.txn, ConnectionEpoch { session: id, since })?;
-        }
-        Session { password, held_since: epoch.since }.save(self.txn, id);
+            let is_fully_recorded = self.txn.has(Feature::PersistentWatchesAreRecorded);
+            Session { password, is_fully_recorded, ..Session::default() }
+        } else {
+            let session = Session::unlock(self.txn, id, &password)?.ok_or(Code::SessionExpired)?;
+            if let Some(since) = connect.if_held_since {
+                Session::check(self.txn, ConnectionEpoch { session: id, since })?;
+            }
+            session
+        };
+        Session { held_since: epoch.since, ..session }.save(self.txn, id);
         let on_expiry = Addressed::to::<Namespace>(&Command::Expire(id));
         self.txn.ask(KeepAlive::Start { id: id.number(), timeout: connect.timeout, on_expiry });
         self.events.push(Event::Connected(epoch));
@@ -47,6 +51,9 @@ impl Edit<'_> {
             Session::erase_adopter(self.txn, id);
         }
         self.clear(id, "")?;
+        if session.has_recorded_watches {
+            self.forget_watches(id, "")?;
+        }
         Session::erase(self.txn, id);
         self.totals.sessions -= 1;
         self.txn.ask(KeepAlive::Stop { id: id.number() });

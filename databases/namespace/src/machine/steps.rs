@@ -9,7 +9,7 @@ use super::{Create, Edit, Effect, Event, Step, TtlQuota, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Change, Checked, Code, Data, SessionId, path};
-use crate::tree::{Ending, Lifetime, Node, children, ephemerals, ttl_counts};
+use crate::tree::{Ending, Lifetime, Node, children, ephemerals, ttl_counts, watches};
 
 /// ZooKeeper keeps a TTL in 40 bits.
 const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
@@ -136,6 +136,9 @@ impl Edit<'_> {
             }
         }
         self.note_ending(path, &node, true);
+        if self.totals.watches > 0 {
+            watches::note_deletion(self.txn, path, self.zxid)?;
+        }
         self.announce(Change::Deleted, path, node, None);
         self.schedule_reaping(parent_path, &parent);
         self.save_parent(parent_path, parent);

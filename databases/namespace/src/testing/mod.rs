@@ -3,4 +3,4 @@
 pub mod calls;
 pub mod client;
 
-pub use crate::tree::{Endings, Node};
+pub use crate::tree::{Endings, Node, Totals};

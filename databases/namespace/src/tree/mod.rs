@@ -11,6 +11,9 @@
 //! | `a` session          | the client that has adopted that imported session |
 //! | `o` path             | the client whose share that TTL node takes        |
 //! | `q` client           | how much of its share is taken                    |
+//! | `v` session path     | that session has a persistent watch there         |
+//! | `w` path             | how many watch it, and when it was last deleted   |
+//! | `u` client           | how much of its share of watches is taken         |
 //! | `g` zxid             | the zxid from which a recovery leapt to this one  |
 //! | `r` slot             | one of the latest [`Endings`]                     |
 //! | `i` ...              | an import's progress                              |
@@ -24,6 +27,7 @@ mod node;
 mod session;
 mod staged;
 pub mod ttl_counts;
+pub mod watches;
 
 use bytes::Bytes;
 pub use endings::{Ending, Endings, Recalled};
@@ -74,6 +78,8 @@ pub struct Totals {
     pub endings: Option<Endings>,
     /// Whether some session has ended, and still owns nodes. It is kept from the seventh format on.
     pub has_ending_sessions: bool,
+    /// How many persistent watches are recorded.
+    pub watches: u64,
 }
 
 impl Totals {

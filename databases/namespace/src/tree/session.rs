@@ -7,11 +7,18 @@ use stratum_stack::{Fault, Feature, Read, Txn};
 use super::{Key, damaged, key, text};
 use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Session {
+    /// A hash of it, if a frontend of format 8 drew it.
     pub password: Password,
     /// When its newest connection took it.
     pub held_since: Zxid,
+    /// The clients that may adopt it, if its import named any.
+    pub owners: Option<Vec<String>>,
+    /// Whether it has ever had a [recorded watch](super::watches).
+    pub has_recorded_watches: bool,
+    /// Whether it was opened since watches are recorded, so that it has no other persistent ones.
+    pub is_fully_recorded: bool,
 }
 
 impl Session {
@@ -82,10 +89,10 @@ impl Session {
         txn.delete(&adopter_key(id));
     }
 
-    /// Passes if the connection still holds its session.
-    pub fn check(store: &impl Read, epoch: ConnectionEpoch) -> Checked {
+    /// The session, if the connection still holds it.
+    pub fn check(store: &impl Read, epoch: ConnectionEpoch) -> Checked<Self> {
         let session = Self::load(store, epoch.session)?.ok_or(Code::SessionExpired)?;
-        if session.held_since == epoch.since { Ok(()) } else { Err(Code::SessionMoved.into()) }
+        if session.held_since == epoch.since { Ok(session) } else { Err(Code::SessionMoved.into()) }
     }
 }
 

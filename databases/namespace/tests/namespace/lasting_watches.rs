@@ -103,7 +103,8 @@ fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deleti
 #[test]
 fn a_frontend_remembers_only_so_many_deletions() {
     simulate(async |cluster| {
-        let old = having_made(cluster, &["/a", "/a/first", "/a/last", "/b"]).await;
+        let mut old = having_made(cluster, &["/a", "/a/first", "/a/last", "/b"]).await;
+        old.ok(call(ADD_WATCH, ("/a/first", 0))).await;
         let long = format!("/b/{}", "x".repeat(32_000));
         let churn = vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320];
         change(cluster, [vec![delete("/a/first")], churn, vec![delete("/a/last")]].concat()).await;
@@ -390,7 +391,6 @@ fn past_the_horizon_no_deletion_is_guessed_where_there_is_another_answer() {
 }
 
 #[test]
-#[should_panic = "it never existed"] // known issue
 fn a_watch_past_the_horizon_hears_of_no_deletion_that_never_was() {
     simulate(async |cluster| {
         let old = having_made(cluster, &["/a"]).await;

@@ -11,6 +11,7 @@ mod histories;
 mod lasting_watches;
 mod ordering;
 mod reaping;
+mod recorded_watches;
 mod sessions;
 mod support;
 mod threads;

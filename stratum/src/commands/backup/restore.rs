@@ -6,6 +6,7 @@ use stratum_cluster::backup::{Restoration, Restored};
 use super::place::{Moment, shown};
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Identity;
+use crate::commands::access::tell_of_sealed_passwords;
 use crate::commands::recover::Tokens;
 use crate::commands::up;
 
@@ -40,6 +41,7 @@ impl Args {
              whatever was written since; to go back again, restore onto empty nodes"
         );
         println!("Restored to {}.", shown(time));
+        tell_of_sealed_passwords(&admin);
         Ok(())
     }
 }

@@ -47,6 +47,8 @@ enum Command {
         options: Options,
         #[command(flatten)]
         logs: zookeeper::LogOptions,
+        #[command(flatten)]
+        owners: zookeeper::Owners,
         /// For --from: accept that containers and TTL nodes become persistent
         #[arg(long, requires = "from")]
         without_ttls: bool,
@@ -97,15 +99,17 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         match self.command {
             Command::Etcd(options) => options.run(&self.target, etcd::Live::new, etcd::Saved::new),
-            Command::Zookeeper { options, logs, without_ttls } => {
+            Command::Zookeeper { options, logs, owners, without_ttls } => {
                 ensure!(
                     options.from.is_none() || without_ttls,
                     "nothing was imported: a running ZooKeeper does not say which nodes are \
                      containers or have a TTL, so those would stay for good. Import its dataDir \
                      with --snapshot, or accept that with --without-ttls"
                 );
-                let saved = |path| zookeeper::Saved::new(path, logs);
-                options.run(&self.target, zookeeper::Live::new, saved)
+                let owners = owners.for_cluster(self.target.dialer()?.credentials().is_some())?;
+                let live = |server| zookeeper::Live::new(server, owners.clone());
+                let saved = |path| zookeeper::Saved::new(path, logs, owners.clone());
+                options.run(&self.target, live, saved)
             }
         }
     }

@@ -190,6 +190,7 @@ fn found(
                 answer => Ok(answer),
             };
             keep_trying("the restore", restore).context("the restore was refused")?;
+            super::access::tell_of_sealed_passwords(first);
         }
     }
     Ok(File::create(marker)?.sync_all()?)

@@ -11,6 +11,7 @@ mod exchange;
 mod growth;
 mod parked;
 mod reads;
+mod recording;
 mod sasl;
 mod watching;
 mod writes;

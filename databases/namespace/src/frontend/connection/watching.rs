@@ -45,7 +45,17 @@ impl Connection<'_> {
         request: WatchRequest,
     ) -> Result<(), Hangup> {
         self.until(|this| this.is_fresh() && this.is_settled()).await?;
+        let recorded = match &request {
+            WatchRequest::Add(path, AddMode::Persistent) => Box::pin(self.record_watch(path)).await?,
+            WatchRequest::Remove(path, WatchKind::Any | WatchKind::Lasting(AddMode::Persistent)) => {
+                Box::pin(self.drop_record(path)).await?
+            }
+            _ => Ok(()),
+        };
         let (hub, mailbox) = (&self.frontend.hub, &self.mailbox);
+        if recorded.is_err() {
+            return self.reply(xid, hub.moment()?.zxid, recorded);
+        }
         let (moment, found) = match request {
             WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
             WatchRequest::Add(path, _) if path::is_too_deep(&path) => {
@@ -70,6 +80,7 @@ impl Connection<'_> {
     async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
         let SetWatches { last_seen, data, absent, children, persistent, mut recursive } = watches;
         let lasting_count = persistent.len() + recursive.len();
+        self.record_restored(&persistent).await?;
         let mut fired = Vec::new();
         for (watched, paths) in
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
@@ -252,7 +263,7 @@ impl Connection<'_> {
             *turn = Some(self.take_turn().await?);
         };
         let outlines = frontend.outlines.join(&frontend.handle);
-        let absence = Absence { path, mode, since, who, deletions, has_all_deletions, outlines };
+        let absence = Absence { path, mode, session: self.epoch.session, since, who, deletions, has_all_deletions, outlines };
         Ok(Restored { absence: Arc::new(absence), view: frontend.handle.hold(view), zxid })
     }
 

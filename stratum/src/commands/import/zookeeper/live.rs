@@ -13,7 +13,8 @@ use stratum_namespace::protocol::jute::Decode;
 use stratum_namespace::protocol::opcode::{GET_ACL, GET_CHILDREN, GET_DATA};
 
 use super::client::{Client, Idling};
-use super::tree::{self, Tree};
+use super::Owners;
+use super::tree::Tree;
 use super::wall_time;
 use crate::commands::import::scratch::Scratch;
 use crate::commands::import::server::Server;
@@ -27,6 +28,7 @@ const ADVICE: &str = "is the password right? Give --login for a super user, or i
 
 pub struct Live {
     server: Server,
+    owners: Owners,
     /// Later zxids are given out in the epoch after this one's.
     read_at: Zxid,
     /// A zxid at which the tree was as it has been read, and the session that saw that.
@@ -34,8 +36,8 @@ pub struct Live {
 }
 
 impl Live {
-    pub fn new(server: Server) -> Self {
-        Self { server, read_at: Zxid::default(), proved: None }
+    pub fn new(server: Server, owners: Owners) -> Self {
+        Self { server, owners, read_at: Zxid::default(), proved: None }
     }
 
     fn name(&self) -> String {
@@ -63,7 +65,7 @@ impl Live {
             } else if proved == Some(now) {
                 self.proved = Some((now, client.idle()));
                 return Ok(None);
-            } else if summarize(&mut client)? != read {
+            } else if summarize(&mut client, &self.owners)? != read {
                 return Ok(Some("its nodes are no longer those that were read"));
             }
             proved = Some(now);
@@ -86,6 +88,7 @@ impl Source for Live {
 
     fn read(&mut self, scratch: &Scratch) -> anyhow::Result<Reading> {
         self.fill(Tree(scratch)).with_context(|| self.name())?;
+        Tree(scratch).assign(&self.owners)?;
         let mut reading = Tree(scratch).describe(self.read_at)?;
         let untold =
             "which nodes are containers or have a TTL, since only ZooKeeper's files say so";
@@ -98,18 +101,20 @@ impl Source for Live {
     }
 }
 
-fn summarize(client: &mut Client) -> anyhow::Result<Summary> {
-    let (mut summary, mut owners) = (Summary::default(), BTreeSet::new());
+fn summarize(client: &mut Client, owners: &Owners) -> anyhow::Result<Summary> {
+    let (mut summary, mut sessions) = (Summary::default(), BTreeSet::new());
     walk(client, "comparing", |node| {
         if let Lifetime::Ephemeral(owner) = node.lifetime {
-            owners.insert(owner);
+            sessions.insert(owner);
         }
         if !is_system_node(&node.path) {
             summary.add(&Record::Node(node));
         }
         Ok(())
     })?;
-    owners.into_iter().for_each(|owner| summary.add(&tree::session(owner)));
+    for session in sessions {
+        summary.add(&owners.record_of(session)?);
+    }
     Ok(summary)
 }
 

@@ -7,6 +7,7 @@ mod digest;
 mod history;
 mod live;
 mod log;
+mod owners;
 mod saved;
 mod snapshot;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod tree;
 use stratum_stack::WallTime;
 
 pub use self::live::Live;
+pub use self::owners::Owners;
 pub use self::saved::{LogOptions, Saved};
 
 fn wall_time(milliseconds: i64) -> WallTime {

@@ -9,7 +9,7 @@ use stratum_namespace::model::Zxid;
 
 use super::history::History;
 use super::tree::Tree;
-use super::{log, snapshot};
+use super::{Owners, log, snapshot};
 use crate::commands::import::files::{Stamps, cannot_read};
 use crate::commands::import::scratch::Scratch;
 use crate::commands::import::{Reading, Source};
@@ -34,6 +34,7 @@ pub struct LogOptions {
 pub struct Saved {
     path: PathBuf,
     options: LogOptions,
+    owners: Owners,
     stamps: Stamps,
 }
 
@@ -44,8 +45,8 @@ struct Files {
 }
 
 impl Saved {
-    pub fn new(path: PathBuf, options: LogOptions) -> Self {
-        Self { path, options, stamps: Stamps::default() }
+    pub fn new(path: PathBuf, options: LogOptions, owners: Owners) -> Self {
+        Self { path, options, owners, stamps: Stamps::default() }
     }
 
     fn find_files(&self) -> anyhow::Result<Files> {
@@ -100,6 +101,7 @@ impl Source for Saved {
         let taken = zxid_in_name(snapshot, "snapshot").unwrap_or_default();
         let elected = files.start_of_epoch()?;
         if self.options.without_logs {
+            tree.assign(&self.owners)?;
             return tree.describe(taken.max(highest).max(elected));
         }
         let others = numbered_files(snapshot.parent().unwrap_or(snapshot), "snapshot")?;
@@ -116,6 +118,7 @@ impl Source for Saved {
              shows for the server's own folder. If neither can be had, give --without-last-zxid",
             history.last.0
         );
+        tree.assign(&self.owners)?;
         tree.describe(history.last.max(elected))
     }
 

@@ -3,6 +3,7 @@
 use stratum_namespace::machine::{Lifetime, NodeRecord, Record, is_system_node};
 use stratum_namespace::model::{SessionId, Zxid};
 
+use super::Owners;
 use crate::commands::import::scratch::{RECORDS, Scratch};
 use crate::commands::import::{Reading, counted};
 
@@ -51,7 +52,17 @@ impl Tree<'_> {
     }
 
     pub fn open_session(self, id: SessionId) -> anyhow::Result<()> {
-        self.0.put(&session_key(id), &session(id))
+        self.0.put(&session_key(id), &Owners::default().record_of(id)?)
+    }
+
+    /// Once it is known which sessions are left open.
+    pub fn assign(self, owners: &Owners) -> anyhow::Result<()> {
+        for record in self.0.values(SESSIONS) {
+            if let Record::Session { id, .. } = record? {
+                self.0.put(&session_key(id), &owners.record_of(id)?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the paths of its ephemeral nodes, which are still there.
@@ -91,8 +102,4 @@ fn node_key(path: &str) -> Vec<u8> {
 
 fn session_key(id: SessionId) -> Vec<u8> {
     [SESSIONS, &id.0.to_be_bytes()].concat()
-}
-
-pub fn session(id: SessionId) -> Record {
-    Record::Session { id, password: id.password_in_zookeeper() }
 }

@@ -1,0 +1,86 @@
+//! Persistent watches are on record, so they are told of deletions exactly, however long ago.
+
+use std::time::Duration;
+
+use stratum_namespace::Namespace;
+use stratum_namespace::model::Change::Deleted;
+use stratum_namespace::protocol::opcode::*;
+use stratum_namespace::testing::Totals;
+use stratum_stack::Read;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, event};
+use crate::support::cluster::{Cluster, simulate};
+
+fn watch(path: &str) -> Call {
+    call(ADD_WATCH, (path, 0))
+}
+
+/// Deletes more names than a server remembers.
+async fn pass_the_horizon(writer: &mut Client) {
+    let long = format!("/a/{}", "x".repeat(32_000));
+    for _ in 0..320 {
+        writer.ok(multi(MULTI, [create(&long, PERSISTENT), delete(&long)])).await;
+    }
+}
+
+async fn recorded(cluster: &Cluster) -> u64 {
+    let view = cluster.shard.database::<Namespace>(1).read().await.unwrap();
+    let (count, rows) = (Totals::load(&view).unwrap().watches, |kind| view.with_prefix(kind).count());
+    assert_eq!(rows(b"v") as u64, count);
+    assert!(count > 0 || rows(b"u") + rows(b"w") == 0, "rows outlive the last watch");
+    count
+}
+
+#[test]
+fn past_the_horizon_a_watch_hears_of_just_those_deletions_that_it_missed() {
+    simulate(async |cluster| {
+        let (mut old, mut writer) = (cluster.client(3).await, cluster.client(1).await);
+        let paths = ["/a/never", "/a/earlier", "/a/gone", "/a/brief"];
+        for path in paths {
+            old.ok(watch(path)).await;
+        }
+        // Another's watch on the same node comes and goes.
+        writer.ok(watch("/a/gone")).await;
+        for path in ["/a", "/a/earlier", "/a/gone"] {
+            writer.ok(create(path, PERSISTENT)).await;
+        }
+        old.ok(delete("/a/earlier")).await;
+        writer.ok(multi(MULTI, [delete("/a/gone"), create("/a/brief", PERSISTENT)])).await;
+        writer.ok(delete("/a/brief")).await;
+        writer.ok(call(REMOVE_WATCHES, ("/a/gone", 3))).await;
+        pass_the_horizon(&mut writer).await;
+
+        let mut client = cluster.connect(2, &old.session).await.unwrap();
+        client.ok(set_lasting_watches(old.session.last_seen, &paths, &[])).await;
+        let missed = [event(Deleted, "/a/gone"), event(Deleted, "/a/brief")];
+        assert_eq!(client.take_events().await, missed);
+    });
+}
+
+#[test]
+fn watches_share_commands_are_set_again_without_one_and_go_with_their_session() {
+    simulate(async |cluster| {
+        let paths = Vec::from_iter((0..2000).map(|number| format!("/{number}")));
+        let paths = Vec::from_iter(paths.iter().map(String::as_str));
+        let mut old = cluster.client(3).await;
+        old.send(paths.iter().map(|path| watch(path))).await;
+        for _ in &paths {
+            old.reply().await.unwrap().unwrap();
+        }
+        assert_eq!(recorded(cluster).await, 2000);
+        let commands = old.session.last_seen.0;
+        assert!(commands < 50, "they took {commands} commands");
+
+        let mut client = cluster.connect(2, &old.session).await.unwrap();
+        client.ok(set_lasting_watches(old.session.last_seen, &paths, &[])).await;
+        client.ok(exists("/")).await;
+        assert_eq!(client.session.last_seen.0, commands + 1, "only the reconnect takes one");
+
+        client.ok(call(REMOVE_WATCHES, ("/7", 4))).await;
+        assert_eq!(recorded(cluster).await, 1999);
+        client.ok(call(CLOSE_SESSION, ())).await;
+        cluster.sim.sleep(Duration::from_secs(2)).await;
+        assert_eq!(recorded(cluster).await, 0);
+    });
+}

@@ -1,0 +1,4 @@
+# Clusters of one that are now founded with `--may-grow`
+
+[Without it, no second node can join.](../decisions/log/declared-growth.md) So every test that grows one gives it: `grown_first_node_serves_alone` and its kin,
+those in `members.rs` and `golden_clusters.rs`, the audit's `growth`, and the simulation `growth`. Their faults and their verdicts are the same.

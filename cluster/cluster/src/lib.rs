@@ -42,8 +42,8 @@ mod users;
 
 pub use admin::{
     AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,
-    Overview, ReplicaFigures, ReplicaStatus, Resumed, ShardStatus, SkipRequest, Subject, Ticketed,
-    OperatorClock, Verification, check_requested_floor,
+    OperatorClock, Overview, ReplicaFigures, ReplicaStatus, Resumed, ShardStatus, SkipRequest,
+    Subject, Ticketed, Verification, check_requested_floor,
 };
 pub use controller::ControllerSettings;
 pub use fleet::{DiskHealth, FrontendHealth};

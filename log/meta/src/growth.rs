@@ -24,11 +24,11 @@ use stratum_net::Peers;
 use stratum_types::{ClusterId, DataOwner, NodeId};
 use tokio::sync::watch;
 
-use crate::{GrowthIntent, Settings};
 use crate::raft::{Address, MemberId, Membership};
 use crate::reach::Reach;
 use crate::recovery_survey::LEAP;
 use crate::view::View;
+use crate::{GrowthIntent, Settings};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 

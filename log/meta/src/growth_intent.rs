@@ -61,7 +61,8 @@ impl GrowthIntent {
         };
         let (note, has_led) = peers.host().unblock(reading).await?;
         // To wait is safe, so a note that is damaged counts as leave to grow.
-        let read = |note| if note == Intent::StayAlone.text() { Intent::StayAlone } else { Intent::Grow };
+        let read =
+            |note| if note == Intent::StayAlone.text() { Intent::StayAlone } else { Intent::Grow };
         Ok(Arc::new(Self {
             peers: peers.clone(),
             is_own_only_seed,
@@ -104,9 +105,14 @@ impl GrowthIntent {
     }
 
     /// From then until the reboot, a growth leaves its own watermark.
-    pub(crate) async fn mark_once_leading(self: Arc<Self>, mut standing: watch::Receiver<Standing>) {
+    pub(crate) async fn mark_once_leading(
+        self: Arc<Self>,
+        mut standing: watch::Receiver<Standing>,
+    ) {
         let leads = standing.wait_for(|it| *it == Standing::Leading).await.is_ok();
-        if let Some(cluster) = self.peers.owner().cluster().filter(|_| leads && self.is_own_only_seed) {
+        if let Some(cluster) =
+            self.peers.owner().cluster().filter(|_| leads && self.is_own_only_seed)
+        {
             self.has_led_since_boot.store(true, Relaxed);
             let disk = self.peers.host().disk();
             self.peers.host().unblock(move || has_led(&*disk, cluster).set(1)).await;

@@ -170,7 +170,10 @@ fn read_hidden(what: &str) -> anyhow::Result<String> {
     ensure!(!input.is_terminal(), "a terminal would show the {what}; give it by a pipe or a file");
     let line = input.lines().next().transpose();
     let line = line.with_context(|| format!("cannot read the {what}"))?.unwrap_or_default();
-    ensure!(!line.starts_with('\u{feff}'), "the {what} begins with a byte order mark; save it without");
+    ensure!(
+        !line.starts_with('\u{feff}'),
+        "the {what} begins with a byte order mark; save it without"
+    );
     Ok(line)
 }
 

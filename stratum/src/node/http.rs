@@ -10,8 +10,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_cluster::{
-    AdminError, Consent, Event, Founding, Node, NodeStatus, OperatorClock, Overview, Purpose, Recovered,
-    ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
+    AdminError, Consent, Event, Founding, Node, NodeStatus, OperatorClock, Overview, Purpose,
+    Recovered, ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
 };
 use stratum_host::{Host, WallTime};
 use stratum_log::{Chain, Change};

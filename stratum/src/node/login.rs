@@ -64,7 +64,15 @@ async fn check(
 /// These cannot wait for the users, which the MetaStore holds. None tells a secret, or sets a
 /// password in a cluster that has been founded.
 fn brings_meta_store_up(path: &str) -> bool {
-    matches!(path, "/v1/init" | "/v1/allow-growth" | "/v1/resume" | "/v1/recover" | "/v1/losses" | "/v1/restore")
+    matches!(
+        path,
+        "/v1/init"
+            | "/v1/allow-growth"
+            | "/v1/resume"
+            | "/v1/recover"
+            | "/v1/losses"
+            | "/v1/restore"
+    )
 }
 
 async fn is_administrator(node: &Node, caller: &Permit, login: Option<(String, String)>) -> bool {

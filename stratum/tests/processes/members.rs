@@ -102,7 +102,8 @@ fn one_node_grows_to_five_copies_and_can_then_leave() {
 
 #[test]
 fn the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder() {
-    let (mut cluster, mut theirs, first) = (start(1, &[MAY_GROW]), start(1, &[MAY_GROW]), NodeId(1));
+    let (mut cluster, mut theirs, first) =
+        (start(1, &[MAY_GROW]), start(1, &[MAY_GROW]), NodeId(1));
     let (data, old) = (cluster.node(first).data.clone(), cluster.folder().join("old"));
     let copy = |from: &Path, to: &Path| {
         let _ = fs::remove_dir_all(to);

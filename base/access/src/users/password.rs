@@ -54,7 +54,13 @@ impl Password {
     /// Nothing matches it, and that takes as long to find as for any other.
     pub(super) fn of_nobody() -> Self {
         let (salt, pbkdf2_sha256) = (random_bytes().into(), vec![0; HASH_BYTES]);
-        Self { iterations: ITERATIONS, salt, pbkdf2_sha256, digest_md5: Some(Hex::default()), sealed_md5: None }
+        Self {
+            iterations: ITERATIONS,
+            salt,
+            pbkdf2_sha256,
+            digest_md5: Some(Hex::default()),
+            sealed_md5: None,
+        }
     }
 
     pub fn is_for_sasl(&self) -> bool {

@@ -8,8 +8,8 @@ use aws_lc_rs::hmac;
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-use super::password::{Hex, Password};
 use super::Users;
+use super::password::{Hex, Password};
 
 const MD5_BYTES: usize = 16;
 const SEALED_BYTES: usize = MD5_BYTES + 8;
@@ -60,7 +60,8 @@ impl Users {
 
     /// Those who cannot log in by SASL until their passwords are unsealed, or set again.
     pub fn names_of_sealed(&self) -> Vec<String> {
-        let is_sealed = |name: &&String| self.password_of(name).is_some_and(|it| it.sealed_md5.is_some());
+        let is_sealed =
+            |name: &&String| self.password_of(name).is_some_and(|it| it.sealed_md5.is_some());
         self.users.keys().filter(is_sealed).cloned().collect()
     }
 

@@ -59,7 +59,11 @@ impl Node {
                 [first] if first != self.id() => {
                     match self.peers().call(first, &MayJoin, ANSWER_WAIT).await {
                         Ok(answer) => return answer,
-                        Err(CallError::Unhandled(_)) if !self.format().has(Feature::GrowthIntent) => return Ok(()),
+                        Err(CallError::Unhandled(_))
+                            if !self.format().has(Feature::GrowthIntent) =>
+                        {
+                            return Ok(());
+                        }
                         Err(_) => {}
                     }
                 }

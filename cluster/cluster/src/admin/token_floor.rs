@@ -47,7 +47,8 @@ impl Node {
         witness: Option<OperatorClock>,
     ) -> Result<TokenFloor, AdminError> {
         let recorded = self.read_record(Key::TokenFloor).await.map_err(unavailable)?;
-        self.record_token_floor_after(found.max(recorded.unwrap_or_default()), requested, witness).await
+        self.record_token_floor_after(found.max(recorded.unwrap_or_default()), requested, witness)
+            .await
     }
 
     /// Returns the floor that follows `last`, once the register has that or a higher one.

@@ -147,8 +147,9 @@ impl Node {
                     return Ok(());
                 }
                 let plan = self.seal_and_play_out(down, progress).await?;
-                let floor =
-                    self.raise_token_floor(plan.token_floor, progress.consent.floor, witness).await?;
+                let floor = self
+                    .raise_token_floor(plan.token_floor, progress.consent.floor, witness)
+                    .await?;
                 self.restart_shards(&plan, floor, progress).await;
                 Ok::<_, AdminError>(())
             };

@@ -46,14 +46,17 @@ impl Claimant {
             return Ok(None);
         };
         let session = Session::unlock(view, id, &session_password::stored(password))?;
-        let (Some(name), Some(Session { owners, held_since, .. })) = (self.as_adopter(), &session) else {
+        let (Some(name), Some(Session { owners, held_since, .. })) = (self.as_adopter(), &session)
+        else {
             return Ok(session);
         };
         let may_adopt = match (Session::adopter(view, id)?, owners) {
             (Some(adopter), _) => adopter == name,
             (None, Some(owners)) => owners.iter().any(|owner| owner == name),
             // An older program imported it, and nobody has come back for it yet.
-            (None, None) if held_since.0 == 0 && view.has(Feature::ImportNamesSessionOwners) => false,
+            (None, None) if held_since.0 == 0 && view.has(Feature::ImportNamesSessionOwners) => {
+                false
+            }
             (None, None) => self.may_write || !ephemerals::any_at_or_below(view, id, ROOT)?,
         };
         Ok(session.filter(|_| may_adopt))

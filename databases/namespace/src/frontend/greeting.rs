@@ -11,12 +11,12 @@ use stratum_serving::Pinned;
 use stratum_stack::{BriefReader, FailureKind, Fault, Format, View};
 use stratum_types::Principal;
 
-use super::session_password;
 use super::claimant::Claimant;
 use super::connection::Connection;
 use super::hangup::Hangup;
 use super::hub::Client;
 use super::isolation_check::patience;
+use super::session_password;
 use super::{Frontend, WHOLE};
 use crate::Namespace;
 use crate::machine::{Command, Connect};
@@ -303,7 +303,12 @@ impl Frontend {
                 return Ok(None);
             }
             let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
-            let connect = Connect { resume: hello.resume, password: session_password::stored(password), timeout, if_held_since };
+            let connect = Connect {
+                resume: hello.resume,
+                password: session_password::stored(password),
+                timeout,
+                if_held_since,
+            };
             let command = match claimant.as_adopter() {
                 Some(name) if self.handle.replica().format() >= Format::Sixth => {
                     Command::Adopt { connect: connect.clone(), client: name.into() }

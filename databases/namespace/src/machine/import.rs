@@ -142,7 +142,9 @@ impl Importable for Namespace {
             let (cursor, staged) = row?;
             let record = match staged {
                 Staged::Node(path, node) => Record::Node(NodeRecord::of(state, path, node)?),
-                Staged::Session(id, it) => Record::Session { id, password: it.password, owners: it.owners },
+                Staged::Session(id, it) => {
+                    Record::Session { id, password: it.password, owners: it.owners }
+                }
             };
             Ok((cursor, record))
         })

@@ -16,7 +16,12 @@ const FORGOTTEN_BYTES_MAX: usize = 128 << 10;
 
 impl Edit<'_> {
     /// Records all of them, or none.
-    pub(super) fn watch(&mut self, epoch: ConnectionEpoch, client: &str, paths: &[String]) -> Checked {
+    pub(super) fn watch(
+        &mut self,
+        epoch: ConnectionEpoch,
+        client: &str,
+        paths: &[String],
+    ) -> Checked {
         let (id, session) = (epoch.session, Session::check(self.txn, epoch)?);
         if !session.has_recorded_watches {
             Session { has_recorded_watches: true, ..session }.save(self.txn, id);

@@ -26,7 +26,8 @@ async fn pass_the_horizon(writer: &mut Client) {
 
 async fn recorded(cluster: &Cluster) -> u64 {
     let view = cluster.shard.database::<Namespace>(1).read().await.unwrap();
-    let (count, rows) = (Totals::load(&view).unwrap().watches, |kind| view.with_prefix(kind).count());
+    let (count, rows) =
+        (Totals::load(&view).unwrap().watches, |kind| view.with_prefix(kind).count());
     assert_eq!(rows(b"v") as u64, count);
     assert!(count > 0 || rows(b"u") + rows(b"w") == 0, "rows outlive the last watch");
     count

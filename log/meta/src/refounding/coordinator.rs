@@ -137,7 +137,11 @@ fn verdict_here(survey: &Survey, mode: Mode) -> Verdict {
         Verdict::Refound if voters.len() == 1 && !voters.contains(&survey.peers.me()) => {
             Verdict::LeaderExpected
         }
-        Verdict::Refound if matches!(mode, Mode::Unaided) && survey.growth.awaits_operator() && voters.len() == 1 => {
+        Verdict::Refound
+            if matches!(mode, Mode::Unaided)
+                && survey.growth.awaits_operator()
+                && voters.len() == 1 =>
+        {
             Verdict::Waits(Awaited::OPERATOR)
         }
         verdict => verdict,

@@ -56,7 +56,11 @@ impl Connection<'_> {
     ///
     /// This replica has applied the command that gave this connection its session, and each of its own
     /// since. So it needs no barrier.
-    async fn having_record(&mut self, wanted: bool, mut paths: Vec<String>) -> Result<Vec<String>, Hangup> {
+    async fn having_record(
+        &mut self,
+        wanted: bool,
+        mut paths: Vec<String>,
+    ) -> Result<Vec<String>, Hangup> {
         let (handle, session) = (&self.frontend.handle, self.epoch.session);
         if !handle.replica().format().has(Feature::PersistentWatchesAreRecorded) {
             return Ok(Vec::new());
@@ -75,7 +79,9 @@ impl Connection<'_> {
         let view = handle.read_stale()?;
         let found = match Disk::Avoided.read(&view, &find) {
             Ok(found) => found,
-            Err(_) => self.query(handle.hold(view), find, |_| 0).await?.ok_or(Hangup::Unavailable)?,
+            Err(_) => {
+                self.query(handle.hold(view), find, |_| 0).await?.ok_or(Hangup::Unavailable)?
+            }
         };
         Ok(found.map_err(|fault| handle.report(fault))?)
     }
@@ -95,7 +101,9 @@ impl Connection<'_> {
                     Ok(answer) => return Ok(answer.map(drop).map_err(|rejection| rejection.code)),
                     Err(failure) => match failure.kind {
                         FailureKind::Overloaded => pinned.until_disks_may_have_room().await,
-                        FailureKind::DiskFull | FailureKind::OverQuota => return Ok(Err(Code::QuotaExceeded)),
+                        FailureKind::DiskFull | FailureKind::OverQuota => {
+                            return Ok(Err(Code::QuotaExceeded));
+                        }
                         _ => return Err(failure.into()),
                     },
                 }

@@ -46,10 +46,13 @@ impl Connection<'_> {
     ) -> Result<(), Hangup> {
         self.until(|this| this.is_fresh() && this.is_settled()).await?;
         let recorded = match &request {
-            WatchRequest::Add(path, AddMode::Persistent) => Box::pin(self.record_watch(path)).await?,
-            WatchRequest::Remove(path, WatchKind::Any | WatchKind::Lasting(AddMode::Persistent)) => {
-                Box::pin(self.drop_record(path)).await?
+            WatchRequest::Add(path, AddMode::Persistent) => {
+                Box::pin(self.record_watch(path)).await?
             }
+            WatchRequest::Remove(
+                path,
+                WatchKind::Any | WatchKind::Lasting(AddMode::Persistent),
+            ) => Box::pin(self.drop_record(path)).await?,
             _ => Ok(()),
         };
         let (hub, mailbox) = (&self.frontend.hub, &self.mailbox);
@@ -263,7 +266,16 @@ impl Connection<'_> {
             *turn = Some(self.take_turn().await?);
         };
         let outlines = frontend.outlines.join(&frontend.handle);
-        let absence = Absence { path, mode, session: self.epoch.session, since, who, deletions, has_all_deletions, outlines };
+        let absence = Absence {
+            path,
+            mode,
+            session: self.epoch.session,
+            since,
+            who,
+            deletions,
+            has_all_deletions,
+            outlines,
+        };
         Ok(Restored { absence: Arc::new(absence), view: frontend.handle.hold(view), zxid })
     }
 

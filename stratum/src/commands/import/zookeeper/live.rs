@@ -12,8 +12,8 @@ use stratum_namespace::model::{Code, Data, SessionId, Stat, Zxid, path};
 use stratum_namespace::protocol::jute::Decode;
 use stratum_namespace::protocol::opcode::{GET_ACL, GET_CHILDREN, GET_DATA};
 
-use super::client::{Client, Idling};
 use super::Owners;
+use super::client::{Client, Idling};
 use super::tree::Tree;
 use super::wall_time;
 use crate::commands::import::scratch::Scratch;

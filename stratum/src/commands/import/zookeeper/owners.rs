@@ -35,7 +35,8 @@ impl Owners {
             let owners = self.session_owner.iter().filter(|(id, _)| *id == wanted);
             Vec::from_iter(owners.map(|(_, name)| name.clone()))
         };
-        let owners = Some(named(Some(id))).filter(|it| !it.is_empty()).unwrap_or_else(|| named(None));
+        let owners =
+            Some(named(Some(id))).filter(|it| !it.is_empty()).unwrap_or_else(|| named(None));
         if self.clients_have_names && owners.is_empty() && !self.expire_unowned_sessions {
             bail!(
                 "the session {:#x} has no owner, and anyone can compute its password. Name the \

@@ -40,7 +40,8 @@ impl Folder {
         let matches = command.get_matches_from(words);
         let read = |scratch: &Scratch| {
             let options = LogOptions::from_arg_matches(&matches).unwrap();
-            Saved::new(self.folder.path().into(), options, super::Owners::default()).read(scratch)?;
+            Saved::new(self.folder.path().into(), options, super::Owners::default())
+                .read(scratch)?;
             scratch.values(&[RECORDS]).collect::<anyhow::Result<_>>()
         };
         let records = read(&self.scratch).map_err(|why| format!("{why:#}"));

@@ -133,7 +133,10 @@ fn miss_two_recoveries(sim: &Sim, error_ms: i64) -> Result<(), String> {
             };
             if let Err(why) = recover().await {
                 let is_due = through == 3 && error_ms != 0;
-                assert!(is_due && why.to_string().contains("s behind that of the machine"), "{why}");
+                assert!(
+                    is_due && why.to_string().contains("s behind that of the machine"),
+                    "{why}"
+                );
                 for &node in &MEMBERS[3..] {
                     scene.cluster.machine(node).step_wall_clock(-error_ms);
                 }

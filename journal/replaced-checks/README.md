@@ -51,5 +51,5 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Imports that now say what the last zxid is](imports-with-last-zxid.md)
 - [Recoveries that now send the operator's time](recover-with-a-witness.md)
 - [Clusters of one that are now founded with `--may-grow`](growth-is-declared.md)
-- [A test restored a watch that it had never set](watches-on-record.md)
+- [Tests from before persistent watches were recorded](watches-on-record.md)
 - [Imports that now name their sessions' owners](sessions-have-owners.md)

@@ -1,6 +1,10 @@
-# A test restored a watch that it had never set
+# Tests from before persistent watches were recorded
 
-`a_frontend_remembers_only_so_many_deletions` demands that a persistent watch hears of a deletion past the horizon. Its client only claimed that watch when it came back, which no library does.
-[Watches are now recorded](../bugs/databases/watch-told-of-a-deletion-that-never-was.md), so it sets the watch first. It demands the same events.
+[Such a watch now goes through the log.](../bugs/databases/watch-told-of-a-deletion-that-never-was.md)
 
-The old scene cannot be kept beside `a_watch_past_the_horizon_hears_of_no_deletion_that_never_was`: both claim an unknown watch on an absent node, and demand opposite answers.
+| test | what changed | why that is as strict |
+| --- | --- | --- |
+| `a_frontend_remembers_only_so_many_deletions`, and `a_deletion_is_told_of_though_a_node_that_the_client_may_not_read_has_taken_its_place` | The client sets its persistent watch before it leaves. It only claimed one when it came back, which no library does. | They demand the same events past the horizon. |
+| `a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile` | It sets its watch just before it has all writes refused, and not just after. | The write, the read and the verdict are the same. |
+
+The first two's old scene cannot be kept beside `a_watch_past_the_horizon_hears_of_no_deletion_that_never_was`. All three claimed an unknown watch on an absent node, and that one demands the opposite answer.

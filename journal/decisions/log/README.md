@@ -16,3 +16,4 @@
 - [Signing sessions](signing-sessions.md)
 - [Whose disk is this, and has anything been lost?](identity-of-disks-and-nodes.md)
 - [The MetaStore has histories](histories.md)
+- [A cluster of one says at its founding whether it may grow](declared-growth.md)

@@ -23,7 +23,7 @@ folder = start_backup(cluster, "--ship-every", "300ms")
 sessions.append(Session(cluster, None))
 moment = cluster.must("backup", "wait")
 saved = b"".join(path.read_bytes() for path in Path(folder).rglob("*") if path.is_file())
-secret = need(re.search(r'^secret = "(.*)"', Path(cluster.dir, "n1.toml").read_text(), re.M), "the config has no secret")[1]
+secret = need(re.search(r'^secret = "(.*)"', Path(cluster.dir, "n1.toml").read_text(), re.MULTILINE), "the config has no secret")[1]
 md5 = hashlib.md5(f"app:zk-sasl-md5:{PASSWORD}".encode())
 secrets = {"the user's MD5": md5.digest(), "the user's MD5 as text": md5.hexdigest().encode(), "the cluster's secret": secret.encode(),
            "the first session's password": sessions[0].password, "the second session's password": sessions[1].password}

@@ -222,8 +222,8 @@ fn a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile(
     simulate(async |cluster| {
         let (mut owner, mut reader) = (cluster.client(1).await, cluster.client(2).await);
         let mut watcher = cluster.client(1).await;
-        cluster.saboteur(2).fail_every(1, FailureKind::Overloaded);
         reader.ok(call(ADD_WATCH, ("/e/0", 0))).await;
+        cluster.saboteur(2).fail_every(1, FailureKind::Overloaded);
         reader.send([create("/own", PERSISTENT), exists("/e")]).await;
         cluster.sim.sleep(Duration::from_millis(100)).await;
         cluster.assert_ran("namespace.read_parked");

@@ -141,7 +141,8 @@ fn a_forgotten_deletion_is_told_of_below_the_root_and_below_a_node_that_was_made
 #[test]
 fn a_deletion_is_told_of_though_a_node_that_the_client_may_not_read_has_taken_its_place() {
     simulate(async |cluster| {
-        let old = having_made(cluster, &["/a", "/a/x", "/churn"]).await;
+        let mut old = having_made(cluster, &["/a", "/a/x", "/churn"]).await;
+        old.ok(call(ADD_WATCH, ("/a/x", 0))).await;
         let unreadable = vec![Grant::to_anyone(permission::WRITE)];
         change(cluster, [delete("/a/x"), call(CREATE, ("/a/x", "", unreadable, PERSISTENT))]).await;
         assert_told(&mut resume(cluster, 2, &old, [&[], &["/a"]]).await, &[(Deleted, "/a/x")])

@@ -255,3 +255,29 @@ fn a_node_that_is_no_member_does_not_believe_a_first_member_that_has_its_view() 
         assert_eq!(watch.borrow_and_update().value, "new");
     });
 }
+
+#[test]
+fn a_first_member_that_may_grow_waits_after_a_reboot_for_the_others_or_for_an_operator() {
+    for_seeds(0..10, 5, async |cluster| {
+        let alone = first(&cluster, Some(&Arc::default()));
+        alone.boot(1).await;
+        alone.on(1, async |meta| meta.growth_intent().allow().await).await.unwrap();
+        let old = grow(&alone).await;
+
+        let put_back = first(&cluster, Some(&Arc::default()));
+        start_first_on(&put_back, &old).await;
+        put_back.read(1, "k").await.unwrap_err();
+        assert!(put_back.status(1).awaiting.unwrap().contains("`stratum resume`"));
+        let expected = if cluster.sim.chance(0.5) {
+            put_back.resume(1, &[]).await.unwrap();
+            "old"
+        } else {
+            for node in 2..=5 {
+                cluster.boot(node).await;
+            }
+            put_back.until_caught_up(1..=5).await;
+            "new"
+        };
+        assert_eq!(put_back.read(1, "k").await.unwrap().value, expected);
+    });
+}

@@ -39,7 +39,7 @@ pub fn explain(Awaited { silent, lost, can_resume }: &Awaited) -> String {
     match (silent.is_empty(), can_resume) {
         (true, true) if lost.is_empty() => format!(
             "`{command}`, since this cluster of one may grow and its machine has rebooted; if it \
-             ever had other nodes, start those instead"
+             ever had other nodes, start those first"
         ),
         (true, true) => {
             format!("`{command}`: {disks}; that loses nothing if no other disk is")

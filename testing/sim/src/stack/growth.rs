@@ -1,13 +1,14 @@
 //! A cluster that grows from one node, whose only seed is itself. That node then comes back on its
 //! disk of before, on an empty one, or on that of another cluster of one.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stratum_cluster::{Founding, Node};
 use stratum_host::sim::{DiskCopy, Sim};
-use stratum_meta::{KnownMembers, MembersFile};
+use stratum_meta::{Awaited, KnownMembers, MembersFile};
 use stratum_types::NodeId;
 
 use super::{Hazard, StackSystem};
@@ -116,7 +117,12 @@ impl StackSystem {
     }
 
     async fn check_grown(&self) -> Result<(), String> {
-        let overview = self.stage.node(FIRST).ok_or("it is down")?.overview().await;
+        let first = self.stage.node(FIRST).ok_or("it is down")?;
+        let overview = first.overview().await;
+        // It has rebooted before it grew, and the operator knows that its disk is not an older one.
+        if overview.meta_store.awaited == Awaited::OPERATOR {
+            first.resume(&BTreeSet::new()).await.map_err(|why| why.to_string())?;
+        }
         let mut shards = overview.shards.iter();
         let has_grown = overview.meta_store.members.len() == GROUP
             && shards.all(|shard| shard.log_servers.len() == GROUP && shard.moving.is_none());

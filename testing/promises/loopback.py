@@ -8,7 +8,7 @@ from common import STRATUM, Cluster, config_of, need, sh, verdict, wait_for
 OUTSIDE = "192.0.2.1"
 need(subprocess.check_output(["ip", "-o", "link", "show", "up"]).count(b"\n") == 1, "run it in a network namespace of its own")
 sh("ip", "address", "add", OUTSIDE, "dev", "lo")
-cluster = Cluster(nodes=1)
+cluster = Cluster(nodes=1, command=("up", "--may-grow"))
 node, path = cluster.nodes[0], config_of(cluster, "n1")
 good = path.read_text()
 

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use stratum_cluster::{Overview, Recovered, ShardStatus, check_requested_floor};
-use stratum_host::WallTime;
+use stratum_stack::WallTime;
 use stratum_types::{LogId, NodeId};
 
 use super::listed;

@@ -70,7 +70,8 @@ fn wait(overview: &Overview) -> Vec<Finding> {
     let (command, silent) = (resume_command(&without), Vec::from_iter(without));
     if overview.meta_store.awaited == Awaited::OPERATOR {
         let what = "This cluster of one may grow, so it waits for an operator after a reboot";
-        let advice = format!("Start any other nodes that it ever had. If it still waits, run `{command}`.");
+        let advice =
+            format!("Start any other nodes that it ever had. If it still waits, run `{command}`.");
         return vec![Severity::Down.finding(what, &advice)];
     }
     let (what, choice) = match &silent[..] {

@@ -14,7 +14,7 @@ use stratum_types::NodeId;
 
 use super::{N1, attempt, block_on, certs, dialer, run_certs};
 use crate::json::Curl;
-use crate::members::{join_command, spare_host};
+use crate::members::{MAY_GROW, join_command, spare_host};
 use crate::{config, start, stratum};
 
 /// Makes a client, and waits until every node knows of its rights.
@@ -289,7 +289,7 @@ fn an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first() {
 
 #[test]
 fn sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started() {
-    let cluster = &start(1, &["--tls"]);
+    let cluster = &start(1, &[MAY_GROW, "--tls"]);
     run_certs(cluster, &format!("node n2 {}", spare_host(cluster, 2)));
     // It is admitted, and then cannot write its config.
     let mut join = join_command(cluster, 2, &["--id", "n2", "--config", "/dev/null/n2.toml"]);

@@ -50,7 +50,7 @@ the salt. A recycled file therefore needs no wiping, and files need no header.
 ## One checksum a chunk
 A chunk is up to 64 KB of one loglet's consecutive records in one commit, with one checksum and one
 index entry. The price is that one bad bit loses the chunk, which peers then supply. A log written
-one record a commit still costs an index entry a record.
+one record a commit cost an index entry a record, until [chunks came to share entries](../replica/keeping-the-log-by-bytes.md#the-index).
 
 ## Zeroing, recycling and removing
 Five nodes, 150 MB/s each, trimming every 60 MB; p99 in ms:

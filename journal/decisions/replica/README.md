@@ -22,4 +22,5 @@
 - [Leases are off by default](leases-off-by-default.md)
 - [One layer for background jobs](background-jobs.md)
 - [Catching up in rounds](catching-up-in-rounds.md)
+- [Keeping the log by bytes](keeping-the-log-by-bytes.md)
 - [Time as the clocks showed it](time-as-the-clocks-showed-it.md)

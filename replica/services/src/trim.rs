@@ -3,7 +3,8 @@
 //! Once an entry is trimmed, stores are its only copies. So the log is cut only where a quorum of
 //! replicas, asked just now, have flushed since they last started: a report from before a restart
 //! may be about a disk that is gone. Beyond that quorum a replica is waited for, to spare it a
-//! snapshot, but not for ever, and not with more of the log than the disks have room left.
+//! snapshot, but not for ever, and not with more of the log than the disks have room left. For one
+//! that is away, the log is kept for as long as to play it is the cheaper way back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,6 +26,17 @@ const REPORT_WAIT: Duration = Duration::from_millis(500);
 /// Else one whose snapshot takes a while could never return.
 const RESERVE_SHARE: u64 = 16;
 
+/// A replica that has not answered for this long is away, and not late.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// The log is kept for it while that is smaller than this, or than this fraction of a store. A snapshot
+/// is copied several times as fast as the log is played, but has every replica read its store.
+const KEPT_BYTES_MIN: u64 = 1 << 30;
+const KEPT_STORE_SHARE: u64 = 4;
+/// And while each disk has this many times as much room left, since other shards keep theirs too.
+const ROOM_PER_KEPT_BYTE: u64 = 2;
+/// A quiet log might never grow so large, and a log that is not trimmed gathers segments.
+const KEPT_TIME_MAX: Duration = Duration::from_secs(3600);
+
 /// Each flush makes a file, and every few files make the store rewrite a gigabyte. So a shard that
 /// is being written to puts its flush off, a few times at most, until it has this much for it.
 const FLUSH_BYTES_WANTED: u64 = 256 << 20;
@@ -36,8 +48,8 @@ pub struct Settings {
     /// How often a store that has changed is flushed; a busy one may take four times as long. A
     /// restart replays what came since.
     pub flush_every: Duration,
-    /// How long the log is kept for a replica that does not answer.
-    pub absence_max: Duration,
+    /// How long the log is kept for a replica that does not answer. `None` goes by the log's size.
+    pub absence_max: Option<Duration>,
     /// How long one that answers gets to come up to where the others were. So one that is slower
     /// than the log keeps at most twice this much of it. Fetching a snapshot earns more time.
     pub catch_up_max: Duration,
@@ -47,7 +59,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             flush_every: Duration::from_secs(10),
-            absence_max: Duration::from_secs(10),
+            absence_max: None,
             catch_up_max: Duration::from_secs(300),
         }
     }
@@ -89,7 +101,14 @@ struct Claimant {
 }
 
 impl Claimant {
+    fn is_away(&self, now: Instant) -> bool {
+        now - self.heard >= SILENCE_MAX
+    }
+
     fn hear(&mut self, progress: Progress, now: Instant, catch_up_max: Duration) {
+        if self.is_away(now) {
+            self.goal_due = self.goal_due.max(now + catch_up_max);
+        }
         (self.flushed, self.needs, self.heard) = (progress.flushed, progress.needs, now);
         self.pinned_since = progress.is_pinned.then(|| self.pinned_since.unwrap_or(now));
         if let Some(lasted) = self.pinned_since.map(|since| now - since) {
@@ -252,8 +271,7 @@ impl Trim {
                 continue;
             }
             let safe = self.survey(&mut claimants).await;
-            let affordable = self.affordable_from(&samples);
-            let point = safe.min(self.still_needed(&claimants, safe, affordable, looked));
+            let point = safe.min(self.still_needed(&claimants, safe, &samples, looked));
             if point > log.trimmed() && log.trim(point).await.is_ok() {
                 host.mark("trim.trimmed");
             }
@@ -284,6 +302,18 @@ impl Trim {
                     > room(Priority::Data).max(room(Priority::Cleanup) / RESERVE_SHARE)
         };
         old.find(is_too_much).map_or(Position::ZERO, |it| it.position)
+    }
+
+    /// Whether a replica that is away can still come back by the log, and that is worth its room.
+    fn is_worth_keeping_for(&self, claimant: &Claimant, samples: &VecDeque<Sample>) -> bool {
+        let (context, now) = (&self.context, self.context.host().now());
+        // After a restart this leaves out what came before. The disks' room shows that all the same.
+        let first_needed = samples.iter().find(|it| it.position >= claimant.needs);
+        let kept = first_needed.map_or(0, |it| context.bytes_played() - it.bytes_played);
+        claimant.needs >= context.log().trimmed()
+            && now - claimant.heard < KEPT_TIME_MAX
+            && kept < KEPT_BYTES_MIN.max(context.store().size() / KEPT_STORE_SHARE)
+            && kept < context.quota().least_room(now) / ROOM_PER_KEPT_BYTE
     }
 
     /// Asks every replica, and returns how far a quorum has flushed.
@@ -327,12 +357,14 @@ impl Trim {
         &self,
         claimants: &BTreeMap<NodeId, Claimant>,
         safe: Position,
-        affordable: Position,
+        samples: &VecDeque<Sample>,
         looked: Instant,
     ) -> Position {
-        let now = self.context.host().now();
-        let is_awaited = |claimant: &&Claimant| {
-            now - claimant.heard < self.settings.absence_max && looked < claimant.goal_due
+        let (now, affordable) = (self.context.host().now(), self.affordable_from(samples));
+        let is_awaited = |claimant: &&Claimant| match self.settings.absence_max {
+            Some(absence_max) => now - claimant.heard < absence_max && looked < claimant.goal_due,
+            None if claimant.is_away(now) => self.is_worth_keeping_for(claimant, samples),
+            None => looked < claimant.goal_due,
         };
         let needs = claimants.values().filter(is_awaited).map(|claimant| {
             if claimant.flushed >= Some(safe) {

@@ -15,11 +15,16 @@ use stratum_types::{LogId, NodeId};
 
 const SECOND: Duration = Duration::from_secs(1);
 
+/// A replica that is away for over 10 s needs a snapshot.
+fn eager_trim() -> trim::Settings {
+    trim::Settings { flush_every: SECOND, absence_max: Some(10 * SECOND), ..Default::default() }
+}
+
 /// A transfer takes some seconds, so that faults can land in the middle of one.
 fn stack(parts: Parts) -> Stack {
     let slow =
         snapshot::Settings { bytes_per_second_max: 500, chunk_bytes: 100, ..Default::default() };
-    let eager = trim::Settings { flush_every: SECOND, ..Default::default() };
+    let eager = eager_trim();
     Stack::over(parts).service(Snapshot::with(slow)).service(Trim::with(eager)).serve(Counters)
 }
 
@@ -255,7 +260,7 @@ fn is_fetched_once_at(bytes_per_second_max: u64, catch_up_max: Duration) {
     let stack = move |parts: Parts| {
         let slow =
             snapshot::Settings { bytes_per_second_max, chunk_bytes: 100, ..Default::default() };
-        let trim = trim::Settings { flush_every: SECOND, catch_up_max, ..Default::default() };
+        let trim = trim::Settings { catch_up_max, ..eager_trim() };
         Stack::over(parts).service(Snapshot::with(slow)).service(Trim::with(trim)).serve(Counters)
     };
 

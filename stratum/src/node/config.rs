@@ -124,9 +124,11 @@ pub struct Tuning {
     /// that.
     #[serde(with = "humantime_serde")]
     pub flush_every: Duration,
-    /// How long the log is kept for a replica that does not answer.
-    #[serde(with = "humantime_serde")]
-    pub absence_max: Duration,
+    /// How long the log is kept for a replica that does not answer. By default that goes by the
+    /// log's size. See `journal/decisions/replica/keeping-the-log-by-bytes.md`.
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "read_absence_max")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub absence_max: Option<Duration>,
     pub snapshot_mib_per_second: u64,
     /// While a log grows faster than this and the sequencer's links lag by 10 ms, its servers pass
     /// it on to each other, so that it sends one copy and not four. Raise it between regions.
@@ -239,6 +241,12 @@ fn refuse_rollbacks_tolerated<'de, D: serde::Deserializer<'de>>(from: D) -> Resu
              To go on without dead nodes with no operator, set `resume_after`",
         )),
     }
+}
+
+/// Earlier releases wrote "10s" into every config that they made, so that value is nobody's choice.
+fn read_absence_max<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+    let written: Option<Duration> = humantime_serde::deserialize(from)?;
+    Ok(written.filter(|&it| it != Duration::from_secs(10)))
 }
 
 fn is_default_connections(count: &usize) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Writes queue up, and the `writer` puts all that are waiting into one *commit*: one write and
 //! one sync at the end of the newest file. A commit keeps its records in checksummed *chunks*,
-//! which the index points to. A *manifest* names the files, and remembers what must outlive them.
+//! and the index points to *extents* of those. A *manifest* names the files, and remembers what must outlive them.
 //!
 //! - `format`: commits and the manifest, as bytes.
 //! - `state`: what is known in memory.
@@ -202,6 +202,11 @@ impl Storage {
         self.shared.state.lock().queue.unfinished_bytes()
     }
 
+    /// How many entries the index has. Each takes about 150 bytes of memory.
+    pub fn index_entries(&self) -> usize {
+        self.shared.state.lock().index.after(None).count()
+    }
+
     pub fn summary(&self, loglet: LogletId) -> Summary {
         self.shared.state.lock().loglet_states.summary(loglet)
     }
@@ -291,7 +296,7 @@ async fn recover(
     owner: DataOwner,
     settings: Settings,
 ) -> io::Result<(Arc<Shared>, upkeep::Preparer)> {
-    let recovered = recovery::recover(&host, owner).await?;
+    let recovered = recovery::recover(&host, owner, settings.extent_bytes_max).await?;
     let shared = Arc::new(Shared::new(host, settings, recovered));
     let preparer = upkeep::Rotation::first_turn(shared.clone()).await?;
     {

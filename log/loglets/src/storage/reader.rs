@@ -7,11 +7,11 @@ use bytes::Bytes;
 use stratum_host::File;
 use stratum_log::{LogletId, Offset, Record};
 
-use super::format::stored_bytes;
+use super::format::{Salt, stored_bytes};
 use super::shared::Shared;
 use super::state::{Piece, State};
 
-/// Chunks this close together take one read: copying the gap costs less than a system call.
+/// Extents this close together take one read: copying the gap costs less than a system call.
 const GAP_BYTES_MAX: u64 = 4096;
 
 pub async fn read(
@@ -62,16 +62,25 @@ impl Run {
 }
 
 /// Pieces to fetch from the files in one trip to the blocking thread.
-pub struct Load(Vec<(Piece, Arc<dyn File>)>);
+pub struct Load(Vec<Planned>);
+
+struct Planned {
+    piece: Piece,
+    file: Arc<dyn File>,
+    salt: Salt,
+}
+
+/// A piece with its records, or with `None` if it failed.
+pub type Loaded = (Piece, Option<Vec<Record>>);
 
 impl Load {
     /// Takes `pieces` up to the one that passes `bytes_max`.
     pub fn plan(state: &State, pieces: impl Iterator<Item = Piece>, bytes_max: usize) -> Self {
         let (mut planned, mut bytes) = (Vec::new(), 0);
         for piece in pieces {
-            bytes += piece.chunk.bytes as usize;
-            let file = state.files.get(piece.chunk.address.file).handle.clone();
-            planned.push((piece, file));
+            let (span, file) = (piece.extent.span(), state.files.get(piece.extent.address().file));
+            bytes += (span.end - span.start) as usize;
+            planned.push(Planned { piece, file: file.handle.clone(), salt: file.listed.salt });
             if bytes > bytes_max {
                 break;
             }
@@ -83,9 +92,8 @@ impl Load {
         self.0.is_empty()
     }
 
-    /// Each piece with its records, or with `None` if it failed. The index no longer points to
-    /// those that failed.
-    pub async fn run(self, shared: &Shared) -> Vec<(Piece, Option<Vec<Record>>)> {
+    /// A piece may come in several parts. The index no longer points to those that failed.
+    pub async fn run(self, shared: &Shared) -> Vec<Loaded> {
         let loaded = self.try_run(shared).await;
         for (piece, _) in loaded.iter().filter(|(_, records)| records.is_none()) {
             report_damage(shared, piece);
@@ -94,53 +102,60 @@ impl Load {
     }
 
     /// As [`run`](Self::run), but a failure changes nothing.
-    pub async fn try_run(self, shared: &Shared) -> Vec<(Piece, Option<Vec<Record>>)> {
+    pub async fn try_run(self, shared: &Shared) -> Vec<Loaded> {
         shared.host.mark("storage.read_from_disk");
         shared.host.unblock(move || self.fetch()).await
     }
 
-    fn fetch(self) -> Vec<(Piece, Option<Vec<Record>>)> {
-        let spans = self.0.chunk_by(|(left, _), (right, _)| are_close(left, right));
+    fn fetch(self) -> Vec<Loaded> {
+        let spans = self.0.chunk_by(|left, right| are_close(&left.piece, &right.piece));
         // What fails is read again by itself: the fault may have passed, or lie in a neighbour.
-        let settle = |(loaded, alone): ((Piece, Option<_>), _)| match loaded {
-            (_, None) => fetch_span(alone).next().expect("it has one piece"),
-            loaded => loaded,
+        let settle = |(parts, alone): (Vec<Loaded>, _)| match parts.iter().all(|it| it.1.is_some()) {
+            true => parts,
+            false => fetch_span(alone).next().expect("it has one piece"),
         };
-        spans.flat_map(fetch_span).zip(self.0.chunks(1)).map(settle).collect()
+        spans.flat_map(fetch_span).zip(self.0.chunks(1)).flat_map(settle).collect()
     }
 }
 
-fn are_close(Piece { chunk: left, .. }: &Piece, Piece { chunk: right, .. }: &Piece) -> bool {
-    let gap = right.address.byte.checked_sub(left.end_byte());
-    left.address.file == right.address.file && gap.is_some_and(|gap| gap <= GAP_BYTES_MAX)
+fn are_close(Piece { extent: left, .. }: &Piece, Piece { extent: right, .. }: &Piece) -> bool {
+    let gap = right.span().start.checked_sub(left.span().end);
+    left.address().file == right.address().file && gap.is_some_and(|gap| gap <= GAP_BYTES_MAX)
 }
 
-/// A sector that cannot be read counts as damage.
-fn fetch_span(
-    span: &[(Piece, Arc<dyn File>)],
-) -> impl Iterator<Item = (Piece, Option<Vec<Record>>)> {
-    let ((first, file), (last, _)) = (&span[0], &span[span.len() - 1]);
-    let start = first.chunk.address.byte;
-    let mut buffer = vec![0; last.chunk.within(start).end];
-    let stored = file.read_at(start, &mut buffer).ok().map(|()| Bytes::from(buffer));
-    span.iter().map(move |(piece, _)| {
-        let chunk = stored.as_ref().map(|stored| stored.slice(piece.chunk.within(start)));
-        (piece.clone(), chunk.and_then(|chunk| piece.chunk.decode(chunk, &piece.offsets)))
+/// Gives the parts of each piece. A sector that cannot be read counts as damage.
+fn fetch_span(span: &[Planned]) -> impl Iterator<Item = Vec<Loaded>> {
+    let (first, last) = (&span[0], &span[span.len() - 1]);
+    let start = first.piece.extent.span().start;
+    let within = move |byte: u64| (byte - start) as usize;
+    let mut buffer = vec![0; within(last.piece.extent.span().end)];
+    let stored = first.file.read_at(start, &mut buffer).ok().map(|()| Bytes::from(buffer));
+    span.iter().map(move |Planned { piece, salt, .. }| {
+        let Piece { loglet, offsets, extent } = piece;
+        let parts = match &stored {
+            Some(stored) => {
+                let own = stored.slice(within(extent.span().start)..within(extent.span().end));
+                extent.decode(*loglet, *salt, own, offsets.clone())
+            }
+            None => vec![(extent.offsets(), None)],
+        };
+        let part = |(offsets, records)| (Piece { offsets, ..piece.clone() }, records);
+        parts.into_iter().map(part).collect()
     })
 }
 
 /// A chunk also fails if its file was recycled under the read. That is no damage, and shows in
 /// that the index has let go of the chunk already.
-fn report_damage(shared: &Shared, Piece { loglet, chunk, .. }: &Piece) {
-    if !shared.state.lock().drop_chunk(*loglet, chunk) {
+fn report_damage(shared: &Shared, piece: &Piece) {
+    if !shared.state.lock().drop_piece(piece) {
         shared.host.mark("storage.read_overtaken");
         return;
     }
     shared.host.mark("storage.damage_found");
     tracing::warn!(
-        ?loglet,
-        offsets = ?chunk.offsets(),
-        file = %chunk.address.file.path().display(),
+        loglet = ?piece.loglet,
+        offsets = ?piece.offsets,
+        file = %piece.extent.address().file.path().display(),
         "records are damaged and now count as missing; check this disk"
     );
     shared.metrics.damaged_chunks.inc();

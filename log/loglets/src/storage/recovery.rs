@@ -19,9 +19,9 @@ use bytes::Bytes;
 use stratum_host::{Disk, File, Host};
 use stratum_types::{DataOwner, DiskId};
 
-use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
+use super::format::{self, Address, FileNumber, Found, Listed, Manifest, Salt};
 use super::lineage::{Lineage, Reach};
-use super::state::{Files, LogFile, State};
+use super::state::{Extent, Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
 pub struct Recovered {
@@ -30,10 +30,11 @@ pub struct Recovered {
     pub state: State,
 }
 
-pub async fn recover(host: &Host, owner: DataOwner) -> io::Result<Recovered> {
+pub async fn recover(host: &Host, owner: DataOwner, extent_bytes_max: u64) -> io::Result<Recovered> {
     let recovery = Recovery {
         host: host.clone(),
         owner,
+        extent_bytes_max,
         state: State::default(),
         files: BTreeMap::new(),
         latest: None,
@@ -44,6 +45,7 @@ pub async fn recover(host: &Host, owner: DataOwner) -> io::Result<Recovered> {
 struct Recovery {
     host: Host,
     owner: DataOwner,
+    extent_bytes_max: u64,
     state: State,
     files: BTreeMap<FileNumber, Scanned>,
     /// Held back until it is known whether a later commit vouches for it.
@@ -120,11 +122,11 @@ impl Recovery {
         let capacity = handle.size()?;
         let mut contents = vec![0; capacity as usize];
         handle.read_at(0, &mut contents).map_err(|error| unreadable(number, error))?;
-        let contents = Bytes::from(contents);
+        let (contents, start) = (Bytes::from(contents), Address { file: number, byte: 0 });
         // Zero would match at every byte of an unused file.
         let shown = Salt::at_start_of(&contents).filter(|salt| salt.0 != 0);
         // By the file's own salt, for under the manifest's another's file would pass for damage.
-        if let Some(first) = shown.and_then(|it| format::scan(number, it, contents.clone()).next())
+        if let Some(first) = shown.and_then(|it| format::scan(start, it, contents.clone()).next())
             && let Some(stamp) = first?.directory.stamp
         {
             self.owner.check(&number.path().to_string_lossy(), stamp)?;
@@ -134,7 +136,7 @@ impl Recovery {
         let file = LogFile { handle, listed, capacity };
         self.files.insert(number, Scanned { file, accepted_bytes: 0 });
 
-        for commit in format::scan(number, listed.salt, contents) {
+        for commit in format::scan(start, listed.salt, contents) {
             let commit = commit?;
             let vouched = commit.directory.previous_end;
             if let Some(Scanned { file, .. }) = self.files.get_mut(&vouched.file) {
@@ -172,11 +174,12 @@ impl Recovery {
             self.state.apply(change);
         }
         while self.state.sweep() {}
+        let extent = |chunk| Extent::new(chunk, commit.address.byte..commit.end().byte);
         for (loglet, chunk) in intact {
-            self.state.add_chunk(loglet, chunk);
+            self.state.add_extent(loglet, extent(chunk), self.extent_bytes_max);
         }
         for (loglet, chunk) in damaged {
-            self.state.add_unreadable_chunk(loglet, chunk);
+            self.state.add_unreadable(loglet, extent(chunk));
             self.host.mark("storage.hole_recovered");
             tracing::warn!(?loglet, offsets = ?chunk.offsets(), "records are damaged; check this disk");
         }

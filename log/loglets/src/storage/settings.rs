@@ -19,9 +19,11 @@ pub struct Settings {
     pub zeroing_bytes_per_second_max: u64,
     /// A commit takes no further write once it is this large.
     pub commit_bytes_max: usize,
-    /// A chunk takes no further record once it is this large. Its records share one checksum
-    /// and one index entry, so they are read together and lost together.
+    /// A chunk takes no further record once it is this large. Its records share one checksum,
+    /// so they are lost together.
     pub chunk_bytes_max: usize,
+    /// A loglet's chunks within so much of a file share one index entry, and are read together.
+    pub extent_bytes_max: u64,
     /// The memory for records that are already durable.
     pub cache_bytes_max: usize,
     /// For this long at most, damage to the very last commit would pass for a torn write.
@@ -41,6 +43,7 @@ impl Default for Settings {
             zeroing_bytes_per_second_max: 32 * MIB as u64,
             commit_bytes_max: 4 * MIB,
             chunk_bytes_max: 64 * KIB,
+            extent_bytes_max: 256 * KIB as u64,
             cache_bytes_max: 16 * MIB,
             vouch_interval: Duration::from_secs(5),
             // 68 GB a day.
@@ -59,6 +62,7 @@ impl Settings {
             surplus_file_life: Duration::from_millis(20),
             commit_bytes_max: 4 * KIB,
             chunk_bytes_max: 512,
+            extent_bytes_max: 2 * KIB as u64,
             cache_bytes_max: 2 * KIB,
             vouch_interval: Duration::from_millis(500),
             scrub_interval: Duration::from_secs(1),

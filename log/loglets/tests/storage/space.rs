@@ -120,3 +120,21 @@ fn a_slow_log_that_is_never_trimmed_gets_ever_larger_files() {
         assert!(files < 150, "{files} files have {} bytes", rig.disk_bytes());
     });
 }
+
+/// A shard keeps up to an hour of its log for a replica that is away.
+#[test]
+fn small_commits_of_several_logs_share_entries_of_the_index() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut rig = Rig::new(&sim, Settings::default()).await;
+        for offset in 0..5000 {
+            rig.submit(records(loglet(0, 0), offset..offset + 1));
+            rig.write(records(loglet(1, 0), offset..offset + 1)).await;
+        }
+        for _written_then_recovered in 0..2 {
+            assert!(rig.storage.index_entries() < 100, "{}", rig.storage.index_entries());
+            rig.restart().await;
+            assert_eq!(rig.model.held.len(), 10_000);
+        }
+    });
+}

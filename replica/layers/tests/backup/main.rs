@@ -40,7 +40,7 @@ const SHARD: LogId = LogId(1);
 
 fn services(parts: Parts) -> Stack {
     let eager =
-        trim::Settings { flush_every: SECOND, absence_max: SECOND, catch_up_max: CATCH_UP_MAX };
+        trim::Settings { flush_every: SECOND, absence_max: Some(SECOND), catch_up_max: CATCH_UP_MAX };
     Stack::over(parts)
         .service(Snapshot::with(Default::default()))
         .service(Trim::with(eager))

@@ -84,7 +84,7 @@ pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
         },
         trim: trim::Settings {
             flush_every: *sim.pick(&[ms(400), ms(1000), ms(1000), ms(10_000)]),
-            absence_max: *sim.pick(&[ms(100), ms(1000)]),
+            absence_max: Some(*sim.pick(&[ms(100), ms(1000)])),
             catch_up_max: *sim.pick(&[ms(3000), ms(300_000)]),
         },
         lease: lease::Settings { term: *sim.pick(&[lease::Settings::default().term, ms(600)]) },

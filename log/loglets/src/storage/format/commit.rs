@@ -15,7 +15,7 @@ use stratum_log::{LogletId, Offset, Record};
 use stratum_types::{DataStamp, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Address, Chunk, FileNumber, Salt, VERSION};
+use super::{Address, Chunk, Salt, VERSION};
 use crate::storage::state::Change;
 
 const HEADER_BYTES: usize = 32;
@@ -137,9 +137,10 @@ impl Found {
     }
 }
 
-/// Every commit in a file, in order, also those that come after a stretch of damage.
+/// Every commit in a file's `contents` from `start` on, in order, also those that come after a stretch
+/// of damage.
 pub fn scan(
-    file: FileNumber,
+    start: Address,
     salt: Salt,
     contents: Bytes,
 ) -> impl Iterator<Item = io::Result<Found>> {
@@ -148,7 +149,7 @@ pub fn scan(
     std::iter::from_fn(move || {
         loop {
             next += salt_finder.find(&contents[next..])?;
-            let address = Address { file, byte: next as u64 };
+            let address = start.plus(next);
             let found = Found::parse(salt, address, contents.slice(next..));
             next += found.iter().flatten().next().map_or(1, |commit| commit.stored.len());
             if found.is_some() {
@@ -166,7 +167,7 @@ mod tests {
     fn a_commit_of_a_newer_build_is_refused_and_not_taken_for_torn() {
         let (salt, start) = (Salt(7), Address::default());
         let (mut stored, _) = CommitBuilder::new(None, start, start, 1).finish(salt);
-        let read = |stored: &[u8]| scan(start.file, salt, stored.to_vec().into()).next();
+        let read = |stored: &[u8]| scan(start, salt, stored.to_vec().into()).next();
         assert!(read(&stored).unwrap().is_ok());
         // The directory begins with the count of its fields.
         stored[HEADER_BYTES] = 99;

@@ -6,45 +6,48 @@ use std::ops::Range;
 use stratum_log::{LogletId, Offset};
 
 use super::earlier_than;
+use super::extent::Extent;
 use super::runs::Runs;
-use crate::storage::format::{Address, Chunk, FileNumber};
-
-/// About what a chunk costs in its commit's directory. Counting it keeps a file that is full of
-/// tiny live chunks from looking mostly empty.
-const CHUNK_OVERHEAD_BYTES: u64 = 64;
+use crate::storage::format::{Address, FileNumber};
 
 /// Keeps one sweep well under a millisecond.
 const SWEEP_PIECES_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Index {
-    runs: Runs<Chunk>,
+    runs: Runs<Extent>,
     live_bytes: BTreeMap<FileNumber, u64>,
     /// Trim points that `runs` may still have pieces below. Reads go by the loglet_states's.
     unswept: BTreeMap<LogletId, Offset>,
 }
 
-/// Some of the records of one chunk.
+/// Some of the records of one extent.
 #[derive(Clone)]
 pub struct Piece {
     pub loglet: LogletId,
     pub offsets: Range<Offset>,
-    pub chunk: Chunk,
+    pub extent: Extent,
 }
 
 impl Index {
     /// The newest copy of a record wins, which is how records move and how holes heal.
-    pub fn insert(&mut self, loglet: LogletId, offsets: Range<Offset>, chunk: Chunk) {
+    pub fn insert(&mut self, loglet: LogletId, offsets: Range<Offset>, extent: Extent) {
         if !offsets.is_empty() {
             self.remove_offsets(loglet, offsets.clone());
-            *self.live_bytes.entry(chunk.address.file).or_default() += share(&chunk, &offsets);
-            self.runs.insert(loglet, offsets, chunk);
+            *self.live_bytes.entry(extent.address().file).or_default() += extent.share(&offsets);
+            self.runs.insert(loglet, offsets, extent);
         }
     }
 
-    /// Removes the offsets that still point to `chunk`, and returns them.
-    pub fn remove(&mut self, loglet: LogletId, chunk: &Chunk) -> Vec<Range<Offset>> {
-        self.release(loglet, chunk.offsets(), |held| held == chunk)
+    /// The extent that ends at `end`, if all of its offsets still point to it.
+    pub fn whole_before(&self, loglet: LogletId, end: Offset) -> Option<&Extent> {
+        let (run, extent) = self.runs.at(loglet, Offset(end.0.checked_sub(1)?))?;
+        (*run == extent.offsets()).then_some(extent)
+    }
+
+    /// Removes the piece's offsets that still point to its extent, and returns them.
+    pub fn remove(&mut self, Piece { loglet, offsets, extent }: &Piece) -> Vec<Range<Offset>> {
+        self.release(*loglet, offsets.clone(), |held| held.address() == extent.address())
     }
 
     pub fn remove_offsets(&mut self, loglet: LogletId, offsets: Range<Offset>) {
@@ -78,7 +81,7 @@ impl Index {
 
     pub fn remove_loglets(&mut self, loglets: Range<LogletId>, written_before: Address) {
         for loglet in self.runs.loglets(loglets) {
-            self.release(loglet, Offset::ZERO..Offset::MAX, |held| held.address < written_before);
+            self.release(loglet, Offset::ZERO..Offset::MAX, |held| held.address() < written_before);
         }
     }
 
@@ -89,7 +92,7 @@ impl Index {
         offsets: Range<Offset>,
     ) -> impl Iterator<Item = Piece> {
         let runs = self.runs.contiguous(loglet, offsets);
-        runs.map(move |(offsets, &chunk)| Piece { loglet, offsets, chunk })
+        runs.map(move |(offsets, extent)| Piece { loglet, offsets, extent: extent.clone() })
     }
 
     /// The pieces of all loglets that come after `last`, or all of them.
@@ -102,7 +105,7 @@ impl Index {
                 _ => Offset::ZERO,
             };
             let runs = self.runs.within(loglet, from..Offset::MAX);
-            runs.map(move |(offsets, &chunk)| Piece { loglet, offsets, chunk })
+            runs.map(move |(offsets, extent)| Piece { loglet, offsets, extent: extent.clone() })
         })
     }
 
@@ -119,22 +122,17 @@ impl Index {
         &mut self,
         loglet: LogletId,
         offsets: Range<Offset>,
-        unwanted: impl Fn(&Chunk) -> bool,
+        unwanted: impl Fn(&Extent) -> bool,
     ) -> Vec<Range<Offset>> {
         let removed = self.runs.remove(loglet, offsets, unwanted);
-        for (offsets, chunk) in &removed {
-            let live = self.live_bytes.get_mut(&chunk.address.file).expect("counted on insert");
-            *live -= share(chunk, offsets);
+        for (offsets, extent) in &removed {
+            let file = extent.address().file;
+            let live = self.live_bytes.get_mut(&file).expect("counted on insert");
+            *live -= extent.share(offsets);
             if *live == 0 {
-                self.live_bytes.remove(&chunk.address.file);
+                self.live_bytes.remove(&file);
             }
         }
         removed.into_iter().map(|(offsets, _)| offsets).collect()
     }
-}
-
-/// The same for each record of a chunk, so that shares add up however the chunk is cut.
-fn share(chunk: &Chunk, offsets: &Range<Offset>) -> u64 {
-    let each = (u64::from(chunk.bytes) + CHUNK_OVERHEAD_BYTES).div_ceil(chunk.count.into());
-    each * (offsets.end - offsets.start)
 }

@@ -1,6 +1,7 @@
 //! What storage knows in memory. Nothing here does I/O.
 
 mod cache;
+mod extent;
 mod files;
 mod index;
 mod loglet_states;
@@ -14,13 +15,14 @@ use stratum_host::{Instant, Watermark};
 use stratum_log::{LogletId, Offset, SegmentNumber};
 
 pub use cache::{Batch, Cache};
+pub use extent::Extent;
 pub use files::{Files, LogFile};
 pub use index::{Index, Piece};
 pub use loglet_states::{Change, LogletStates};
 pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
-use super::format::{Chunk, FileNumber};
+use super::format::FileNumber;
 use super::lineage::{Lineage, Reach};
 
 /// `loglet_states`, `index` and `files` tell only of what is durable.
@@ -68,34 +70,39 @@ impl State {
         self.loglet_states.summary(change.loglet())
     }
 
-    pub fn add_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
-        if chunk.address >= self.loglet_states.forgotten_before(loglet) {
-            self.index.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
-            self.unreadable.remove_offsets(loglet, chunk.offsets());
+    pub fn add_extent(&mut self, loglet: LogletId, extent: Extent, extent_bytes_max: u64) {
+        if extent.address() >= self.loglet_states.forgotten_before(loglet) {
+            self.unreadable.remove_offsets(loglet, extent.offsets());
+            let earlier = self.index.whole_before(loglet, extent.offsets().start);
+            let joined = earlier.and_then(|it| it.joined(&extent, extent_bytes_max));
+            let extent = joined.unwrap_or(extent);
+            self.index.insert(loglet, self.untrimmed(loglet, extent.offsets()), extent);
         }
     }
 
-    pub fn add_unreadable_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
-        if chunk.address >= self.loglet_states.forgotten_before(loglet) {
-            self.unreadable.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
+    pub fn add_unreadable(&mut self, loglet: LogletId, extent: Extent) {
+        if extent.address() >= self.loglet_states.forgotten_before(loglet) {
+            self.unreadable.insert(loglet, self.untrimmed(loglet, extent.offsets()), extent);
         }
     }
 
-    /// Makes the records of a damaged chunk missing, and says whether there were any. The cache
+    /// Makes the records of a damaged piece missing, and says whether there were any. The cache
     /// lets go of them too, or it would hide the hole from the backfill.
-    pub fn drop_chunk(&mut self, loglet: LogletId, chunk: &Chunk) -> bool {
-        let dropped = self.index.remove(loglet, chunk);
+    pub fn drop_piece(&mut self, piece: &Piece) -> bool {
+        let (dropped, Piece { loglet, extent, .. }) = (self.index.remove(piece), piece);
         for offsets in &dropped {
-            self.cache.forget_durable(loglet, offsets.clone());
-            self.unreadable.insert(loglet, self.untrimmed(loglet, offsets.clone()), *chunk);
+            self.cache.forget_durable(*loglet, offsets.clone());
+            let untrimmed = self.untrimmed(*loglet, offsets.clone());
+            self.unreadable.insert(*loglet, untrimmed, extent.clone());
         }
         !dropped.is_empty()
     }
 
-    /// Takes back a chunk that was unreadable, and has now been read.
-    pub fn restore_chunk(&mut self, loglet: LogletId, chunk: &Chunk) {
-        for offsets in self.unreadable.remove(loglet, chunk) {
-            self.index.insert(loglet, self.untrimmed(loglet, offsets), *chunk);
+    /// Takes back a piece that was unreadable, and has now been read.
+    pub fn restore_piece(&mut self, piece: &Piece) {
+        for offsets in self.unreadable.remove(piece) {
+            let untrimmed = self.untrimmed(piece.loglet, offsets);
+            self.index.insert(piece.loglet, untrimmed, piece.extent.clone());
         }
     }
 

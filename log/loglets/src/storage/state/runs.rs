@@ -23,6 +23,11 @@ impl<V: Clone + Eq> Runs<V> {
         }
     }
 
+    /// The whole run that has `offset`.
+    pub fn at(&self, loglet: LogletId, offset: Offset) -> Option<(&Range<Offset>, &V)> {
+        self.0.get(&loglet)?.get_key_value(&offset)
+    }
+
     /// The parts of runs that lie in `offsets`, in order.
     pub fn within(
         &self,

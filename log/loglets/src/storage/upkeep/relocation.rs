@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stratum_log::{Offset, Record};
+use stratum_log::Offset;
 use tokio::sync::oneshot;
 
 use super::walk::Walk;
 use crate::storage::format::FileNumber;
+use crate::storage::reader::Loaded;
 use crate::storage::shared::Shared;
 use crate::storage::state::{Piece, State};
 use crate::storage::{Urgency, Write, writer};
@@ -56,7 +57,7 @@ async fn empty(shared: &Shared, files: &BTreeSet<FileNumber>) {
 }
 
 /// These are ordinary duplicates, so a crash or a trim in the meantime needs no care.
-async fn write_again(shared: &Shared, loaded: Vec<(Piece, Option<Vec<Record>>)>) {
+async fn write_again(shared: &Shared, loaded: Vec<Loaded>) {
     let mut last_written = None;
     for (piece, records) in loaded {
         let Some(records) = records.filter(|_| is_wanted(shared, &piece)) else { continue };
@@ -83,5 +84,5 @@ async fn write_again(shared: &Shared, loaded: Vec<(Piece, Option<Vec<Record>>)>)
 fn is_wanted(shared: &Shared, piece: &Piece) -> bool {
     let state = shared.state.lock();
     !state.queue.is_forgetting()
-        && piece.chunk.address >= state.loglet_states.forgotten_before(piece.loglet)
+        && piece.extent.address() >= state.loglet_states.forgotten_before(piece.loglet)
 }

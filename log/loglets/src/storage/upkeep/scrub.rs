@@ -40,7 +40,7 @@ pub async fn reread(shared: Arc<Shared>) {
         while let Some(load) = walk.next(&shared, shared.settings.scrub_bytes).await {
             for (piece, _) in load.try_run(&shared).await.iter().filter(|it| it.1.is_some()) {
                 shared.host.mark("storage.chunk_restored");
-                shared.state.lock().restore_chunk(piece.loglet, &piece.chunk);
+                shared.state.lock().restore_piece(piece);
             }
         }
     }

@@ -38,7 +38,7 @@ impl<F: Fn(FileNumber) -> bool> Walk<F> {
         let from = self.last_seen.take();
         let pieces = ((self.index)(&state).after(from.as_ref()).take(STEP_PIECES_MAX))
             .inspect(|piece| self.last_seen = Some(piece.clone()))
-            .filter(|piece| (self.chosen)(piece.chunk.address.file));
+            .filter(|piece| (self.chosen)(piece.extent.address().file));
         let load = Load::plan(&state, pieces, bytes_max);
         self.last_seen.is_some().then_some(load)
     }

@@ -35,6 +35,7 @@ fn without_n5(absence_max: Option<Duration>, test: impl AsyncFnOnce(&Sim, TestSh
         Stack::over(parts).service(Snapshot::with(Default::default())).service(trim).serve(Sink)
     };
     let sim = Sim::new(0);
+    sim.set_time_limit(7200 * SECOND);
     sim.run(async {
         let mut shard = TestShard::start(&sim, 5, stack).await;
         shard.measure_disks();

@@ -244,7 +244,9 @@ fn refuse_rollbacks_tolerated<'de, D: serde::Deserializer<'de>>(from: D) -> Resu
 }
 
 /// Earlier releases wrote "10s" into every config that they made, so that value is nobody's choice.
-fn read_absence_max<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+fn read_absence_max<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<Option<Duration>, D::Error> {
     let written: Option<Duration> = humantime_serde::deserialize(from)?;
     Ok(written.filter(|&it| it != Duration::from_secs(10)))
 }

@@ -110,7 +110,8 @@ impl Load {
     fn fetch(self) -> Vec<Loaded> {
         let spans = self.0.chunk_by(|left, right| are_close(&left.piece, &right.piece));
         // What fails is read again by itself: the fault may have passed, or lie in a neighbour.
-        let settle = |(parts, alone): (Vec<Loaded>, _)| match parts.iter().all(|it| it.1.is_some()) {
+        let settle = |(parts, alone): (Vec<Loaded>, _)| match parts.iter().all(|it| it.1.is_some())
+        {
             true => parts,
             false => fetch_span(alone).next().expect("it has one piece"),
         };

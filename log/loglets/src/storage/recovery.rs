@@ -30,7 +30,11 @@ pub struct Recovered {
     pub state: State,
 }
 
-pub async fn recover(host: &Host, owner: DataOwner, extent_bytes_max: u64) -> io::Result<Recovered> {
+pub async fn recover(
+    host: &Host,
+    owner: DataOwner,
+    extent_bytes_max: u64,
+) -> io::Result<Recovered> {
     let recovery = Recovery {
         host: host.clone(),
         owner,

@@ -39,8 +39,11 @@ const CATCH_UP_MAX: Duration = Duration::from_secs(20);
 const SHARD: LogId = LogId(1);
 
 fn services(parts: Parts) -> Stack {
-    let eager =
-        trim::Settings { flush_every: SECOND, absence_max: Some(SECOND), catch_up_max: CATCH_UP_MAX };
+    let eager = trim::Settings {
+        flush_every: SECOND,
+        absence_max: Some(SECOND),
+        catch_up_max: CATCH_UP_MAX,
+    };
     Stack::over(parts)
         .service(Snapshot::with(Default::default()))
         .service(Trim::with(eager))

@@ -34,7 +34,11 @@ fn move_during_a_copy(seed: u64, moves: impl AsyncFn(&Sim, &Node, &Node, NodeId)
         system.workloads =
             vec![TableStore::new(&system.stage), DirectClients::on(SHARD, &system.stage)];
         system.layers.snapshot = snapshot::Settings { chunk_bytes: 1, ..Default::default() };
-        system.layers.trim = trim::Settings { flush_every: ms(400), absence_max: Some(ms(10_000)), ..Default::default() };
+        system.layers.trim = trim::Settings {
+            flush_every: ms(400),
+            absence_max: Some(ms(10_000)),
+            ..Default::default()
+        };
         let system = Arc::new(system);
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
         system.found(&cluster).await;

@@ -56,7 +56,11 @@ impl Database for Blobs {
 fn stack(parts: Parts) -> Stack {
     Stack::over(parts)
         .service(Snapshot::with(Default::default()))
-        .service(Trim::with(trim::Settings { flush_every: SECOND / 10, ..Default::default() }))
+        .service(Trim::with(trim::Settings {
+            flush_every: SECOND / 10,
+            absence_max: Some(10 * SECOND),
+            ..Default::default()
+        }))
         .layer(Time::new)
         .layer(Batching::new)
         .layer(Sessions::new)

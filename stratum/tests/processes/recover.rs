@@ -39,7 +39,8 @@ fn start_with_a_row(options: &[&str]) -> ScratchCluster {
     for node in cluster.ids() {
         let path = &cluster.node(node).argv[3];
         let config = fs::read_to_string(path).unwrap();
-        fs::write(path, config.replace("= \"10s\"", "= \"200ms\"")).unwrap();
+        let eager = "flush_every = \"200ms\"\nabsence_max = \"200ms\"";
+        fs::write(path, config.replace("flush_every = \"10s\"", eager)).unwrap();
         cluster.restart(node).unwrap();
         cluster.await_healthy().unwrap();
     }

@@ -12,7 +12,7 @@ from lib.compat_clients import Etcd
 from lib.log_faults import CONTROL, cut_off, private_network
 
 private_network()
-cluster = Cluster(nodes=10, shards=1, tune={"store_memory_mib": 64, "threads": 2})
+cluster = Cluster(nodes=10, shards=1, tune={"store_memory_mib": 64, "threads": 2, "absence_max": "11s"})
 members, replicas = cluster.nodes[:5], cluster.nodes[5:]
 cluster.must("shard", "move", "s1", *replicas)
 absent = replicas.pop(-2 if replicas[-1].id == cluster.shard()["sequencer"] else -1)

@@ -16,7 +16,7 @@ from lib import Cluster, need, say, verdict, wait_for
 ROWS = [f"/v1/tables/t/rows/p{i}/s" for i in range(100)]
 CONTROL = os.environ.get("CONTROL")
 
-cluster = Cluster(nodes=10, shards=1, tune={"store_memory_mib": 64, "threads": 2})
+cluster = Cluster(nodes=10, shards=1, tune={"store_memory_mib": 64, "threads": 2, "absence_max": "11s"})
 doomed, stayers = cluster.nodes[:5], cluster.nodes[5:]
 cluster.must("shard", "move", "s1", *stayers)
 cluster.ok("PUT", "/v1/tables/t")

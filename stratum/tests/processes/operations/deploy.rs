@@ -102,6 +102,13 @@ fn default_configs_have_only_settings_that_the_first_release_knows() {
 }
 
 #[test]
+fn the_absence_max_that_earlier_releases_wrote_counts_as_not_set() {
+    let read = |text: &str| toml::from_str::<Tuning>(text).unwrap().layers().trim.absence_max;
+    assert_eq!([read(""), read("absence_max = '10s'")], [None, None]);
+    assert_eq!(read("absence_max = '11s'"), Some(std::time::Duration::from_secs(11)));
+}
+
+#[test]
 fn logs_can_be_json() {
     let cluster = start(1, &["--tune", "log_format='json'"]);
     let log = fs::read_to_string(cluster.log_path(NodeId(1))).unwrap();

@@ -39,7 +39,10 @@ So memory follows the files' bytes, at 1 to 2 MB for each GB, and not the number
 - A read from the disk takes up to 256 KiB, however few records it wants.
 
 ## Figures
-FIGURES
+Five nodes with default settings, 500,000 rows of 600 B, and 3,100 puts a second. One run, on eight cores that were also compiling.
+A follower that was away for 300 s needed no snapshot, fetched 651 MB of log, and was healthy after 33 s. The replicas were then alike. At 97c10ed1, 45 s cost a snapshot.
+
+In the simulator, 10,000 chunks of two logs have under 100 entries of the index, where each had its own.
 
 ## What is left
 - A node that starts reads all of its log files, at about 1 GB/s. That is seconds more while a peer is away.

@@ -17,6 +17,7 @@ mod check;
 pub mod growth;
 pub mod histories;
 pub mod lease;
+pub mod lifetimes;
 pub mod lives;
 pub mod log;
 pub mod losses;

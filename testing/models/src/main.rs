@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stratum_models::{check, growth, histories, lease, lives, log, losses};
+use stratum_models::{check, growth, histories, lease, lifetimes, lives, log, losses};
 
 /// Searches a protocol model for a run that breaks a promise.
 #[derive(Parser)]
@@ -50,6 +50,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<lease::Weakening>,
     },
+    /// Times to live, and a log whose time is ahead of the wall clocks.
+    Lifetimes {
+        #[command(flatten)]
+        bounds: lifetimes::Bounds,
+        #[arg(long)]
+        weaken: Option<lifetimes::Weakening>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -62,6 +69,9 @@ fn main() -> ExitCode {
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
+        Command::Lifetimes { bounds, weaken } => {
+            check(lifetimes::Lifetimes { bounds, weakening: weaken })
+        }
     };
     println!("{outcome}");
     if outcome.counterexample.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }

@@ -36,6 +36,7 @@ macro_rules! cases {
 mod growth;
 mod histories;
 mod lease;
+mod lifetimes;
 mod lives;
 mod log;
 mod losses;

@@ -16,8 +16,9 @@ pub use stratum_layers::jobs::Job;
 pub use stratum_layers::time::Timer;
 pub use stratum_serving::{Cause, KeyRange, Listing, Query, Served, Watchable};
 pub use stratum_stack::{
-    Abort, Addressed, Answer, Database, DatasetId, Failure, FailureKind, Fault, Keyspace,
-    Partition, Place, Priority, Read, RowKey, Stack, Txn, View, WallTime,
+    Abort, Addressed, Answer, Database, DatasetId, Description, Failure, FailureKind, Fault,
+    Keyspace, Partition, Place, Priority, Read, RowKey, Sharded, Sharding, Stack, Txn, View,
+    WallTime,
 };
 pub use stratum_types::NodeId;
 pub use {anyhow, axum};

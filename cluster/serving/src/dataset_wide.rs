@@ -59,7 +59,7 @@ impl<D: Database> Served<D> {
     ) -> Result<Answer<D>, Failure> {
         let is_refusal =
             |it: &Failure| matches!(it.kind, FailureKind::DiskFull | FailureKind::Invalid);
-        let place = D::place_of(&write.command);
+        let place = D::SHARDING.place_of(&write.command);
         match self.patiently(self.deliver_dataset_wide(&write)).await {
             Ok(()) => self.perform(place, &write).await,
             Err(refusal) if is_refusal(&refusal) => {
@@ -81,7 +81,7 @@ impl<D: Database> Served<D> {
                 return Err(FailureKind::Unavailable.because(why));
             }
             let (id, attachment, _) = key.clone();
-            let delivery = Delivery { attachment, priority: D::priority_of(&write.command) };
+            let delivery = Delivery { attachment, priority: D::describe(&write.command).priority };
             let delivering =
                 async { self.fan_out(&*self.find_by_id(id).await?, &delivery, |()| Ok(())).await };
             self.shared.delivered.0.get_or_insert_async(&key, delivering).await?;
@@ -96,7 +96,7 @@ impl<D: Database> Served<D> {
 
     fn undelivered(&self, write: &Write<D>) -> Vec<Key> {
         let key = |it: &DatasetWide| {
-            let dataset = D::place_of(&write.command)?.dataset;
+            let dataset = D::SHARDING.place_of(&write.command)?.dataset;
             Some((dataset, it.clone(), self.shared.directory.last_recovery()))
         };
         let keys = write.attachments.dataset_wide().iter().filter_map(key);

@@ -41,9 +41,9 @@ impl<D: Database> Served<D> {
     /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
     /// zero. Returns false, and changes nothing, if there already is one of this name.
     pub async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
-        if !D::IS_SHARDED {
+        if !D::SHARDING.is_sharded() {
             let why =
-                format!("{:?} is not sharded, so it has no datasets; set IS_SHARDED", D::NAME);
+                format!("{:?} is not sharded, so it has no datasets; set its SHARDING", D::NAME);
             return Err(FailureKind::Invalid.because(why));
         }
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains(char::is_control) {

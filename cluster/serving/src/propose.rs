@@ -26,7 +26,7 @@ pub(crate) struct Write<D: Database> {
 }
 
 impl<D: Database> Served<D> {
-    /// Prepares a command for the shard that owns [its place](Database::place_of), or for the home
+    /// Prepares a command for the shard that owns [its place](stratum_stack::Sharded::place_of), or for the home
     /// shard if it names none. Await the result.
     pub fn propose(&self, command: D::Command) -> Proposing<'_, D> {
         Proposing { served: self, write: self.write(command, Attachments::default()) }
@@ -60,7 +60,7 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
             if served.awaits_delivery(&write) {
                 return Box::pin(served.write_after_delivery(write)).await;
             }
-            let place = D::place_of(&write.command);
+            let place = D::SHARDING.place_of(&write.command);
             let home = place.is_none().then(|| served.fit_replica(served.known_shard_of(None)?));
             let Some(replica) = home.flatten() else { return served.perform(place, &write).await };
             // No split can send it elsewhere, so the proposal is the only copy that need be kept.
@@ -81,7 +81,7 @@ impl<D: Database> Write<D> {
     ) -> stratum_stack::Proposing<'a, D> {
         let proposing = replica.propose(&self.command).with_all(&self.attachments);
         let proposing = proposing.by(served.client).between(made, made + served.patience);
-        proposing.of_kind(D::kind_of(&self.command)).giving_way_above(SMALL_BYTES_MAX)
+        proposing.of_kind(D::describe(&self.command).kind).giving_way_above(SMALL_BYTES_MAX)
     }
 
     /// It is withdrawn if the result is dropped before its turn comes.

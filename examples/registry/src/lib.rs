@@ -54,7 +54,7 @@ type Applied = Result<Instance, Abort<Rejection>>;
 
 impl Database for Registry {
     const NAME: &'static str = "registry";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     const NEEDS: &'static [&'static str] = &["time"];
     type Command = Command;
     type Reply = Instance;
@@ -89,29 +89,28 @@ impl Database for Registry {
         }
     }
 
-    fn starts_lifetime(command: &Command) -> bool {
-        matches!(command.action, Action::Register(_) | Action::Renew)
-    }
-
-    fn place_of(command: &Command) -> Option<Place> {
-        Some(command.service.place())
-    }
-
-    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
-        Partition::hash_in_key(key)
-    }
-
     /// A watcher may be away for ten minutes, and still go on from its cursor.
     fn retention_of(key: &[u8]) -> Option<Duration> {
         INSTANCES.contains(key).then_some(Duration::from_secs(600))
     }
 
     /// Deregistering makes room, so it is let through when the disks are nearly full.
-    fn priority_of(command: &Command) -> Priority {
-        match command.action {
+    fn describe(command: &Command) -> Description {
+        let priority = match command.action {
             Action::Deregister => Priority::Cleanup,
             Action::Register(_) | Action::Renew => Priority::Data,
-        }
+        };
+        Description { priority, ..Description::default() }
+    }
+}
+
+impl Sharded for Registry {
+    fn place_of(command: &Command) -> Option<Place> {
+        Some(command.service.place())
+    }
+
+    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
+        Partition::hash_in_key(key)
     }
 }
 
@@ -120,9 +119,9 @@ impl Watchable for Registry {}
 /// An instance has one timer, under its row's key, so this replaces any earlier deadline.
 fn start_ttl(txn: &mut Txn, service: Partition, id: String, instance: &Instance) {
     let key = INSTANCES.key(&service, &id).into();
-    let at = txn.now_at_most() + Duration::from_secs(instance.ttl_seconds.into());
+    let ttl = Duration::from_secs(instance.ttl_seconds.into());
     let command = Addressed::to::<Registry>(&Command { service, id, action: Action::Deregister });
-    txn.ask(Timer::Set { key, at, command });
+    txn.ask(Timer::After { key, ttl, command });
 }
 
 fn count_in(txn: &mut Txn, service: &Partition) -> Result<(), Abort<Rejection>> {

@@ -41,7 +41,7 @@ type Applied = Result<Job, Abort<Rejection>>;
 
 impl Database for Queues {
     const NAME: &'static str = "work-queue";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     const NEEDS: &'static [&'static str] = &["time"];
     type Command = Command;
     type Reply = Job;
@@ -64,20 +64,18 @@ impl Database for Queues {
         Ok(job)
     }
 
-    fn starts_lifetime(command: &Command) -> bool {
-        matches!(command.action, Action::Claim { .. })
+    fn retention_of(key: &[u8]) -> Option<Duration> {
+        WAITING.contains(key).then_some(Duration::from_secs(600))
     }
+}
 
+impl Sharded for Queues {
     fn place_of(command: &Command) -> Option<Place> {
         Some(command.queue.place())
     }
 
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         Partition::hash_in_key(key)
-    }
-
-    fn retention_of(key: &[u8]) -> Option<Duration> {
-        WAITING.contains(key).then_some(Duration::from_secs(600))
     }
 }
 impl Watchable for Queues {}
@@ -90,8 +88,8 @@ fn claim(txn: &mut Txn, queue: &Partition, seconds: u16) -> Applied {
     CLAIMED.put(txn, queue, &id, &job);
     let action = Action::Release { id, attempt: job.attempt };
     let command = Addressed::to::<Queues>(&Command { queue: queue.clone(), action });
-    let at = txn.now_at_most() + Duration::from_secs(seconds.into());
-    txn.ask(Timer::Set { key: CLAIMED.key(queue, &id).into(), at, command });
+    let ttl = Duration::from_secs(seconds.into());
+    txn.ask(Timer::After { key: CLAIMED.key(queue, &id).into(), ttl, command });
     Ok(job)
 }
 

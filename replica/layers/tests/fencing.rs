@@ -15,8 +15,8 @@ use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
-    Abort, Attachments, Configurable, Configuration, Database, DatasetId, FailureKind, Format,
-    Parts, Place, Position, Priority, Slice, Stack, Tag, Txn,
+    Abort, Attachments, Configurable, Configuration, Database, DatasetId, Description, FailureKind,
+    Format, Parts, Place, Position, Priority, Sharded, Sharding, Slice, Stack, Tag, Txn,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -149,11 +149,11 @@ fn a_retry_gets_its_first_answer_though_the_layer_is_off_by_then() {
 }
 
 /// A command is just the hash that it is for.
-struct Sharded;
+struct Spread;
 
-impl Database for Sharded {
+impl Database for Spread {
     const NAME: &'static str = "sharded";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     type Command = u64;
     type Reply = ();
     type Rejection = ();
@@ -163,18 +163,24 @@ impl Database for Sharded {
         Ok(())
     }
 
-    fn priority_of(_: &u64) -> Priority {
-        Priority::Cleanup
+    fn describe(_: &u64) -> Description {
+        Description { priority: Priority::Cleanup, ..Description::default() }
     }
+}
 
+impl Sharded for Spread {
     fn place_of(&hash: &u64) -> Option<Place> {
         (hash != NOWHERE).then_some(Place { dataset: DatasetId(1), hash })
+    }
+
+    fn hash_in_key(_: &[u8]) -> Option<(DatasetId, usize)> {
+        None
     }
 }
 
 const NOWHERE: u64 = 0;
 
-impl Configurable for Sharded {
+impl Configurable for Spread {
     type Settings = ();
 
     fn configure(_: DatasetId, (): ()) -> u64 {
@@ -194,7 +200,7 @@ async fn write_under(
     token: u64,
 ) -> Result<(), FailureKind> {
     let fence = Fence::within(DatasetId(dataset), format!("{lock:1000}").as_bytes(), token);
-    let outcome = shard.database::<Sharded>(1).propose(&1).with(fence).await;
+    let outcome = shard.database::<Spread>(1).propose(&1).with(fence).await;
     outcome.map(Result::unwrap).map_err(|failure| failure.kind)
 }
 
@@ -204,7 +210,7 @@ async fn locks(shard: &TestShard) -> usize {
 }
 
 async fn on_a_small_disk(sim: &Sim) -> TestShard {
-    let stack = |parts| stack(parts).layer_below("time", DiskPressure::new).serve(Sharded);
+    let stack = |parts| stack(parts).layer_below("time", DiskPressure::new).serve(Spread);
     let mut shard = TestShard::start(sim, 1, stack).await;
     shard.machine(1).set_disk_size(2 << 20);
     shard.measure_disks();
@@ -262,11 +268,11 @@ fn the_locks_of_a_dataset_go_with_it_also_if_an_old_build_dropped_it_and_the_lay
     let (sim, newest) = (Sim::new(1), Arc::new(Mutex::new(Format::First)));
     let build = newest.clone();
     sim.run(async {
-        let stack = move |parts| stack(parts).newest_format(*build.lock()).serve(Sharded);
+        let stack = move |parts| stack(parts).newest_format(*build.lock()).serve(Spread);
         let mut shard = TestShard::start(&sim, 2, stack).await;
         let drop_dataset = async |shard: &TestShard, dataset| {
             let dropped = Configuration { is_dropped: true, ..Configuration::default() };
-            shard.database::<Sharded>(1).configure(DatasetId(dataset), dropped).await.unwrap();
+            shard.database::<Spread>(1).configure(DatasetId(dataset), dropped).await.unwrap();
             sim.sleep(Duration::from_secs(10)).await;
         };
         for (dataset, count) in [(1, 1), (2, 2000), (3, 1), (4, 10)] {
@@ -298,12 +304,12 @@ fn the_locks_of_a_dataset_go_with_it_also_if_an_old_build_dropped_it_and_the_lay
 fn a_lock_whose_name_is_a_dropped_datasets_lets_no_earlier_holder_in() {
     let sim = Sim::new(1);
     sim.run(async {
-        let shard = TestShard::start(&sim, 1, |parts| stack(parts).serve(Sharded)).await;
+        let shard = TestShard::start(&sim, 1, |parts| stack(parts).serve(Spread)).await;
         let numbered = |token| Fence { lock: 1u32.to_be_bytes().to_vec().into(), token };
         assert_eq!(write_under(&shard, 1, 0, 1).await, Ok(()));
         assert_eq!(add(&shard, 1, numbered(6)).await, Ok(1));
         let dropped = Configuration { is_dropped: true, ..Configuration::default() };
-        shard.database::<Sharded>(1).configure(DatasetId(1), dropped).await.unwrap();
+        shard.database::<Spread>(1).configure(DatasetId(1), dropped).await.unwrap();
         sim.sleep(Duration::from_secs(10)).await;
         assert_eq!(add(&shard, 1, numbered(5)).await, Err(FailureKind::Invalid));
         // The dataset's own late write is still told to look at the map.
@@ -316,7 +322,7 @@ fn a_lock_whose_name_is_a_dropped_datasets_lets_no_earlier_holder_in() {
 fn a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
     let sim = Sim::new(1);
     sim.run(async {
-        let stack = |parts| stack(parts).layer_below("batching", Split::new).serve(Sharded);
+        let stack = |parts| stack(parts).layer_below("batching", Split::new).serve(Spread);
         let shard = TestShard::start(&sim, 1, stack).await;
         let split = shard.replica(1).layer::<Split>().unwrap();
         let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: u64::MAX }];
@@ -325,7 +331,7 @@ fn a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
             .await
             .unwrap();
         split.go_on(split.until_forking().await.1);
-        let sharded = shard.database::<Sharded>(1);
+        let sharded = shard.database::<Spread>(1);
         let write =
             async |hash, fence| sharded.propose(&hash).with(fence).await.map_err(|it| it.kind);
         assert_eq!(write(4, token(6)).await, Ok(Ok(())));

@@ -18,8 +18,9 @@ use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Applied, Context, Database, DatasetId, Entry, Failure, Fault, Layer, LayerTxn, Parts,
-    Place, Position, Priority, Roles, Service, Slice, Stack, Txn,
+    Abort, Applied, Context, Database, DatasetId, Description, Entry, Failure, Fault, Layer,
+    LayerTxn, Parts, Place, Position, Priority, Roles, Service, Sharded, Sharding, Slice, Stack,
+    Txn,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -40,8 +41,8 @@ impl Database for Blobs {
     type Rejection = ();
     type Event = ();
 
-    fn priority_of(Put(priority, ..): &Put) -> Priority {
-        *priority
+    fn describe(Put(priority, ..): &Put) -> Description {
+        Description { priority: *priority, ..Description::default() }
     }
 
     fn apply(&self, txn: &mut Txn, put: Put, _: &mut Vec<()>) -> Result<Position, Abort<()>> {
@@ -256,11 +257,11 @@ fn a_replica_that_restarts_at_any_point_refuses_the_same_answers_and_no_retry() 
 }
 
 /// A command is just the hash that it is for.
-struct Sharded;
+struct Spread;
 
-impl Database for Sharded {
+impl Database for Spread {
     const NAME: &'static str = "sharded";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     type Command = u64;
     type Reply = ();
     type Rejection = ();
@@ -269,9 +270,15 @@ impl Database for Sharded {
     fn apply(&self, _: &mut Txn, _: u64, _: &mut Vec<()>) -> Result<(), Abort<()>> {
         Ok(())
     }
+}
 
+impl Sharded for Spread {
     fn place_of(&hash: &u64) -> Option<Place> {
         Some(Place { dataset: DatasetId(1), hash })
+    }
+
+    fn hash_in_key(_: &[u8]) -> Option<(DatasetId, usize)> {
+        None
     }
 }
 
@@ -281,7 +288,7 @@ fn a_full_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
     let sim = Sim::new(1);
     sim.run(async {
         let stack = |parts| {
-            stack(parts).layer_below("batching", Split::new).service(Reclaim::new).serve(Sharded)
+            stack(parts).layer_below("batching", Split::new).service(Reclaim::new).serve(Spread)
         };
         let mut shard = TestShard::start(&sim, 1, stack).await;
         shard.machine(1).set_disk_size(DISK_BYTES);
@@ -296,7 +303,7 @@ fn a_full_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
         sim.sleep(SECOND).await;
         fill(&sim, &shard, Coordination, 0).await;
 
-        let (sharded, session) = (shard.database::<Sharded>(1), SessionId::issue(&sim.host(), b""));
+        let (sharded, session) = (shard.database::<Spread>(1), SessionId::issue(&sim.host(), b""));
         for (hash, kind) in [(4, DiskFull), (5, Moved)] {
             let id = WriteId { session, request: hash, settled_below: 0 };
             assert_eq!(sharded.propose(&hash).with(id).await.unwrap_err().kind, kind);

@@ -12,8 +12,8 @@ use stratum_host::sim::{Sim, SimMachine};
 use stratum_services::snapshot::{Settings, Snapshot};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, ClientId, Database, Entries, Failure, Log, Mark, Members, Parts, Position, Priority,
-    Read, Skip, Stack, Trimmed, Txn, Urgency,
+    Abort, ClientId, Database, Description, Entries, Failure, Log, Mark, Members, Parts, Position,
+    Priority, Read, Skip, Stack, Trimmed, Txn, Urgency,
 };
 use stratum_types::NodeId;
 
@@ -50,8 +50,8 @@ impl Database for Sink {
         Ok(count)
     }
 
-    fn priority_of((priority, _): &Self::Command) -> Priority {
-        *priority
+    fn describe((priority, _): &Self::Command) -> Description {
+        Description { priority: *priority, ..Description::default() }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
 /// A sharded database whose datasets have settings, or can be dropped.
 ///
 /// Each shard applies these commands in its log's order, like any other. They must name no
-/// [place](Database::place_of), and a rejection counts as done: check settings before they are
+/// [place](crate::Sharded::place_of), and a rejection counts as done: check settings before they are
 /// changed. A split's child shard starts with whatever its parent had applied.
 pub trait Configurable: Database {
     /// A new dataset has the default, and is given no command for it.

@@ -138,19 +138,10 @@ impl<L: Layer> Context<L> {
         let levels = || self.shared.levels.get().and_then(Weak::upgrade);
         while let Some(levels) = levels()
             && (levels.check_ready().is_err()
-                || levels.read_time(TimeNeed::default()).await.is_err()
-                || self.would_hide_doubt().await)
+                || levels.read_time(TimeNeed::default()).await.is_err())
         {
             self.host().sleep(READY_CHECK).await;
         }
-    }
-
-    /// Before format 5 an entry cannot tell that the clocks disagree, so a restore could have it too
-    /// early. Commands are refused then, and a layer's entry that changes a database's rows must wait.
-    pub async fn would_hide_doubt(&self) -> bool {
-        let Some(levels) = self.shared.levels.get().and_then(Weak::upgrade) else { return false };
-        let need = TimeNeed { refuses_doubt: true, ..TimeNeed::default() };
-        self.format() < Format::Fifth && levels.read_time(need).await.is_err()
     }
 
     /// The first rows from one key and until another that the job with this `step` wants. *Slow.*

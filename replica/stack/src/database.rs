@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
-use crate::{Applied, DatasetId, Encoded, Fault, Place, Priority, Txn, Upcoming, View};
+use crate::{Applied, DatasetId, Encoded, Fault, Priority, Sharding, Txn, Upcoming};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -13,9 +13,8 @@ use crate::{Applied, DatasetId, Encoded, Fault, Place, Priority, Txn, Upcoming, 
 pub trait Database: Send + Sync + 'static {
     /// Marks this database's entries and keys, so it never changes.
     const NAME: &'static str;
-    /// Whether it is spread over shards by hash. If so, the last three methods let those split, and
-    /// be restored.
-    const IS_SHARDED: bool = false;
+    /// `Sharding::of::<Self>()`, if it is [`Sharded`](crate::Sharded).
+    const SHARDING: Sharding<Self::Command> = Sharding::NONE;
     /// The names of the layers and services that it [asks](Txn::ask) things of, or that it cannot do
     /// without for another reason. A stack that lacks one does not start.
     const NEEDS: &'static [&'static str] = &[];
@@ -49,7 +48,8 @@ pub trait Database: Send + Sync + 'static {
     where
         Self: Sized,
     {
-        command.apply_as(Self::place_of, |txn, command, events| self.apply(txn, command, events))
+        let place_of = |command: &Self::Command| Self::SHARDING.place_of(command);
+        command.apply_as(place_of, |txn, command, events| self.apply(txn, command, events))
     }
 
     /// Names the keys that a command will probably get. Those that are only on the disk are then read
@@ -60,42 +60,9 @@ pub trait Database: Send + Sync + 'static {
     {
     }
 
-    /// How long a command is still taken as the disks fill. A database that can be emptied should
-    /// name the commands that do so.
-    fn priority_of(_command: &Self::Command) -> Priority {
-        Priority::Data
-    }
-
-    /// What to tell the client, if the rejection is because [the disks are full](Txn::is_disk_full).
-    /// It then becomes a refusal, which is not kept as the request's answer, so a retry can succeed.
-    fn disk_full_message(_rejection: &Self::Rejection) -> Option<String> {
-        None
-    }
-
-    /// Whether a command counts a time to live from [`Txn::now_at_most`]. It is refused while that
-    /// cannot be given.
-    fn starts_lifetime(_command: &Self::Command) -> bool {
-        false
-    }
-
-    /// Sorts commands into a few kinds, such as puts and transactions. An overloaded shard is shared
-    /// equally among the kinds that wait, so a flood of one does not hold up the others.
-    fn kind_of(_command: &Self::Command) -> u8 {
-        0
-    }
-
-    /// The partition that a command is for. Only the shard that owns it applies the command. One
-    /// that names none is applied wherever it is sent, and its timers fire on both halves of a
-    /// split.
-    fn place_of(_command: &Self::Command) -> Option<Place> {
-        None
-    }
-
-    /// For a key that belongs to a partition: the dataset, and where in the key the hash lies,
-    /// big-endian. The bytes before the hash must decide both. A split leaves all keys on both
-    /// halves, and later deletes these from the half that does not own them.
-    fn hash_in_key(_key: &[u8]) -> Option<(DatasetId, usize)> {
-        None
+    /// What the platform needs to know of a command before it sends it to the log.
+    fn describe(_command: &Self::Command) -> Description {
+        Description::default()
     }
 
     /// For a key that can be watched: how long its changes are kept, and so how long a watcher may
@@ -114,18 +81,36 @@ pub trait Database: Send + Sync + 'static {
         true
     }
 
-    /// Whether no command has changed anything of a dataset on this shard. Without this, a restore
-    /// may list an empty dataset that was created a few seconds after its moment.
-    fn is_untouched(_view: &View, _dataset: DatasetId) -> Result<bool, Fault> {
-        Ok(false)
-    }
-
     /// Runs once in a recovery or a restore, on the store that the others then copy. A counter that
     /// is compared outside the shard should leap to `floor`. That is above any value which it had
     /// before, in lost writes too, if it grows by one for each command. `datasets` are those that may
     /// have a part here, even if the store has no trace of them.
     fn on_loss(_txn: &mut Txn, _floor: u64, _datasets: &[DatasetId]) -> Result<(), Fault> {
         Ok(())
+    }
+}
+
+/// See [`Database::describe`]. Name the fields that matter, and end with `..Description::default()`.
+#[derive(Clone, Copy, Debug)]
+pub struct Description {
+    /// How long it is still taken as the disks fill. A database that can be emptied should name the
+    /// commands that do so.
+    pub priority: Priority,
+    /// One of a few kinds, such as puts and transactions. An overloaded shard is shared equally among the
+    /// kinds that wait, so a flood of one does not hold up the others.
+    pub kind: u8,
+    /// Whether it stores when a time to live ends, as with the time layer's `Expiries`. It then waits for
+    /// a poll of the clocks, and is refused while too few answer. A timer needs no poll.
+    pub needs_clock_poll: bool,
+    /// The same until the cluster has format 8, before which a timer did need one.
+    #[doc(hidden)]
+    pub needs_clock_poll_in_format_7: bool,
+}
+
+impl Default for Description {
+    fn default() -> Self {
+        let (needs_clock_poll, needs_clock_poll_in_format_7) = (false, false);
+        Self { priority: Priority::Data, kind: 0, needs_clock_poll, needs_clock_poll_in_format_7 }
     }
 }
 

@@ -106,6 +106,8 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
+        LifetimesAreDated,
     }
 }
 

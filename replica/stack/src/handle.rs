@@ -14,8 +14,9 @@ use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
-    Answer, Attachment, Attachments, Caller, ClientId, Database, DatasetId, DatasetWide, Failure,
-    FailureKind, Fault, Feed, Layer, Outcome, Priority, Proposal, Replica, ReplyTo, Tag, View,
+    Answer, Attachment, Attachments, Caller, ClientId, Database, DatasetId, DatasetWide,
+    Description, Failure, FailureKind, Fault, Feature, Feed, Layer, Outcome, Priority, Proposal,
+    Replica, ReplyTo, Tag, View,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -36,7 +37,15 @@ impl<D: Database> Handle<D> {
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
         let mut proposal = Proposal::of_command::<D>(command, None);
-        proposal.0.priority = D::priority_of(command);
+        let Description { priority, needs_clock_poll, needs_clock_poll_in_format_7, .. } =
+            D::describe(command);
+        proposal.0.priority = priority;
+        if needs_clock_poll || needs_clock_poll_in_format_7 {
+            // Before that feature every batch waits for a poll.
+            let is_dated = self.replica.format().has(Feature::LifetimesAreDated);
+            proposal.0.needs_poll = needs_clock_poll || !is_dated;
+            proposal.0.awaits_poll = needs_clock_poll && is_dated;
+        }
         Proposing {
             shared: self.replica.shared(),
             proposal,
@@ -192,7 +201,7 @@ impl<D: Database> Proposing<'_, D> {
         Self { is_bulky: self.proposal.bytes().len() > bytes, ..self }
     }
 
-    /// Gives up the command's order among those of other [kinds](Database::kind_of).
+    /// Gives up the command's order among those of other [kinds](Description::kind).
     pub fn of_kind(mut self, kind: u8) -> Self {
         self.proposal.0.flow.kind |= u32::from(kind);
         self

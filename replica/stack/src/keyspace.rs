@@ -29,12 +29,12 @@ impl Partition {
         Self { dataset, name: name.into() }
     }
 
-    /// For [`Database::place_of`](crate::Database::place_of), and for a query's `place`.
+    /// For [`Sharded::place_of`](crate::Sharded::place_of), and for a query's `place`.
     pub fn place(&self) -> Place {
         Place { dataset: self.dataset, hash: xxh3_64(self.name.as_bytes()) }
     }
 
-    /// The [`Database::hash_in_key`](crate::Database::hash_in_key) of a database whose keys all
+    /// The [`Sharded::hash_in_key`](crate::Sharded::hash_in_key) of a database whose keys all
     /// come from [`Keyspace`]s.
     pub fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         let [_keyspace, dataset @ ..] = *key.first_chunk::<HASH_OFFSET>()?;

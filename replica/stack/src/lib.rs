@@ -33,6 +33,7 @@ mod review;
 mod roles;
 mod rules;
 mod service;
+mod sharded;
 mod skip;
 mod space;
 mod stack;
@@ -44,7 +45,7 @@ pub use caller::Caller;
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
-pub use database::{Abort, Answer, Database};
+pub use database::{Abort, Answer, Database, Description};
 pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
@@ -67,14 +68,15 @@ pub use review::Effect;
 pub use roles::{Roles, TimeNeed};
 pub use rules::{Rule, WrongStack};
 pub use service::Service;
+pub use sharded::{Sharded, Sharding};
 pub use skip::Skip;
 pub use space::{
     Claim, DiskBudget, DiskQuota, Freed, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
 };
 pub use stack::{Parts, Stack};
 pub use state::{
-    Era, Eras, LayerTxn, Read, ReadAhead, Savepoint, Tally, TokenFloor, Txn, Upcoming, View, Work,
-    after_prefix,
+    Dating, Era, Eras, LayerTxn, Read, ReadAhead, Savepoint, Tally, TokenFloor, Txn, Upcoming,
+    View, Work, after_prefix,
 };
 pub use stratum_host::Turns;
 pub use stratum_host::WallTime;

@@ -118,7 +118,7 @@ impl Ownership {
 
     /// A database that is not sharded stays with the parent.
     pub(crate) fn hosts<D: Database>(&self) -> bool {
-        D::IS_SHARDED || !self.is_child()
+        D::SHARDING.is_sharded() || !self.is_child()
     }
 
     pub(crate) fn admits<D: Database>(&self, place: impl FnOnce() -> Option<Place>) -> bool {

@@ -34,6 +34,10 @@ pub(crate) struct Draft {
     pub terms: Terms,
     /// When the command was first proposed.
     pub made: Instant,
+    /// Its entry must bear a poll of the clocks that began after that.
+    pub needs_poll: bool,
+    /// It is to wait for that poll before it joins a lane.
+    pub awaits_poll: bool,
     unwrapped: Option<Unwrapped>,
 }
 
@@ -52,7 +56,6 @@ struct Subject {
     dataset: Option<DatasetId>,
     place: Option<Place>,
     command: Command,
-    starts_lifetime: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -129,19 +132,14 @@ impl Proposal {
         command: &D::Command,
         dataset: Option<DatasetId>,
     ) -> Self {
-        let (place, starts_lifetime) = (D::place_of(command), D::starts_lifetime(command));
+        let place = D::SHARDING.place_of(command);
         let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
         let command = Command::Intact(proposal.bytes().len());
-        proposal.0.subject =
-            Some(Subject { database: D::NAME, dataset, place, command, starts_lifetime });
+        proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, command });
         let Tag([high, low]) = const { Tag::of(D::NAME) };
         proposal.0.flow.kind = u32::from_be_bytes([0, high, low, 0]);
         proposal
-    }
-
-    pub(crate) fn starts_lifetime(&self) -> bool {
-        self.0.subject.is_some_and(|subject| subject.starts_lifetime)
     }
 
     /// The tag that the entry so far begins with.
@@ -161,6 +159,8 @@ impl Proposal {
             flow: Flow::default(),
             terms: Terms::default(),
             made: Instant::default(),
+            needs_poll: false,
+            awaits_poll: false,
             unwrapped: None,
         }))
     }
@@ -227,12 +227,12 @@ impl Proposal {
         Some(self.0.subject?.database)
     }
 
-    /// That of its [place](Database::place_of), or the one that it configures or drops.
+    /// That of its [place](crate::Sharded::place_of), or the one that it configures or drops.
     pub fn dataset(&self) -> Option<DatasetId> {
         self.0.subject?.dataset
     }
 
-    /// That of its [command](Database::place_of).
+    /// That of its [command](crate::Sharded::place_of).
     pub fn place(&self) -> Option<Place> {
         self.0.subject?.place
     }

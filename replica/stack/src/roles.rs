@@ -207,8 +207,6 @@ impl<L: Layer> Roles<'_, L> {
 pub struct TimeNeed {
     /// When the last command among them was made. Without it the time is read anew.
     pub since: Option<Instant>,
-    /// Whether one [starts a lifetime](crate::Database::starts_lifetime).
-    pub starts_lifetime: bool,
-    /// Whether the stamp alone must date them. A small doubt is then waited out, and a large one is an error.
-    pub refuses_doubt: bool,
+    /// Whether they [need a poll](crate::Description::needs_clock_poll) that began after that.
+    pub needs_poll: bool,
 }

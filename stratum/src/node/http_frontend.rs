@@ -78,7 +78,7 @@ impl<D: Database> Caller<D> {
     ) -> Result<Answer<D>, Failure> {
         let Some((id, permit)) = id else { return self.propose(command).await };
         id.session.check_bound_if(permit.has_certificate())?;
-        if let Some(place) = D::place_of(&command) {
+        if let Some(place) = D::SHARDING.place_of(&command) {
             id.session.check_fit_for(&*self.find_by_id(place.dataset).await?)?;
         }
         self.propose(command).with(id).await

@@ -176,7 +176,8 @@ impl Lifetimes {
             }
         }
         let is_weak = self.is(Weakening::CountsFromEarliest);
-        let latest = state.now.max(state.lead.time_at(if is_weak { poll.earliest } else { poll.latest }));
+        let latest =
+            state.now.max(state.lead.time_at(if is_weak { poll.earliest } else { poll.latest }));
         let dates = poll.is_after_command || self.is(Weakening::AnyPollDates);
         state.lifetime = match state.lifetime {
             Lifetime::Undated if dates => Lifetime::CountsFrom(latest),
@@ -269,10 +270,14 @@ impl Model for Lifetimes {
             Property::always(NEVER_AHEAD, |model: &Self, state: &State| {
                 model.bounds.clocks == Clocks::StartAhead || state.now <= state.truth
             }),
-            Property::sometimes("a lifetime runs, under a lead if there can be one", |model: &Self, state: &State| {
-                let runs = matches!(state.lifetime, Lifetime::CountsFrom(start) if state.now > start);
-                runs && (model.bounds.clocks != Clocks::StartAhead || state.now > state.truth)
-            }),
+            Property::sometimes(
+                "a lifetime runs, under a lead if there can be one",
+                |model: &Self, state: &State| {
+                    let runs =
+                        matches!(state.lifetime, Lifetime::CountsFrom(start) if state.now > start);
+                    runs && (model.bounds.clocks != Clocks::StartAhead || state.now > state.truth)
+                },
+            ),
             Property::sometimes("any lead has shrunk", |model: &Self, state: &State| {
                 let Lead { wall, time, is_paused, .. } = state.lead;
                 let shown = state.truth.saturating_add_signed(state.error);

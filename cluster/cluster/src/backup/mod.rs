@@ -110,8 +110,11 @@ impl Backups {
     fn assign(&self, job: impl Fn(&Replica) -> Option<Job>) {
         let hosted = self.node.hosted().borrow();
         for replica in hosted.values().filter_map(|hosted| hosted.replica.as_ref().ok()?.as_ref()) {
-            if let Some(service) = replica.service::<Backup>() {
-                service.assign(job(replica));
+            if let Some((service, time)) = replica.service::<Backup>().zip(replica.layer::<Time>())
+            {
+                let job = job(replica);
+                time.poll_before_every_write(job.is_some());
+                service.assign(job);
             }
         }
     }

@@ -156,7 +156,8 @@ impl<Q: Query> Calls<Q> {
 
     pub fn propose(&mut self, owed: Owed, command: Command<Q>, attachments: Attachments) {
         let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
-        let (made, deadline, place) = (turn.began, turn.deadline, Q::Database::place_of(&command));
+        let (made, deadline, place) =
+            (turn.began, turn.deadline, Q::Database::SHARDING.place_of(&command));
         let write = self.served.write(command, attachments);
         match turn.route(&self.served, place) {
             _ if self.served.awaits_delivery(&write) => self.write_after_delivery(owed, write),
@@ -270,7 +271,7 @@ impl<Q: Query> Calls<Q> {
     }
 
     fn write_elsewhere(&mut self, owed: Owed, job: Write<Q::Database>, path: Path, by: Instant) {
-        let (served, place) = (self.served.clone(), Q::Database::place_of(&job.command));
+        let (served, place) = (self.served.clone(), Q::Database::SHARDING.place_of(&job.command));
         self.waits
             .push(async move { Resumed::Written(owed, path.take(&served, place, &job, by).await) });
     }

@@ -31,7 +31,7 @@ const SHARE_BYTES_MIN: usize = 64 << 10;
 
 /// Says which keys [`Served::read_all`] lists, and what it makes of each.
 ///
-/// Only keys that [belong to a partition](Database::hash_in_key) of the dataset are listed. The
+/// Only keys that [belong to a partition](stratum_stack::Sharded::hash_in_key) of the dataset are listed. The
 /// platform passes over those that a split has left on the wrong shard.
 pub trait Listing: Wire + Clone + Sync {
     type Database: Database;

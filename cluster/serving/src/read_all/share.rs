@@ -136,7 +136,7 @@ impl<L: Listing> ShareQuery<L> {
     }
 
     fn place_of(key: &[u8], keys: &KeyRange) -> Result<Option<Place>, Abort<Failure>> {
-        let found = L::Database::hash_in_key(key);
+        let found = L::Database::SHARDING.hash_in_key(key);
         if L::IS_IN_HASH_ORDER && found.is_none_or(|(_, offset)| offset != keys.prefix.len()) {
             let why = format!(
                 "the hash does not follow the prefix of {:?}; unset IS_IN_HASH_ORDER",

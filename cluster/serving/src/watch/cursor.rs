@@ -53,7 +53,7 @@ impl Cursor {
         dataset: Option<Arc<Dataset>>,
         lists: bool,
     ) -> Option<Self> {
-        let ranges = match D::IS_SHARDED {
+        let ranges = match D::SHARDING.is_sharded() {
             true => dataset?.ranges.iter().map(|it| (it.first_hash, it.last_hash)).collect(),
             false => vec![(0, u64::MAX)],
         };

@@ -77,13 +77,14 @@ pub struct Scope {
 impl Scope {
     /// With every hash that a key with this prefix can have.
     pub(super) fn of<D: Database>(prefix: Bytes) -> Result<Self, Failure> {
-        if !D::IS_SHARDED {
+        if !D::SHARDING.is_sharded() {
             let Place { dataset, hash } = Place::UNSHARDED;
             return Ok(Self { dataset, hashes: hash..=hash, prefix, hash_offset: None });
         }
         let padded = |byte| [&prefix[..], &[byte; size_of::<u64>()]].concat();
         let why = "a watch's prefix must have all that comes before the hash in a key";
-        let (dataset, offset) = D::hash_in_key(&padded(0))
+        let (dataset, offset) = D::SHARDING
+            .hash_in_key(&padded(0))
             .filter(|&(_, offset)| offset <= prefix.len())
             .ok_or_else(|| FailureKind::Invalid.because(why))?;
         let [first, last] = [0, 0xff].map(|byte| {

@@ -132,7 +132,8 @@ impl<D: Watchable> Served<D> {
         is_under_way: bool,
     ) -> Result<Stretch, Failure> {
         let Scope { dataset, hashes, .. } = &mut job.scope;
-        let place = D::IS_SHARDED.then_some(Place { dataset: *dataset, hash: *hashes.start() });
+        let place =
+            D::SHARDING.is_sharded().then_some(Place { dataset: *dataset, hash: *hashes.start() });
         if let Some(Place { dataset, hash }) = place {
             // A shard knows only what it has given away, and not where its range ended before that.
             let known = self.known_by_id(dataset).ok_or_else(dropped)?;

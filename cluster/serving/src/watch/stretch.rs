@@ -197,7 +197,7 @@ impl ReadStretch {
     fn owned_part<D: Watchable>(&self, view: &View) -> Result<Scope, Failure> {
         let (first, last) = self.scope.hashes.clone().into_inner();
         let owned = view.ownership().hashes(self.scope.dataset);
-        match D::IS_SHARDED {
+        match D::SHARDING.is_sharded() {
             false => Ok(self.scope.clone()),
             true if owned.contains(&first) => {
                 Ok(Scope { hashes: first..=last.min(*owned.end()), ..self.scope.clone() })

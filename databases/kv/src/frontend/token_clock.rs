@@ -1,12 +1,11 @@
 //! A token passes from node to node, so its age goes by the time on which the shard's wall clocks
 //! agree, and not by this node's.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Instant, WallTime};
-use stratum_layers::time::Time;
+use stratum_layers::time::{Issued, Time};
 
 use super::Frontend;
 
@@ -26,18 +25,16 @@ struct State {
 }
 
 impl Frontend {
-    /// The earliest and the latest that it can be now. None of this node's clocks has a say.
-    pub(super) async fn date_token(&self) -> Option<RangeInclusive<WallTime>> {
+    pub(super) async fn date_token(&self) -> Option<Issued> {
         let time = self.handle.layer::<Time>()?;
         // They share one poll.
-        let start = Box::pin(self.host.timeout(LOGIN_WAIT, time.start_life()));
+        let start = Box::pin(self.host.timeout(LOGIN_WAIT, time.issue()));
         futures::join!(start, self.read_token_time(LOGIN_WAIT)).0.ok()?
     }
 
-    pub(super) fn token_age(&self, issued: RangeInclusive<WallTime>) -> Duration {
-        let earliest = *issued.start();
-        let time = (*issued.end() > earliest).then(|| self.handle.layer::<Time>()).flatten();
-        self.token_time() - time.map_or(earliest, |time| time.counts_from(issued))
+    pub(super) fn token_age(&self, issued: Issued) -> Duration {
+        let time = self.handle.layer::<Time>().expect("the key-value store needs it");
+        time.age_of(issued, self.token_time())
     }
 
     /// Counted on from the last reading. Only a node that never had one goes by its own wall clock.

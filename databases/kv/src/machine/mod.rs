@@ -19,7 +19,7 @@ use prost::Message;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn, Upcoming};
+use stratum_stack::{Database, DatasetId, Description, Fault, Layer, Priority, Txn, Upcoming};
 use stratum_types::wire;
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
@@ -55,13 +55,14 @@ impl Database for Kv {
         }
     }
 
-    fn priority_of(command: &Command) -> Priority {
-        match command {
+    fn describe(command: &Command) -> Description {
+        let priority = match command {
             Command::Write(Proto(op)) if may_put(op) => Priority::Coordination,
             Command::Grant { .. } => Priority::Coordination,
             Command::Import(step) => step.priority(),
             _ => Priority::Cleanup,
-        }
+        };
+        Description { priority, ..Description::default() }
     }
 
     fn job_wants(step: &Command, _: &[u8], value: &[u8]) -> bool {

@@ -24,7 +24,9 @@ use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
-use stratum_stack::{Abort, Database, DatasetId, Fault, Feature, Layer, Priority, Txn, Upcoming};
+use stratum_stack::{
+    Abort, Database, DatasetId, Description, Fault, Feature, Layer, Priority, Txn, Upcoming,
+};
 
 use crate::model::acl::Acl;
 use crate::model::path::lineage;
@@ -45,10 +47,6 @@ impl Database for Namespace {
     type Rejection = Rejection;
     type Event = Event;
 
-    fn starts_lifetime(command: &Command) -> bool {
-        matches!(command, Command::Write { steps, .. } if steps.iter().any(Step::may_start_ttl))
-    }
-
     fn look_ahead(mut command: Upcoming<Self>) {
         let Some(Command::Write { steps, .. }) = command.decode() else { return };
         for step in &steps {
@@ -65,13 +63,15 @@ impl Database for Namespace {
     }
 
     /// A client needs a session in order to read or delete.
-    fn priority_of(command: &Command) -> Priority {
+    fn describe(command: &Command) -> Description {
         let adds = |step: &Step| !matches!(step, Step::Delete { .. } | Step::Check { .. });
-        match command {
+        let priority = match command {
             Command::Write { steps, .. } if steps.iter().any(adds) => Priority::Coordination,
             Command::Import(step) => step.priority(),
             _ => Priority::Cleanup,
-        }
+        };
+        let needs_clock_poll_in_format_7 = matches!(command, Command::Write { steps, .. } if steps.iter().any(Step::may_start_ttl));
+        Description { priority, needs_clock_poll_in_format_7, ..Description::default() }
     }
 
     /// Zxids are fencing tokens, and tables on other shards remember the lost ones.

@@ -74,7 +74,7 @@ impl Edit<'_> {
             ephemerals::add(self.txn, owner, &path);
             self.totals.ephemerals += 1;
         }
-        self.schedule_reaping(&path, &node);
+        self.renew(&path, &node);
         let stat = node.stat();
         self.announce(Change::Created, &path, node, Some(create.data));
         parent.children_made = parent.children_made.wrapping_add(1);
@@ -175,7 +175,7 @@ impl Edit<'_> {
         node.modified = (self.zxid, self.time_for(node.lifetime));
         node.set_data(self.txn, path, data.clone());
         node.save(self.txn, path);
-        self.schedule_reaping(path, &node);
+        self.renew(path, &node);
         let stat = node.stat();
         self.announce(Change::Data, path, node, Some(data));
         Ok(Effect::Updated(stat))

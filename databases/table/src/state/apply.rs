@@ -7,8 +7,8 @@ use std::time::Duration;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Applied, Configurable, Database, DatasetId, Encoded, Fault, Freed, Layer, Place,
-    Priority, Read, Txn, Upcoming, View, WallTime,
+    Abort, Applied, Configurable, Database, DatasetId, Description, Encoded, Fault, Freed, Layer,
+    Place, Priority, Read, Sharded, Sharding, Txn, Upcoming, View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::pb::{Value, value::Kind};
@@ -33,7 +33,7 @@ pub struct Table;
 
 impl Database for Table {
     const NAME: &'static str = "table";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Freed::SERVICE];
 
     type Command = Command;
@@ -66,19 +66,11 @@ impl Database for Table {
     }
 
     /// New settings are taken even if they ask for an index. That is built once there is room.
-    fn priority_of(command: &Command) -> Priority {
+    fn describe(command: &Command) -> Description {
+        let Command::Write { mutations, .. } = command else {
+            return Description { priority: Priority::Cleanup, ..Description::default() };
+        };
         let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
-        match command {
-            Command::Write { mutations, .. } if mutations.iter().any(adds) => Priority::Data,
-            _ => Priority::Cleanup,
-        }
-    }
-
-    fn disk_full_message(rejection: &Rejection) -> Option<String> {
-        matches!(rejection, Rejection::NoRoomInFeed).then(|| rejection.to_string())
-    }
-
-    fn starts_lifetime(command: &Command) -> bool {
         let has_ttl = |it: &Mutation| {
             matches!(
                 it.change,
@@ -89,27 +81,19 @@ impl Database for Table {
                 )
             )
         };
-        matches!(command, Command::Write { mutations, .. } if mutations.iter().any(has_ttl))
-    }
-
-    /// Writes of several rows are one kind, and so are those that read their row.
-    fn kind_of(command: &Command) -> u8 {
-        let Command::Write { mutations, .. } = command else { return 0 };
-        let [Mutation { if_version, change, .. }] = &mutations[..] else { return 2 };
-        let is_edit = matches!(change, Some(Change::Add { .. } | Change::Update { .. }));
-        u8::from(if_version.is_some() || is_edit)
-    }
-
-    fn place_of(command: &Command) -> Option<Place> {
-        command.place()
-    }
-
-    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
-        super::keys::hash_in_key(key)
-    }
-
-    fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
-        Ok(Head::read(view, table)?.is_unwritten())
+        // Writes of several rows are one kind, and so are those that read their row.
+        let kind = match &mutations[..] {
+            [Mutation { if_version: Some(_), .. }]
+            | [Mutation { change: Some(Change::Add { .. } | Change::Update { .. }), .. }] => 1,
+            [_] => 0,
+            _ => 2,
+        };
+        Description {
+            priority: if mutations.iter().any(adds) { Priority::Data } else { Priority::Cleanup },
+            kind,
+            needs_clock_poll: mutations.iter().any(has_ttl),
+            ..Description::default()
+        }
     }
 
     /// A condition on a version that was lost must never hold again.
@@ -120,6 +104,20 @@ impl Database for Table {
             }
         }
         Ok(())
+    }
+}
+
+impl Sharded for Table {
+    fn place_of(command: &Command) -> Option<Place> {
+        command.place()
+    }
+
+    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
+        super::keys::hash_in_key(key)
+    }
+
+    fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
+        Ok(Head::read(view, table)?.is_unwritten())
     }
 }
 

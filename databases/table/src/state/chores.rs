@@ -46,19 +46,10 @@ pub(super) struct Share {
 
 impl Share {
     pub fn of(txn: &Txn, from: &[u8], until: &[u8]) -> Result<Self, Fault> {
-        Self::while_holds(txn, from, until, |_| true)
-    }
-
-    pub fn while_holds(
-        txn: &Txn,
-        from: &[u8],
-        until: &[u8],
-        holds: impl Fn(&(Bytes, Bytes)) -> bool,
-    ) -> Result<Self, Fault> {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         for row in txn.range(from, Some(until), Direction::Forward) {
             let row = row?;
-            if rows.len() == SHARE_ROWS_MAX || bytes >= SHARE_BYTES_MAX || !holds(&row) {
+            if rows.len() == SHARE_ROWS_MAX || bytes >= SHARE_BYTES_MAX {
                 return Ok(Self { rows, next: Some(row.0) });
             }
             bytes += row.0.len() + row.1.len();

@@ -62,7 +62,8 @@ impl Write<'_> {
         }
         // Even a delete adds to the feed. Expiries are paced instead.
         if txn.is_disk_full() && !is_expiry && txn.has(Feature::FeedNeedsRoom) {
-            return Err(Rejection::NoRoomInFeed.into());
+            let rejection = Rejection::NoRoomInFeed;
+            return Err(txn.reject_for_lack_of_room(rejection.to_string(), rejection));
         }
         let key_of = |sort: Bytes| Bytes::copy_from_slice(&partition.key(&sort));
         let changes = rows.into_iter().map(|(sort, row)| (key_of(sort), row.map(|it| it.0)));

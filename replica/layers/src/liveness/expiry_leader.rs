@@ -196,14 +196,7 @@ impl Liveness {
                     }
                 } else if !overdue.is_empty() || self.state.lock().deadlines.clock.doubts_commits()
                 {
-                    let probing = async move {
-                        // It waits here, since a pause of the loop would pass for a stall of the log.
-                        while !overdue.is_empty() && self.context.would_hide_doubt().await {
-                            host.sleep(CHECK_INTERVAL).await;
-                        }
-                        self.commit_expiry(term, as_of, Vec::new()).await
-                    };
-                    probe = Some(probing.boxed());
+                    probe = Some(self.commit_expiry(term, as_of, Vec::new()).boxed());
                 }
                 if probe.is_none() && self.state.lock().deadlines.has_checks_due() {
                     pause = Duration::ZERO;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_stack::{Tag, WallTime};
 
-use super::TIMER;
+use super::timers::TIMER;
 
 /// The start of a timer's row, which names its database.
 pub(super) type Owner = [u8; TIMER.len() + size_of::<Tag>()];

@@ -13,6 +13,7 @@ pub(super) const VOTERS_MIN: usize = 3;
 /// Of two clocks that are further apart, one is wrong.
 pub(super) const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 
+#[derive(Clone)]
 pub(super) enum Polled {
     /// What the wall clocks of most of the `voters` showed, each at some moment of the poll.
     Known { walls: Vec<(NodeId, WallTime)>, voters: usize },

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Abort, Addressed, Database, Read, Txn, WallTime};
+use stratum_stack::{Abort, Addressed, Database, Description, Read, Txn, WallTime};
 
 pub struct Bells;
 
@@ -45,8 +45,9 @@ impl Database for Bells {
     type Rejection = ();
     type Event = ();
 
-    fn starts_lifetime(command: &Command) -> bool {
-        matches!(command, Command::Set { .. })
+    fn describe(command: &Command) -> Description {
+        let needs_clock_poll = matches!(command, Command::Set { .. });
+        Description { needs_clock_poll, ..Description::default() }
     }
 
     fn apply(

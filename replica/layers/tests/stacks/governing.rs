@@ -12,7 +12,7 @@ use stratum_stack::FailureKind::{self, Denied, Invalid, Superseded};
 use stratum_stack::testing::{Add, Counters, TestShard};
 use stratum_stack::{
     Abort, Addressed, Applied, Attachments, Database, DatasetId, Entry, Layer, LayerTxn, Place,
-    Proposal, Proposing, Read, Txn,
+    Proposal, Proposing, Read, Sharded, Sharding, Txn,
 };
 use stratum_types::wire;
 
@@ -48,7 +48,7 @@ struct Notes;
 
 impl Database for Notes {
     const NAME: &'static str = "notes";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     type Command = String;
     type Reply = ();
     type Rejection = ();
@@ -68,9 +68,15 @@ impl Database for Notes {
         events.push(note);
         Ok(())
     }
+}
 
+impl Sharded for Notes {
     fn place_of(_: &String) -> Option<Place> {
         Some(Place { dataset: DatasetId(7), hash: 0 })
+    }
+
+    fn hash_in_key(_: &[u8]) -> Option<(DatasetId, usize)> {
+        None
     }
 }
 

@@ -13,7 +13,7 @@ use stratum_stack::FailureKind::{self, Moved, OutcomeUnknown, OverBudget, Supers
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
     Abort, Addressed, Applied, Database, DatasetId, Entry, Layer, LayerTxn, Place, Position,
-    Proposal, Read, Slice, Txn,
+    Proposal, Read, Sharded, Sharding, Slice, Txn,
 };
 use stratum_types::LogId;
 
@@ -59,7 +59,7 @@ enum Command {
 
 impl Database for Rows {
     const NAME: &'static str = "rows";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     type Command = Command;
     type Reply = u64;
     type Rejection = ();
@@ -80,10 +80,16 @@ impl Database for Rows {
         }
         Ok(count)
     }
+}
 
+impl Sharded for Rows {
     fn place_of(command: &Command) -> Option<Place> {
         let &Command::At(hash) = command else { return None };
         Some(Place { dataset: DatasetId(1), hash })
+    }
+
+    fn hash_in_key(_: &[u8]) -> Option<(DatasetId, usize)> {
+        None
     }
 }
 

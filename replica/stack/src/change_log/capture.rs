@@ -25,7 +25,7 @@ pub(crate) fn capture<D: Database>(
         if let Some(key) = key.strip_prefix(&const { Tag::of(D::NAME).bytes() })
             && let Some(retention) = D::retention_of(key)
             && let Some(place) = Place::of_key::<D>(key)
-            && (!D::IS_SHARDED || txn.ownership().owns(place))
+            && (!D::SHARDING.is_sharded() || txn.ownership().owns(place))
         {
             let partition = by_place.entry((place.dataset, place.hash));
             let (_, changes) = partition.or_insert((retention, Changes::new()));

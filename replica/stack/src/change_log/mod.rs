@@ -17,6 +17,7 @@
 //! Changes are kept by hash, so that the watcher of one partition reads no other's.
 
 mod capture;
+mod legacy;
 mod reading;
 
 use std::time::Duration;
@@ -27,7 +28,7 @@ use stratum_types::wire;
 
 pub(crate) use self::capture::capture;
 use crate::replica::Finding;
-use crate::{Database, DatasetId, Fault, Feature, Ownership, Place, Read, Tag, Txn, WallTime};
+use crate::{Database, DatasetId, Fault, Ownership, Place, Read, Tag, Txn, WallTime};
 
 pub(crate) const CHANGE_LOGS: Tag = Tag::of("change logs");
 
@@ -59,20 +60,9 @@ struct Head {
     /// Every write after this version is here.
     floor: u64,
     last: u64,
-    /// The writes up to this version had been made by `bound`, whatever their slots allow.
+    /// For writes of format 7: those up to this version had been made by `bound`, whatever their slots allow.
     bounded: u64,
     bound: WallTime,
-}
-
-impl Head {
-    /// The latest that the oldest write can be from. No write is later than an entry that finds it here,
-    /// so one that was dated by a clock far ahead does not hold up the rest for that long.
-    fn bound_oldest(&mut self, txn: &Txn) -> WallTime {
-        if self.bounded <= self.trimmed || txn.now_at_most() < self.bound {
-            (self.bounded, self.bound) = (self.last, txn.now_at_most());
-        }
-        self.bound
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +71,7 @@ enum Slot {
         time: WallTime,
         hash: u64,
         bytes: u64,
-        /// How much later than `time` it may have been made.
+        /// In format 7: how much later than `time` it may have been made.
         doubt_ms: u64,
     },
     /// The versions from here to `last` were never recorded.
@@ -99,7 +89,7 @@ impl ChangeLog {
     /// A database that is not sharded has one log, at [`Place::UNSHARDED`].
     pub fn of<D: Database>(dataset: DatasetId) -> Self {
         let ([first, second], [a, b, c, d]) = (Tag::of(D::NAME).bytes(), dataset.0.to_be_bytes());
-        Self([first, second, D::IS_SHARDED.into(), a, b, c, d])
+        Self([first, second, D::SHARDING.is_sharded().into(), a, b, c, d])
     }
 
     /// Adds a write to the partition with this hash, and returns its version, which is the next.
@@ -154,11 +144,8 @@ impl ChangeLog {
     fn append(self, txn: &mut Txn, head: &mut Head, hash: u64, write: &LoggedWrite) -> u64 {
         head.last += 1;
         let (time, stored) = (write.time, wire::encode(write));
-        let doubt_ms = if txn.has(Feature::ChangeLogKeepsUncertainty) {
-            txn.now_at_most().0 - txn.now().0
-        } else {
-            0
-        };
+        let doubt_ms = legacy::doubt_ms(txn);
+        txn.ask_for_date();
         let slot = Slot::Write { time, hash, bytes: stored.len() as u64, doubt_ms };
         txn.put_value(&self.key(ORDER, &[head.last]), &slot);
         txn.put(&self.key(CHANGES, &[hash, head.last]), stored);
@@ -186,9 +173,11 @@ impl ChangeLog {
                     return Ok(Trimming { bytes_freed, oldest: Some(time) });
                 }
                 Some(Slot::Write { time, hash, bytes, doubt_ms }) => {
-                    let latest = time + Duration::from_millis(doubt_ms);
-                    if !retention.is_zero() && is_kept(latest) {
-                        let latest = latest.min(head.bound_oldest(txn));
+                    if !retention.is_zero() {
+                        let Some(date) = txn.made_by(time) else {
+                            return Ok(Trimming { bytes_freed, oldest: Some(now) });
+                        };
+                        let latest = legacy::made_by(txn, head, time, doubt_ms, is_kept).max(date);
                         if is_kept(latest) {
                             return Ok(Trimming { bytes_freed, oldest: Some(latest.min(now)) });
                         }
@@ -243,10 +232,10 @@ impl Place {
 
     /// The partition that a key belongs to, if it belongs to one.
     pub fn of_key<D: Database>(key: &[u8]) -> Option<Self> {
-        if !D::IS_SHARDED {
+        if !D::SHARDING.is_sharded() {
             return Some(Self::UNSHARDED);
         }
-        let (dataset, offset) = D::hash_in_key(key)?;
+        let (dataset, offset) = D::SHARDING.hash_in_key(key)?;
         Some(Self { dataset, hash: u64::from_be_bytes(*key.get(offset..)?.first_chunk()?) })
     }
 }

@@ -9,7 +9,7 @@ use super::credit::ENTRIES_IN_FLIGHT_MAX;
 use crate::{ClientId, Proposal};
 
 /// For a burst or a stall: about a tenth of a second of one shard's work at full rate.
-const WAITING_MAX: usize = 32_768;
+pub(super) const WAITING_MAX: usize = 32_768;
 const WAITING_BYTES_MAX: usize = 24 << 20;
 /// A client with less than this waiting, as a few small commands, has not made the queue.
 const LIGHT_WEIGHT: usize = batch_size::weight(4, 0);

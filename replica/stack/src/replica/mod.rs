@@ -33,6 +33,7 @@ mod stuck;
 mod sweep;
 mod switches;
 mod trimmed;
+mod unpolled;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +83,7 @@ impl Replica {
             host.spawn(replica.clone().keep_playing(loaded)),
             host.spawn(replica.clone().keep_proposing_urgent()),
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
+            host.for_clients().spawn(replica.clone().keep_polling_for_commands()),
             host.for_clients().spawn(replica.clone().keep_answering()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),

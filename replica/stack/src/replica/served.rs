@@ -19,8 +19,8 @@ use crate::review::Review;
 use crate::state::{Overrun, WantedRows, work};
 use crate::testing::{Observed, Observer};
 use crate::{
-    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, Feature, LayerTxn,
-    Ownership, Place, Read, Tag, Txn, Upcoming, View, Work,
+    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, LayerTxn, Ownership,
+    Place, Read, Tag, Txn, Upcoming, View, Work,
 };
 
 /// Short answers take turns in one buffer of this size, since most are dropped at once.
@@ -66,7 +66,7 @@ pub struct Encoded<'a, D: Database> {
 
 impl<'a, D: Database> Encoded<'a, D> {
     /// Decodes it as `C`, which must have the encoding of the database's `Command`, and may borrow.
-    /// The two functions must do what [`Database::place_of`] and [`Database::apply`] would.
+    /// The two functions must do what [`Sharded::place_of`](crate::Sharded::place_of) and [`Database::apply`] would.
     pub fn apply_as<C: Deserialize<'a>>(
         self,
         place_of: impl FnOnce(&C) -> Option<Place>,
@@ -94,15 +94,13 @@ impl<'a, D: Database> Encoded<'a, D> {
         let overrun = txn.meter.end_command().err();
         let deferral = txn.deferral.take().map(|why| FailureKind::Overloaded.because(why));
         let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
+        let is_rejected = overrun.is_none() && matches!(response, Response::Rejected(_));
+        let lack_of_room = txn.lack_of_room.take().filter(|_| is_rejected);
         let effect =
             Effect { database: D::NAME, tag: const { Tag::of(D::NAME) }, txn, since: mark };
-        let veto = match &response {
-            Response::Rejected(why)
-                if overrun.is_none() && txn.has(Feature::NoRoomKeepsNoAnswer) =>
-            {
-                D::disk_full_message(why).map(|why| FailureKind::DiskFull.because(why))
-            }
-            _ => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),
+        let veto = match lack_of_room {
+            Some(why) => Some(FailureKind::DiskFull.because(why)),
+            None => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),
         };
         let veto = deferral.or(veto);
         if !is_accepted || veto.is_some() {
@@ -191,7 +189,7 @@ impl<D: Database> Machine for Served<D> {
     }
 
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
-        D::is_untouched(view, dataset)
+        D::SHARDING.is_untouched(view, dataset)
     }
 
     fn on_loss(&self, txn: &mut LayerTxn, floor: u64, datasets: &[DatasetId]) -> Result<(), Fault> {

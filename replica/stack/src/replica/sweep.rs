@@ -83,10 +83,10 @@ fn sweep_keyspace(
 
 impl Finding {
     pub fn of<D: Database>(ownership: &Ownership, key: &[u8]) -> Self {
-        if !D::IS_SHARDED {
+        if !D::SHARDING.is_sharded() {
             return if ownership.hosts::<D>() { Self::AllOwn } else { Self::Foreign };
         }
-        let placed = D::hash_in_key(key).and_then(|(dataset, offset)| {
+        let placed = D::SHARDING.hash_in_key(key).and_then(|(dataset, offset)| {
             let (before, rest) = key.split_at_checked(offset)?;
             Some((ownership.hashes(dataset), before, u64::from_be_bytes(*rest.first_chunk()?)))
         });

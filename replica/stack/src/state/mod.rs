@@ -20,7 +20,7 @@ pub use read::{Read, after_prefix};
 pub(crate) use read_meter::{DiskUse, Length, ReadMeter};
 pub use token_floor::TokenFloor;
 pub(crate) use txn::Leftovers;
-pub use txn::{LayerTxn, ReadAhead, Savepoint, Tally, Txn};
+pub use txn::{Dating, LayerTxn, ReadAhead, Savepoint, Tally, Txn};
 pub use upcoming::Upcoming;
 pub(crate) use upcoming::WantedRows;
 pub use view::View;

@@ -1,6 +1,7 @@
 //! The one transaction in which an apply batch is applied.
 
 mod for_layers;
+mod time;
 mod writes;
 
 use std::any::Any;
@@ -15,10 +16,12 @@ use stratum_store::{Change, Direction, Lookup, Snapshot, StoreError, merge};
 use stratum_types::{Mark, Position, wire};
 
 pub use self::for_layers::{LayerTxn, Tally};
+pub use self::time::Dating;
+use self::time::EntryTime;
 use self::writes::Writes;
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
-use crate::{Fault, Feature, Format, JobRows, Ownership, Read, Tag, View, Work};
+use crate::{Abort, Fault, Feature, Format, JobRows, Ownership, Read, Tag, View, Work};
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
 /// memory. The second bounds what later entries' ranges pass without being metered for it.
@@ -46,12 +49,13 @@ pub struct Txn {
     pub(crate) logged_keys: Vec<Bytes>,
     /// Why the current command is to be sent again later.
     pub(crate) deferral: Option<String>,
+    /// Why the current command's rejection is for want of disk.
+    pub(crate) lack_of_room: Option<String>,
     /// While the step of a job is being applied.
     pub(crate) job_rows: Option<JobRows>,
     position: Position,
     now: WallTime,
-    now_at_most: WallTime,
-    doubt_ended: Option<WallTime>,
+    time: EntryTime,
     is_disk_full: bool,
     batch_ends: bool,
 }
@@ -146,21 +150,10 @@ impl Txn {
         self.format().has(feature)
     }
 
-    /// The same on every replica, and never earlier than before. It is zero without a time layer.
+    /// The same on every replica, and never earlier than before. It is zero without a time layer. It may
+    /// be behind the true time, by up to a second as a rule, so leave times to live to that layer.
     pub fn now(&self) -> WallTime {
         self.now
-    }
-
-    /// Count a time to live from this, and it does not end early. It is later than [`now`](Self::now)
-    /// by as much as the nodes' clocks leave in doubt, so it may go back.
-    pub fn now_at_most(&self) -> WallTime {
-        self.now.max(self.now_at_most)
-    }
-
-    /// No earlier entry whose time was in doubt by over a second is from after this. A timer's command
-    /// has it once the clocks agree again, and may cut a life that [`now_at_most`](Self::now_at_most) made long.
-    pub fn doubt_ended(&self) -> Option<WallTime> {
-        self.doubt_ended
     }
 
     /// Whether new data was being refused when this entry was proposed. Background work that adds
@@ -193,6 +186,14 @@ impl Txn {
     pub fn defer(&mut self, why: String) -> Fault {
         self.deferral = Some(why);
         Fault::OverBudget
+    }
+
+    /// Return the result from `apply`, for a command that is rejected because [the disks are
+    /// full](Self::is_disk_full). It fails as [`DiskFull`](crate::FailureKind::DiskFull) with this message,
+    /// and that is not kept as the request's answer, so a retry can succeed.
+    pub fn reject_for_lack_of_room<R>(&mut self, why: String, rejection: R) -> Abort<R> {
+        self.lack_of_room = self.has(Feature::NoRoomKeepsNoAnswer).then_some(why);
+        Abort::Rejected(rejection)
     }
 
     /// For a command that may have thousands of small parts, such as the rows of a write. What it
@@ -256,10 +257,10 @@ impl Txn {
             asks: Vec::new(),
             logged_keys: Vec::new(),
             deferral: None,
+            lack_of_room: None,
             job_rows: None,
             now: WallTime::default(),
-            now_at_most: WallTime::default(),
-            doubt_ended: None,
+            time: EntryTime::default(),
             is_disk_full: false,
             batch_ends: false,
         }
@@ -292,8 +293,8 @@ impl Txn {
 
     /// Another at the same point of the log, on other rows.
     pub(crate) fn copy_onto(&self, base: View) -> Self {
-        let Self { position, now, now_at_most, doubt_ended, is_disk_full, owner, .. } = *self;
-        Self { position, now, now_at_most, doubt_ended, is_disk_full, owner, ..Self::new(base) }
+        let Self { position, now, is_disk_full, owner, .. } = *self;
+        Self { position, now, time: self.time.clone(), is_disk_full, owner, ..Self::new(base) }
     }
 
     pub(crate) fn has_asks(&self) -> bool {
@@ -306,7 +307,7 @@ impl Txn {
                        add that, and list it in the database's `NEEDS`";
             return Err(Fault::Fatal(why.into()));
         }
-        (self.now, self.now_at_most, self.doubt_ended) = Default::default();
+        (self.now, self.time) = Default::default();
         self.is_disk_full = false;
         self.position += 1;
         self.entry_began = self.writes.len();

@@ -35,7 +35,7 @@ impl Serving {
     /// The first call for a database starts it.
     pub fn of<D: Database>(&self) -> Served<D> {
         let node = &self.node;
-        if !self.has_lagging_map || !D::IS_SHARDED {
+        if !self.has_lagging_map || !D::SHARDING.is_sharded() {
             return node.serve(node.host(), None);
         }
         let start = || {

@@ -10,7 +10,8 @@ use stratum_layers::time::Timer;
 use stratum_serving::{KeyRange, Listing, Query, Watchable};
 use stratum_sim::kit::{DATASET, Kit, OTHER_DATASET, Sim};
 use stratum_stack::{
-    Abort, Addressed, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
+    Abort, Addressed, Database, DatasetId, Failure, Fault, Place, Read, Sharded, Sharding, Txn,
+    View,
 };
 use stratum_table_api::partition_hash;
 
@@ -99,7 +100,7 @@ fn add(txn: &mut Txn, key: &[u8], amount: u64) -> Result<u64, Fault> {
 
 impl Database for Cells {
     const NAME: &'static str = "cells";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     type Command = Command;
     type Reply = u64;
     type Rejection = ();
@@ -128,6 +129,14 @@ impl Database for Cells {
         })
     }
 
+    fn retention_of(key: &[u8]) -> Option<Duration> {
+        let is_left_out =
+            key[0] == OddCellsNotRetained as u8 && key.get(10).is_some_and(|it| it % 2 == 1);
+        (key.get(1) == Some(&CELLS) && !is_left_out).then_some(Duration::from_secs(600))
+    }
+}
+
+impl Sharded for Cells {
     fn place_of(command: &Command) -> Option<Place> {
         let (Command::Add { cell, .. } | Command::Clear(cell) | Command::Expire(cell)) = *command;
         match (cell.flaw, command) {
@@ -139,12 +148,6 @@ impl Database for Cells {
             (TimerAtAnotherPlace, Command::Expire(_)) => Some(cell.in_next_group().place()),
             _ => Some(cell.place()),
         }
-    }
-
-    fn retention_of(key: &[u8]) -> Option<Duration> {
-        let is_left_out =
-            key[0] == OddCellsNotRetained as u8 && key.get(10).is_some_and(|it| it % 2 == 1);
-        (key.get(1) == Some(&CELLS) && !is_left_out).then_some(Duration::from_secs(600))
     }
 
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {

@@ -88,16 +88,6 @@ impl LayerTxn {
         self.txn.now = now;
     }
 
-    /// Sets [`now_at_most`](Txn::now_at_most) for the rest of this entry.
-    pub fn set_now_at_most(&mut self, latest: WallTime) {
-        self.txn.now_at_most = latest;
-    }
-
-    /// Sets [`doubt_ended`](Txn::doubt_ended) for the rest of this entry.
-    pub fn set_doubt_ended(&mut self, latest: WallTime) {
-        self.txn.doubt_ended = Some(latest);
-    }
-
     /// Sets [`is_disk_full`](Txn::is_disk_full) for the rest of this entry.
     pub fn set_disk_full(&mut self) {
         self.txn.is_disk_full = true;

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::time::Timer;
 use stratum_serving::{KeyRange, Listing, PAGE_BYTES_MAX, Query, Watchable};
 use stratum_stack::{
-    Abort, Addressed, Configurable, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
+    Abort, Addressed, Configurable, Database, DatasetId, Failure, Fault, Place, Read, Sharded,
+    Sharding, Txn, View,
 };
 use stratum_types::wire;
 
@@ -59,7 +60,7 @@ fn dials(state: &impl Read, dataset: DatasetId) -> Result<Dials, Fault> {
 
 impl Database for Shelf {
     const NAME: &'static str = "shelf";
-    const IS_SHARDED: bool = true;
+    const SHARDING: Sharding<Self::Command> = Sharding::of::<Self>();
     type Command = Command;
     type Reply = ();
     type Rejection = ();
@@ -103,6 +104,12 @@ impl Database for Shelf {
         Ok(())
     }
 
+    fn retention_of(key: &[u8]) -> Option<Duration> {
+        (key.get(4) == Some(&b't')).then_some(RETENTION)
+    }
+}
+
+impl Sharded for Shelf {
     fn place_of(command: &Command) -> Option<Place> {
         use Command::{Count, Put, Unflag};
         let &(Put(dataset, number) | Count(dataset, number) | Unflag(dataset, number)) = command
@@ -120,10 +127,6 @@ impl Database for Shelf {
             _ => return None,
         };
         Some((DatasetId(u32::from_be_bytes(dataset)), offset))
-    }
-
-    fn retention_of(key: &[u8]) -> Option<Duration> {
-        (key.get(4) == Some(&b't')).then_some(RETENTION)
     }
 }
 

@@ -57,7 +57,7 @@ impl<D: Database> Clients<D> {
     /// As far as any node knows. `source` is what gave the place.
     pub fn shard_of(&self, place: Option<Place>, source: &str) -> LogId {
         let Some(Place { dataset, hash }) = place else { return self.stage.shards[0] };
-        assert!(D::IS_SHARDED, "Placement: {source} gives a place, so set `IS_SHARDED`");
+        assert!(D::SHARDING.is_sharded(), "Placement: {source} gives a place, so set `SHARDING`");
         assert!(
             DATASETS.iter().any(|(id, _)| *id == dataset),
             "Placement: {source} names dataset {}, which is not `kit::DATASET`",
@@ -76,7 +76,7 @@ impl<D: Database> Clients<D> {
         let first_of = |&HashRange { first_hash, shard, .. }| {
             (shard, Some(Place { dataset: DATASET, hash: first_hash }))
         };
-        match D::IS_SHARDED {
+        match D::SHARDING.is_sharded() {
             true => self.layout().ranges.iter().map(first_of).collect(),
             false => vec![(self.stage.shards[0], None)],
         }
@@ -92,7 +92,7 @@ impl<D: Database<Command: Debug>> Clients<D> {
 
     fn next_call(&self) -> Call {
         let command = (self.kit.generate)(&self.stage.sim, self.replies.lock().make_contiguous());
-        let place = D::place_of(&command);
+        let place = D::SHARDING.place_of(&command);
         let shard = self.shard_of(place, &format!("`place_of` {command:?}"));
         Call { id: self.record.journal.begin(), command: wire::encode(&command), place, shard }
     }
@@ -279,7 +279,7 @@ impl<D: Database<Command: Debug>> Workload for Clients<D> {
     }
 
     async fn check_settled(&self) -> Result<(), String> {
-        if D::IS_SHARDED {
+        if D::SHARDING.is_sharded() {
             self.record.placement.finish();
         }
         self.check_rows()

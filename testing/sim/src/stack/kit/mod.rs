@@ -130,7 +130,7 @@ impl<D: Database<Command: Debug>> Kit<D> {
             ("operator.moved", "moved a shard"),
             (FORWARDED, "had a call answered by a node without a replica"),
         ];
-        if D::IS_SHARDED {
+        if D::SHARDING.is_sharded() {
             paths
                 .push(("serving.followed_split", "had a call follow a split; use more partitions"));
         }
@@ -138,7 +138,7 @@ impl<D: Database<Command: Debug>> Kit<D> {
         if self.watching.is_some() {
             paths.push((RESUMED, "had a watch go on at another node; watch keys that are written"));
             paths.extend(
-                D::IS_SHARDED.then_some((
+                D::SHARDING.is_sharded().then_some((
                     "watch.followed_split",
                     "split a watch; watch a whole dataset too",
                 )),

@@ -34,7 +34,7 @@ struct Seen {
 
 /// Where a split takes a key to belong. A key of no partition stays on both halves.
 pub fn place_of_key<D: Database>(key: &[u8]) -> Option<Place> {
-    let (dataset, offset) = D::hash_in_key(key).filter(|_| D::IS_SHARDED)?;
+    let (dataset, offset) = D::SHARDING.hash_in_key(key).filter(|_| D::SHARDING.is_sharded())?;
     let Some(hash) = key.get(offset..).and_then(<[u8]>::first_chunk) else {
         panic!("Placement: `hash_in_key` gives offset {offset}, too near the end of {}", show(key));
     };
@@ -62,7 +62,7 @@ impl Placement {
         is_from_client: bool,
     ) {
         let command: D::Command = wire::decode(observed.command).expect("it was just applied");
-        let (place, writes) = (D::place_of(&command), observed.writes());
+        let (place, writes) = (D::SHARDING.place_of(&command), observed.writes());
         for (key, value) in &writes {
             match (place, place_of_key::<D>(key)) {
                 (Some(place), Some(found)) if found != place => {
@@ -121,7 +121,7 @@ impl Placement {
 
 impl Seen {
     fn note<D: Database>(&mut self, place: Option<Place>, key: &Bytes) {
-        let Some((dataset, offset)) = D::hash_in_key(key) else {
+        let Some((dataset, offset)) = D::SHARDING.hash_in_key(key) else {
             return self.shared.entry(key.clone()).or_default().push(place);
         };
         // A sweep passes over all the keys with one prefix and a range of hashes, having seen one.
@@ -149,7 +149,7 @@ fn explain_mismatch<D: Database<Command: Debug>>(
     key: &[u8],
     writes: &[Write],
 ) -> String {
-    let (_, offset) = D::hash_in_key(key).expect("it has a place");
+    let (_, offset) = D::SHARDING.hash_in_key(key).expect("it has a place");
     let found = place_of_key::<D>(key).expect("it has a place");
     let (shown, claimed, actual) = (show(key), show_place(place), show_place(found));
     let has_own_key = writes.iter().any(|(key, _)| place_of_key::<D>(key) == Some(place));
@@ -193,7 +193,7 @@ fn check_reads<D: Database>(database: &D, observed: &Observed<D>, command: &impl
     let result = |keep_all: bool| {
         let keep = move |key: &[u8]| keep_all || place_of_key::<D>(key).is_none_or(|it| it == at);
         let (answer, mut writes) = observed.retry_keeping(database, keep).ok()?;
-        writes.retain(|(key, _)| D::hash_in_key(key).is_some());
+        writes.retain(|(key, _)| D::SHARDING.hash_in_key(key).is_some());
         Some((answer, writes))
     };
     let (alone, with_others) = (result(false), result(true));

@@ -75,7 +75,7 @@ impl<Q: Query> Query for Probe<Q> {
 
     fn read(&self, view: &View) -> Result<Self::Answer, Fault> {
         let (place, answer) = (self.place(), self.0.read(view)?);
-        let reads_others = Q::Database::IS_SHARDED && {
+        let reads_others = Q::Database::SHARDING.is_sharded() && {
             let alone = self.0.read(&keeping_only::<Q::Database>(view, place));
             alone.map(|it| wire::encode(&it)) != Ok(wire::encode(&answer))
         };

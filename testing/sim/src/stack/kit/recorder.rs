@@ -103,7 +103,7 @@ impl Shared {
         let effect = Effect { call, command, outcome: outcome.clone(), writes: observed.writes() };
         self.pass(turn, Turn(turn.0, turn.1 + 1));
         if journal.applied(node, shard, turn, effect) && outcome.is_ok() {
-            if D::IS_SHARDED {
+            if D::SHARDING.is_sharded() {
                 placement.check(&database(), observed, call.is_some());
             }
             rows.note(shard, turn, observed);

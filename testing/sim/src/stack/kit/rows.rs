@@ -27,7 +27,9 @@ impl Rows {
     pub fn note<D: Database>(&self, shard: LogId, turn: Turn, observed: &Observed<D>) {
         for (key, value) in BTreeMap::from_iter(observed.writes()) {
             let place = place_of_key::<D>(&key);
-            if !D::IS_SHARDED || place.is_some_and(|place| observed.ownership().owns(place)) {
+            if !D::SHARDING.is_sharded()
+                || place.is_some_and(|place| observed.ownership().owns(place))
+            {
                 let mut rows = self.0.lock();
                 let versions = rows.entry(key).or_default();
                 // A child's positions are past all at which its parent owned the key.
@@ -53,7 +55,7 @@ impl Rows {
         is_own: impl Fn(Option<Place>) -> bool,
     ) -> Result<(), String> {
         let mut found = BTreeMap::from_iter(view.with_prefix(&[]).map(Result::unwrap));
-        found.retain(|key, _| !D::IS_SHARDED || D::hash_in_key(key).is_some());
+        found.retain(|key, _| !D::SHARDING.is_sharded() || D::SHARDING.hash_in_key(key).is_some());
         for (key, versions) in &*self.0.lock() {
             let latest = versions.iter().rfind(|it| it.turn.0 < view.position());
             let due = latest.and_then(|it| it.value.clone());

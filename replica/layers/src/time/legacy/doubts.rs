@@ -6,10 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, LayerTxn, Position, Read, WallTime};
 
+use crate::time::UNCERTAINTY_NEGLIGIBLE as NEGLIGIBLE;
+
 const DOUBTS: &[u8] = b"doubts";
 
 /// These decide what an entry does, so changing one needs a new format.
-pub(super) const NEGLIGIBLE: Duration = Duration::from_secs(1);
 const GAP_MIN: Duration = Duration::from_secs(60);
 const SPELLS_MAX: usize = 16;
 

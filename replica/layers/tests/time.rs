@@ -2,14 +2,14 @@ mod common;
 
 use std::time::Duration;
 
-use common::Command::{self, Cancel, Regret, Ring, Set};
+use common::Command::{self, Cancel, Live, Poll, Regret, Ring, Set};
 use common::{Bells, assert_replicas_agree, rings, send};
 use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::time::Time;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{FailureKind, Format, Stack};
+use stratum_stack::{ClientId, FailureKind, Stack};
 use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -33,9 +33,9 @@ fn ring_after(bell: u64, after: Duration) -> Command {
     Set { key: bell, after, then: Box::new(Ring(bell)) }
 }
 
-/// How far the log's time, through `node`, is from the true time.
+/// How far the log's time, by a new poll of `node`, is from the true time.
 async fn error(sim: &Sim, shard: &TestShard, node: u32) -> Duration {
-    let time = send(shard, node, Cancel(0)).await;
+    let time = send(shard, node, Poll).await;
     Duration::from_millis(time.0.abs_diff(sim.host().wall_time().0))
 }
 
@@ -336,58 +336,6 @@ async fn assert_time_runs_on(sim: &Sim, shard: &TestShard, lag: Duration, is_slo
     }
 }
 
-/// Gives `check` by how much a command is backdated, unless it is refused.
-fn write_in_doubt_during_an_upgrade(check: fn(Option<Duration>)) {
-    let sim = Sim::new(0);
-    let stack =
-        |parts| Stack::over(parts).newest_format(Format::Fourth).layer(Time::new).serve(Bells);
-    sim.run(async {
-        let shard = TestShard::start(&sim, 3, stack).await;
-        send(&shard, 1, Cancel(0)).await;
-        shard.machine(3).kill();
-        sim.sleep(SECOND * 20).await;
-        shard.machine(2).step_wall_clock(-YEAR_MS);
-        let sent = sim.host().wall_time();
-        let outcome = shard.database::<Bells>(1).propose(&Cancel(0)).await;
-        check(outcome.ok().map(|stamp| sent - stamp.unwrap()));
-        shard.machine(2).step_wall_clock(YEAR_MS);
-        assert!(error(&sim, &shard, 1).await < SECOND / 10);
-    });
-}
-
-#[test]
-fn no_command_is_backdated_before_the_log_can_tell_of_doubt() {
-    write_in_doubt_during_an_upgrade(|backdated| assert!(backdated < Some(SECOND)));
-}
-
-#[test]
-fn a_small_doubt_is_waited_out_before_the_log_can_tell_of_it() {
-    let sim = Sim::new(0);
-    let stack =
-        |parts| Stack::over(parts).newest_format(Format::Fourth).layer(Time::new).serve(Bells);
-    sim.run(async {
-        let shard = TestShard::start(&sim, 3, stack).await;
-        shard.machine(3).kill();
-        for step in [-900, -30, 30, 900] {
-            sim.sleep(SECOND * 20).await;
-            shard.machine(2).step_wall_clock(step);
-            for _ in 0..3 {
-                let sent = sim.host().wall_time();
-                let stamp = shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap().unwrap();
-                assert!(sent - stamp <= SECOND / 200, "{:?} early", sent - stamp);
-                assert!(stamp <= sim.host().wall_time() + ROUNDING, "the log is ahead");
-            }
-            shard.machine(2).step_wall_clock(-step);
-        }
-    });
-}
-
-#[test]
-#[should_panic = "it is refused"] // known issue
-fn writes_are_taken_in_doubt_during_an_upgrade() {
-    write_in_doubt_during_an_upgrade(|backdated| assert!(backdated.is_some(), "it is refused"));
-}
-
 #[test]
 fn a_node_whose_clocks_race_or_leap_as_it_polls_does_not_put_the_log_ahead() {
     with_replicas(3, async |sim, shard| {
@@ -429,13 +377,15 @@ fn a_replica_that_has_just_started_is_not_outvoted_by_clocks_that_have_leapt_ali
 }
 
 #[test]
-fn a_node_that_was_frozen_just_after_a_poll_backdates_no_command() {
+fn a_node_that_was_frozen_just_after_a_poll_backdates_no_command_while_a_backup_needs_that() {
     with_replicas(3, async |sim, shard| {
+        shard.replica(2).layer::<Time>().unwrap().poll_before_every_write(true);
         send(&shard, 2, Cancel(0)).await;
         shard.machine(2).freeze();
         sim.sleep(SECOND * 8).await;
         shard.machine(2).resume();
-        assert!(error(sim, &shard, 2).await < SECOND / 10);
+        let stamp = send(&shard, 2, Cancel(0)).await;
+        assert!(sim.host().wall_time().0.abs_diff(stamp.0) < 100);
     });
 }
 
@@ -454,6 +404,15 @@ fn a_stamp_is_not_ahead_of_wall_clocks_that_the_steady_clocks_outrun() {
 
 #[test]
 fn timers_keep_true_time_whatever_a_minority_of_clocks_does() {
+    keep_true_time(ring_after);
+}
+
+#[test]
+fn times_to_live_with_no_poll_keep_true_time_whatever_a_minority_of_clocks_does() {
+    keep_true_time(Live);
+}
+
+fn keep_true_time(start: fn(u64, Duration) -> Command) {
     with_replicas(5, async |sim, shard| {
         let (first, mut due) = (sim.below(5), Vec::new());
         let node = |index: u64| 1 + ((first + index) % 5) as u32;
@@ -475,7 +434,7 @@ fn timers_keep_true_time_whatever_a_minority_of_clocks_does() {
             }
             let life = SECOND * (1 + sim.below(300) as u32);
             due.push(sim.host().wall_time() + life);
-            send(&shard, node(sim.below(5)), ring_after(bell, life)).await;
+            send(&shard, node(sim.below(5)), start(bell, life)).await;
             sim.sleep(*sim.pick(&[Duration::ZERO, SECOND, SECOND * 60])).await;
             let now = send(&shard, node(sim.below(5)), Cancel(u64::MAX)).await;
             assert!(now - sim.host().wall_time() <= SECOND / 40, "the log is ahead");
@@ -508,4 +467,139 @@ fn two_of_three_that_have_just_started_take_writes_though_one_wall_clock_is_wron
         let (rang, late) = (rings(&shard, 1, 1)[0], Duration::from_millis(step.max(0) as u64));
         assert!(due - rang <= SECOND / 40 && rang - due <= late + SECOND, "{rang:?} for {due:?}");
     });
+}
+
+/// Node 2 takes 0.3 s for each poll.
+fn slow_down_polls(sim: &Sim) {
+    ["n1", "n3"].into_iter().for_each(|other| sim.delay(other, "n2", SECOND * 3 / 10));
+}
+
+#[test]
+fn a_plain_write_waits_for_no_poll_and_its_time_is_near_the_truth() {
+    with_replicas(3, async |sim, shard| {
+        slow_down_polls(sim);
+        send(&shard, 2, Cancel(0)).await;
+        for bell in 0..100 {
+            let sent = sim.host().wall_time();
+            let stamp = send(&shard, 2, Live(bell, SECOND)).await;
+            assert!(sim.host().wall_time() - sent < SECOND / 50, "it has waited");
+            assert!(sent - stamp < SECOND && stamp <= sim.host().wall_time() + ROUNDING);
+            sim.sleep(SECOND / 20).await;
+        }
+        sim.sleep(SECOND * 60).await;
+        let sent = sim.host().wall_time();
+        assert!(send(&shard, 2, Cancel(0)).await + ROUNDING >= sent);
+    });
+}
+
+#[test]
+fn a_command_that_waits_for_a_poll_holds_up_only_its_own_clients_later_ones() {
+    with_replicas(3, async |sim, shard| {
+        slow_down_polls(sim);
+        send(&shard, 2, Cancel(0)).await;
+        let (bells, began) = (shard.database::<Bells>(2), sim.host().now());
+        let time = |client, command| {
+            let sent = bells.propose(&command).by(ClientId(client)).into_future();
+            async move { sent.await.map(|_| sim.host().now() - began).unwrap() }
+        };
+        let commands = [(1, ring_after(1, SECOND)), (1, Cancel(1)), (2, Cancel(0))];
+        let took = join_all(commands.map(|(client, command)| time(client, command))).await;
+        assert!(took[0] >= SECOND * 3 / 10 && took[2] < SECOND / 50, "{took:?}");
+        sim.sleep(SECOND * 3).await;
+        assert!(rings(&shard, 2, 1).is_empty(), "the commands have changed places");
+    });
+}
+
+/// Starts a time to live, and says how long it has truly lasted, to within 20 ms.
+async fn lifetime(sim: &Sim, shard: &TestShard, node: u32, bell: u64, ttl: Duration) -> Duration {
+    let began = sim.host().now();
+    send(shard, node, Live(bell, ttl)).await;
+    while rings(shard, node, bell).is_empty() && sim.host().now() - began < ttl * 3 {
+        sim.sleep(SECOND / 50).await;
+    }
+    sim.host().now() - began
+}
+
+#[test]
+fn a_time_to_live_is_whole_though_its_node_was_frozen_just_after_a_poll() {
+    with_replicas(3, async |sim, shard| {
+        let node = 1 + sim.below(3) as u32;
+        send(&shard, node, Poll).await;
+        shard.machine(node).freeze();
+        sim.sleep(SECOND * 8).await;
+        shard.machine(node).resume();
+        let lasted = lifetime(sim, &shard, node, 1, SECOND * 10).await;
+        assert!((SECOND * 10..SECOND * 11).contains(&lasted), "{lasted:?}");
+        let tail = shard.log.tail();
+        sim.sleep(SECOND * 600).await;
+        assert_eq!(shard.log.tail(), tail, "the shard is not silent");
+    });
+}
+
+#[test]
+fn a_time_to_live_that_began_beside_a_fast_clock_counts_from_when_that_is_outvoted() {
+    with_replicas(3, async |sim, mut shard| {
+        shard.machine(3).kill();
+        shard.machine(2).step_wall_clock(YEAR_MS);
+        send(&shard, 1, Live(1, SECOND * 10)).await;
+        sim.sleep(SECOND * 5).await;
+        shard.restart(3).await;
+        sim.sleep(SECOND * 9).await;
+        assert!(rings(&shard, 1, 1).is_empty());
+        sim.sleep(SECOND * 3).await;
+        assert_eq!(rings(&shard, 1, 1).len(), 1);
+        assert_replicas_agree(&shard, 3).await;
+    });
+}
+
+#[test]
+fn times_to_live_are_whole_and_end_in_a_log_that_is_ahead_while_each_node_starts_them() {
+    with_replicas(3, async |sim, mut shard| {
+        (1..=3).for_each(|node| shard.machine(node).step_wall_clock(3_600_000));
+        send(&shard, 1, Poll).await;
+        (1..=3).for_each(|node| shard.machine(node).step_wall_clock(-3_600_000));
+        for bell in 0..10 {
+            let node = 1 + sim.below(3) as u32;
+            if sim.chance(0.3) {
+                shard.restart(node).await;
+            }
+            let flood = async |node| -> Duration {
+                loop {
+                    send(&shard, node, ring_after(u64::MAX, SECOND * 60)).await;
+                    sim.sleep(SECOND / 100).await;
+                }
+            };
+            let floods = futures::future::select_all([1, 2, 3].map(|it| Box::pin(flood(it))));
+            let lasted = tokio::select! {
+                biased;
+                lasted = lifetime(sim, &shard, node, bell, SECOND * 3) => lasted,
+                (never, ..) = floods => never,
+            };
+            assert!((SECOND * 3..SECOND * 4).contains(&lasted), "{lasted:?}");
+        }
+        assert_replicas_agree(&shard, 3).await;
+    });
+}
+
+#[test]
+fn the_correction_of_clocks_that_were_all_set_back_ends_no_time_to_live() {
+    for replicas in [1, 3] {
+        with_replicas(replicas, async |sim, mut shard| {
+            send(&shard, 1, Live(1, SECOND * 3600)).await;
+            (1..=replicas).for_each(|node| shard.machine(node).step_wall_clock(-YEAR_MS));
+            sim.sleep(SECOND * 2).await;
+            assert!(lifetime(sim, &shard, 1, 2, SECOND * 3).await < SECOND * 4);
+            (1..=replicas).for_each(|node| shard.machine(node).step_wall_clock(YEAR_MS));
+            if sim.chance(0.5) {
+                for node in 1..=replicas {
+                    shard.restart(node).await;
+                }
+            }
+            for _ in 0..60 {
+                assert!(send(&shard, 1, Poll).await <= sim.host().wall_time() + ROUNDING);
+                sim.sleep(SECOND).await;
+            }
+            assert!(rings(&shard, 1, 1).is_empty() && error(sim, &shard, 1).await < SECOND / 10);
+        });
+    }
 }

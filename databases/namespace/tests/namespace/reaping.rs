@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::{Change, Code};
 use stratum_namespace::protocol::opcode::{CREATE_TTL, MULTI};
+use stratum_stack::Format;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, Session, event, refused};
@@ -48,6 +49,48 @@ fn a_ttl_counts_from_the_last_write() {
         let lasted = time_until_gone(cluster, &mut client, "/lease").await;
         assert!((SECOND - PROMPT / 20..SECOND + PROMPT).contains(&lasted), "{lasted:?}");
     });
+}
+
+#[test]
+fn a_parents_ttl_counts_from_a_write_through_a_node_that_was_frozen() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        for call in [create_with_ttl("/lease", 5000), create("/lease/a", PERSISTENT)] {
+            client.ok(call).await;
+        }
+        cluster.shard.machine(2).freeze();
+        cluster.sim.sleep(SECOND * 3).await;
+        cluster.shard.machine(2).resume();
+        for call in [set("/lease", ""), delete("/lease/a")] {
+            client.ok(call).await;
+        }
+        let lasted = time_until_gone(cluster, &mut client, "/lease").await;
+        assert!((5 * SECOND - PROMPT / 5..6 * SECOND).contains(&lasted), "{lasted:?}");
+    });
+}
+
+#[test]
+fn a_parent_that_has_had_its_ttl_goes_with_its_last_child_also_across_an_upgrade() {
+    for (format, wait) in
+        [Format::Seventh, Format::NEWEST].into_iter().flat_map(|it| [(it, 1), (it, 3)])
+    {
+        simulate(async |cluster| {
+            cluster.shard.log.set_cluster_format(format);
+            let mut client = cluster.client(2).await;
+            for call in [create_with_ttl("/n", 2000), create("/n/a", PERSISTENT), set("/n", "")] {
+                client.ok(call).await;
+            }
+            cluster.shard.log.set_cluster_format(Format::NEWEST);
+            cluster.sim.sleep(SECOND * wait).await;
+            client.ok(get_and_watch("/n")).await;
+            let began = cluster.sim.elapsed();
+            client.ok(delete("/n/a")).await;
+            assert_eq!(client.next().await, Some(Message::Event(event(Change::Deleted, "/n"))));
+            let (lasted, left) =
+                (cluster.sim.elapsed() - began, SECOND * 2u32.saturating_sub(wait));
+            assert!(lasted + PROMPT / 5 >= left && lasted < left + PROMPT * 2, "{lasted:?}");
+        });
+    }
 }
 
 #[test]

@@ -25,10 +25,15 @@ struct Rig {
 
 /// The table's feed keeps changes for a minute.
 fn run(test: impl AsyncFn(&mut Rig)) {
+    run_from(Format::NEWEST, test);
+}
+
+fn run_from(format: Format, test: impl AsyncFn(&mut Rig)) {
     for seed in 0..3 {
         let sim = Sim::new(seed);
         sim.run(async {
             let shard = start_replicas(&sim, 3, || Format::NEWEST).await;
+            shard.log.set_cluster_format(format);
             let mut rig = Rig { sim: sim.clone(), shard };
             open(&rig.shard, 1).configure_feed(&name(TABLES[0]), 60_000).await.unwrap();
             rig.shard.machine(3).kill();
@@ -114,7 +119,6 @@ fn another_nodes_count_ends_no_row_early_in_a_log_that_was_ahead() {
 }
 
 #[test]
-#[should_panic = "the row has gone early"] // known issue
 fn another_nodes_count_ends_no_row_early_after_a_restart() {
     run(async |rig| rig.race_a_count(HOUR_MS, true).await);
 }
@@ -175,6 +179,39 @@ fn a_change_that_was_made_beside_a_fast_clock_does_not_hold_up_its_feed() {
             rig.shard.restart(3).await;
             rig.put(0).await;
             assert_eq!(rig.changes_after(SECOND * 122).await, 0);
+        });
+    }
+}
+
+#[test]
+fn a_feed_keeps_a_write_through_a_node_that_was_frozen_just_after_a_poll() {
+    run(async |rig| {
+        rig.shard.restart(3).await;
+        rig.put(0).await;
+        rig.shard.machine(1).freeze();
+        rig.sim.sleep(SECOND * 600).await;
+        rig.shard.machine(1).resume();
+        rig.put(0).await;
+        assert_ne!(rig.changes_after(SECOND * 59).await, 0);
+        assert_eq!(rig.changes_after(SECOND * 3).await, 0);
+    });
+}
+
+#[test]
+fn a_row_and_its_change_from_format_7_end_rightly_after_the_upgrade() {
+    for error_ms in [9000 * HOUR_MS, 0, -600_000] {
+        run_from(Format::Seventh, async |rig| {
+            rig.sim.sleep(SECOND * 600).await;
+            rig.shard.machine(2).step_wall_clock(error_ms);
+            rig.put(100_000).await;
+            assert_eq!(rig.view_after(Duration::ZERO).await.format(), Format::Seventh);
+            rig.shard.log.set_cluster_format(Format::NEWEST);
+            rig.shard.restart(3).await;
+            assert_eq!(rig.changes_after(SECOND * 59).await, 1);
+            assert!(rig.end_after(SECOND * 40).await.is_some());
+            assert_eq!(rig.end_after(SECOND * 5).await, None);
+            assert_eq!(rig.changes_after(SECOND * 20).await, 1);
+            assert_eq!(rig.view_after(Duration::ZERO).await.format(), Format::NEWEST);
         });
     }
 }

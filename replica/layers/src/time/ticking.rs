@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stratum_host::Instant;
 use stratum_stack::Position;
 
 use super::vote::Polled;
@@ -11,8 +12,8 @@ use super::{Header, Time, UNCERTAINTY_NEGLIGIBLE, poll};
 const LEADER_DELAY: Duration = Duration::from_millis(10);
 /// How late any other replica does, in case the leader has not.
 pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(500);
-/// How long the leader waits for some write to bring the reading that dates an entry.
-const DATING_DELAY: Duration = Duration::from_millis(100);
+/// The leader dates entries no more often. Meanwhile some write may bring a reading that does.
+const DATING_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const DISPUTED_PAUSE: Duration = Duration::from_millis(125);
 const HASTY_PAUSE: Duration = Duration::from_millis(20);
@@ -103,7 +104,7 @@ impl Time {
 
     /// Any entry may bring the reading that is wanted. This sends one if none does.
     pub(super) async fn keep_supplying_readings(&self) {
-        let host = self.context.host();
+        let (host, mut next_dating) = (self.context.host(), Instant::default());
         loop {
             let Some(want) = self.want() else {
                 self.reading_wanted.notified().await;
@@ -111,11 +112,12 @@ impl Time {
             };
             let delay = match want {
                 Want::Pause | Want::Resume => LEADER_DELAY,
-                Want::Date(_) => DATING_DELAY,
+                Want::Date(_) => LEADER_DELAY.max(next_dating.max(host.now()) - host.now()),
                 Want::Narrow => FALLBACK_DELAY,
             };
             let is_first = self.leads() || want == Want::Pause;
             host.sleep(delay + if is_first { Duration::ZERO } else { FALLBACK_DELAY }).await;
+            next_dating = host.now() + DATING_INTERVAL;
             if self.want() != Some(want) {
                 continue;
             }

@@ -136,6 +136,7 @@ impl Rig {
     fn assign(&self, node: u32) {
         let replica = self.shard.replica(node);
         let time = replica.layer::<Time>().unwrap();
+        time.poll_before_every_write(true);
         let (vault, clock) =
             (self.vault.clone(), Arc::new(move || futures::FutureExt::boxed(time.clone().stamp())));
         let time = replica.layer::<Time>().unwrap();

@@ -36,6 +36,10 @@ pub enum Command {
     RingLong(u64),
     SuspendAll,
     RestartAll,
+    /// Does nothing, after a poll of the clocks.
+    Poll,
+    /// Rings the bell after its time to live, and waits for no poll.
+    Live(u64, Duration),
 }
 
 impl Database for Bells {
@@ -46,7 +50,7 @@ impl Database for Bells {
     type Event = ();
 
     fn describe(command: &Command) -> Description {
-        let needs_clock_poll = matches!(command, Command::Set { .. });
+        let needs_clock_poll = matches!(command, Command::Set { .. } | Command::Poll);
         Description { needs_clock_poll, ..Description::default() }
     }
 
@@ -67,6 +71,11 @@ impl Database for Bells {
             Command::Set { key, after, then } => {
                 let (at, command) = (txn.now_at_most() + after, Addressed::to::<Self>(&then));
                 txn.ask(Timer::Set { key: name(key), at, command });
+            }
+            Command::Poll => {}
+            Command::Live(bell, ttl) => {
+                let command = Addressed::to::<Self>(&Command::Ring(bell));
+                txn.ask(Timer::After { key: name(bell), ttl, command });
             }
             Command::Cancel(key) => txn.ask(Timer::Cancel { key: name(key) }),
             Command::Start { id, timeout } => {

@@ -297,7 +297,7 @@ fn a_replica_that_cannot_learn_the_time_refuses_commands_until_it_can() {
 #[test]
 fn the_time_runs_on_beside_a_replica_that_starts_with_a_wrong_wall_clock() {
     with_replicas(3, async |sim, mut shard| {
-        send(&shard, 1, Cancel(0)).await;
+        send(&shard, 1, Poll).await;
         shard.machine(3).kill();
         sim.sleep(SECOND * 40).await;
         let step = *sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]);
@@ -329,7 +329,11 @@ async fn assert_time_runs_on(sim: &Sim, shard: &TestShard, lag: Duration, is_slo
     for _ in 0..4 {
         for node in [2, 1] {
             let lost = (sim.host().now() - began) / 16 * is_slow.into();
-            assert!(error(sim, shard, node).await < SECOND / 10 + lag + lost);
+            let error = error(sim, shard, node).await;
+            assert!(
+                error < SECOND / 10 + lag + lost,
+                "{error:?} through n{node}, of which {lost:?} is lost"
+            );
             assert!(send(shard, node, Cancel(0)).await <= sim.host().wall_time() + ROUNDING);
         }
         sim.sleep(SECOND * 100).await;
@@ -404,15 +408,16 @@ fn a_stamp_is_not_ahead_of_wall_clocks_that_the_steady_clocks_outrun() {
 
 #[test]
 fn timers_keep_true_time_whatever_a_minority_of_clocks_does() {
-    keep_true_time(ring_after);
+    keep_true_time(ring_after, SECOND);
 }
 
 #[test]
 fn times_to_live_with_no_poll_keep_true_time_whatever_a_minority_of_clocks_does() {
-    keep_true_time(Live);
+    // While the leader is frozen, both its date and its end wait for another replica.
+    keep_true_time(Live, SECOND * 2);
 }
 
-fn keep_true_time(start: fn(u64, Duration) -> Command) {
+fn keep_true_time(start: fn(u64, Duration) -> Command, lateness_max: Duration) {
     with_replicas(5, async |sim, shard| {
         let (first, mut due) = (sim.below(5), Vec::new());
         let node = |index: u64| 1 + ((first + index) % 5) as u32;
@@ -442,7 +447,10 @@ fn keep_true_time(start: fn(u64, Duration) -> Command) {
         sim.sleep(SECOND * 302).await;
         for (bell, due) in (0..).zip(due) {
             let rang = rings(&shard, node(4), bell)[0];
-            assert!(due - rang <= SECOND / 40 && rang - due <= SECOND, "{rang:?} for {due:?}");
+            assert!(
+                due - rang <= SECOND / 40 && rang - due <= lateness_max,
+                "{rang:?} for {due:?}"
+            );
         }
     });
 }
@@ -478,7 +486,7 @@ fn slow_down_polls(sim: &Sim) {
 fn a_plain_write_waits_for_no_poll_and_its_time_is_near_the_truth() {
     with_replicas(3, async |sim, shard| {
         slow_down_polls(sim);
-        send(&shard, 2, Cancel(0)).await;
+        send(&shard, 2, Poll).await;
         for bell in 0..100 {
             let sent = sim.host().wall_time();
             let stamp = send(&shard, 2, Live(bell, SECOND)).await;
@@ -488,7 +496,7 @@ fn a_plain_write_waits_for_no_poll_and_its_time_is_near_the_truth() {
         }
         sim.sleep(SECOND * 60).await;
         let sent = sim.host().wall_time();
-        assert!(send(&shard, 2, Cancel(0)).await + ROUNDING >= sent);
+        assert!(send(&shard, 2, Cancel(0)).await + ROUNDING * 2 >= sent);
     });
 }
 
@@ -496,7 +504,7 @@ fn a_plain_write_waits_for_no_poll_and_its_time_is_near_the_truth() {
 fn a_command_that_waits_for_a_poll_holds_up_only_its_own_clients_later_ones() {
     with_replicas(3, async |sim, shard| {
         slow_down_polls(sim);
-        send(&shard, 2, Cancel(0)).await;
+        send(&shard, 2, Poll).await;
         let (bells, began) = (shard.database::<Bells>(2), sim.host().now());
         let time = |client, command| {
             let sent = bells.propose(&command).by(ClientId(client)).into_future();

@@ -61,7 +61,7 @@ pub enum Weakening {
 pub enum Step {
     TimePasses,
     ClocksAreCorrected,
-    Poll { node: usize, early_by: u8, late_by: u8 },
+    Poll { node: usize, early_by: u8, late_by: u8, lags: bool },
     MakeCommand,
     LandCommandWithoutPoll,
     LandCommand { node: usize },
@@ -76,7 +76,7 @@ struct Poll {
     error: i8,
     /// Whether it began after the command was made, or has landed if it has.
     is_after_command: bool,
-    /// Whether it began after the last pause began or ended.
+    /// Whether its node had applied the last start or end of a pause, when it began.
     is_after_change: bool,
 }
 
@@ -207,8 +207,13 @@ impl Model for Lifetimes {
         steps.extend([Step::TimePasses, Step::ClocksAreCorrected]);
         steps.extend([Step::MakeCommand, Step::LandCommandWithoutPoll]);
         for node in 0..2 {
-            let polls = [(0, 0), (1, 0), (0, 1)];
-            steps.extend(polls.map(|(early_by, late_by)| Step::Poll { node, early_by, late_by }));
+            let polls = [(0, 0, false), (1, 0, false), (0, 1, false), (0, 0, true)];
+            steps.extend(polls.map(|(early_by, late_by, lags)| Step::Poll {
+                node,
+                early_by,
+                late_by,
+                lags,
+            }));
             steps.extend([Step::LandCommand { node }, Step::LandTick { node }]);
             steps.push(Step::LandPause { node });
         }
@@ -225,14 +230,14 @@ impl Model for Lifetimes {
                 require(state.error != 0)?;
                 state.error = 0;
             }
-            Step::Poll { node, early_by, late_by } => {
+            Step::Poll { node, early_by, late_by, lags } => {
                 let shown = state.truth.saturating_add_signed(state.error);
                 state.polls[node] = Some(Poll {
                     earliest: shown - early_by,
                     latest: shown + late_by,
                     error: state.error,
                     is_after_command: true,
-                    is_after_change: true,
+                    is_after_change: !lags,
                 });
             }
             Step::MakeCommand => {

@@ -6,7 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Feature, Txn, WallTime};
 
-use super::legacy;
+use super::{UNCERTAINTY_NEGLIGIBLE, legacy};
+
+/// The latest bound of an entry that had no poll.
+pub(super) const NEVER: WallTime = WallTime(u64::MAX);
 
 /// It decides what an entry does, so changing it needs a new format.
 const LOOK_PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -46,7 +49,9 @@ impl Deadline {
         }
         let began = WallTime(0) + (self.first_look() - (WallTime(0) + self.ttl));
         if let Some(made) = txn.made_by(began) {
-            self.end = self.end.min(made + self.ttl);
+            // A negligible uncertainty is cut off no end that was named, whatever the rest of it was.
+            let kept = if self.named == NEVER { Duration::ZERO } else { UNCERTAINTY_NEGLIGIBLE };
+            self.end = self.end.min(made.max(began + kept) + self.ttl);
         }
         let pause = (Duration::from_millis(self.pause_ms) * 2).max(LOOK_PAUSE_MIN);
         self.pause_ms = pause.as_millis() as u64;

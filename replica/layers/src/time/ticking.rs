@@ -149,6 +149,9 @@ impl Time {
                 let is_alone = members.replicas.len().max(members.servers.len()) == 1;
                 state.legacy.clock.follow_poll(polled.clone(), span, log.now, is_alone);
                 state.clock.follow_poll(polled, span, log, is_alone);
+                if state.log.now != log.now && state.clock.lags(state.log) {
+                    self.poll_wanted.notify_one();
+                }
                 (state.polls_begun, state.clock.is_set(), state.clock.is_disputed())
             };
             self.polled.send_replace((number, is_cut_off));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_stack::{Addressed, Entry, Fault, Feature, LayerTxn, Read, Tag, View, WallTime};
 use stratum_types::wire::{self, Appended};
 
-use super::deadline::Deadline;
+use super::deadline::{Deadline, NEVER};
 use super::queue::Queue;
 use super::{Added, Time, legacy};
 
@@ -125,7 +125,7 @@ impl Time {
             self.remove_timer(txn, row.clone())?;
             let (at, command, deadline) = match timer {
                 Timer::After { ttl, command, .. } if txn.has(Feature::LifetimesAreDated) => {
-                    let deadline = Deadline::after(txn, ttl, WallTime(u64::MAX));
+                    let deadline = Deadline::after(txn, ttl, NEVER);
                     (deadline.first_look(), command, Some(deadline))
                 }
                 // Every entry had a poll of its own then.

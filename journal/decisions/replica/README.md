@@ -23,3 +23,4 @@
 - [One layer for background jobs](background-jobs.md)
 - [Catching up in rounds](catching-up-in-rounds.md)
 - [Time as the clocks showed it](time-as-the-clocks-showed-it.md)
+- [Lifetimes with no poll before a write](lifetimes.md)

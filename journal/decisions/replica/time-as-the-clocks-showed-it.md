@@ -1,3 +1,5 @@
+Replaced in part by [lifetimes with no poll before a write](lifetimes.md). The vote and its two bounds stay.
+
 # Time as the clocks showed it
 
 ## The problem

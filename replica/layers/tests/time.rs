@@ -494,6 +494,7 @@ fn a_plain_write_waits_for_no_poll_and_its_time_is_near_the_truth() {
             assert!(sent - stamp < SECOND && stamp <= sim.host().wall_time() + ROUNDING);
             sim.sleep(SECOND / 20).await;
         }
+        sim.heal_all();
         sim.sleep(SECOND * 60).await;
         let sent = sim.host().wall_time();
         assert!(send(&shard, 2, Cancel(0)).await + ROUNDING * 2 >= sent);

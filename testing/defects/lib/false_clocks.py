@@ -74,16 +74,19 @@ class Mortals:
             if not session:
                 own.call(wire.CLOSE_SESSION)
 
+    def is_gone(self, kind, node, session):
+        if kind == "row":
+            return self.cluster.http("GET", self.row, node=node)[0] == 404
+        return session.call(wire.EXISTS, wire.string(f"/{self.name}") + b"\0")[0] == NO_NODE
+
     def early_ends(self, node, seconds=None, slack=0.02):
         """Looks until they are due, or for so long. Each life is counted from before its write to after its absence was seen."""
         session = "TTL node" in self.sent and self.cluster.zookeeper(node, timeout=10)
-        is_gone = {"row": lambda: self.cluster.http("GET", self.row, node=node)[0] == 404,
-                   "TTL node": lambda: session.call(wire.EXISTS, wire.string(f"/{self.name}") + b"\0")[0] == NO_NODE}
         left, problems = dict(self.sent), []
         deadline = time.monotonic() + seconds if seconds else max(left.values(), default=0) + self.ttl
         while left and time.monotonic() < deadline:
             for kind in list(left):
-                if is_gone[kind]() and (lasted := time.monotonic() - left.pop(kind)) < self.ttl - slack:
+                if self.is_gone(kind, node, session) and (lasted := time.monotonic() - left.pop(kind)) < self.ttl - slack:
                     problems.append(f"a {kind} with {self.ttl} s to live was gone after {lasted:.2f} s")
             time.sleep(0.005)
         if session:

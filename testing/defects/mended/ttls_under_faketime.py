@@ -13,13 +13,13 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib import need, verdict
+from lib import need, say, verdict
 from lib.cluster import Cluster
 from lib.false_clocks import Mortals
 from lib.script import in_background, wait_for
 
 TTL, DAY, HOUR = 4, 86400, 3600
-libraries = glob.glob("/usr/lib/**/faketime/libfaketimeMT.so.1", recursive=True)
+libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 need(libraries, "libfaketime is missing; run `scripts/setup test`")
 cluster = Cluster(shards=1, tune={"store_memory_mib": 32})
 cluster.ok("PUT", "/v1/tables/t")
@@ -34,6 +34,7 @@ def set_clocks(*errors):
 
 
 def restart(node):
+    say("restarting", node)
     node.stop()
     node.start()
     need(wait_for(lambda: cluster.http("PUT", "/v1/tables/t/rows/plain/s", {"v": 0}, node=node)[0] == 200, 60), f"{node} does not serve")
@@ -53,6 +54,7 @@ def start_ttls(step, through):
         problems.extend(f"step {step}: {it}" for it in mortals.early_ends(node))
         return mortals
 
+    say("step", step)
     with ThreadPoolExecutor(len(through)) as pool:
         return list(pool.map(start, through))
 

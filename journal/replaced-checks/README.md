@@ -53,3 +53,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Clusters of one that are now founded with `--may-grow`](growth-is-declared.md)
 - [Tests from before persistent watches were recorded](watches-on-record.md)
 - [Imports that now name their sessions' owners](sessions-have-owners.md)
+- [Checks of the time that changed when plain writes ceased to poll](plain-writes-do-not-poll.md)

@@ -108,6 +108,8 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
+        LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
         /// A node asks the only member of the MetaStore whether its cluster may grow.

@@ -108,12 +108,24 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
+        LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
         /// In a large cluster, whoever seals a log sends the new chain straight to its servers.
         ChainsGoToServers,
         /// In a large cluster, a follower that misses its leader has the others ping that at once.
         FollowersShareSuspicions,
+        /// A node asks the only member of the MetaStore whether its cluster may grow.
+        GrowthIntent,
+        /// An import names the clients that may resume each session.
+        ImportNamesSessionOwners,
+        /// The namespace records each persistent watch, and the last deletion of its node.
+        PersistentWatchesAreRecorded,
+        /// The namespace stores only a hash of a new session's password.
+        SessionPasswordsAreHashed,
+        /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
+        BackupsSealLogins,
     }
 }
 

@@ -39,8 +39,11 @@ const CATCH_UP_MAX: Duration = Duration::from_secs(20);
 const SHARD: LogId = LogId(1);
 
 fn services(parts: Parts) -> Stack {
-    let eager =
-        trim::Settings { flush_every: SECOND, absence_max: SECOND, catch_up_max: CATCH_UP_MAX };
+    let eager = trim::Settings {
+        flush_every: SECOND,
+        absence_max: Some(SECOND),
+        catch_up_max: CATCH_UP_MAX,
+    };
     Stack::over(parts)
         .service(Snapshot::with(Default::default()))
         .service(Trim::with(eager))
@@ -136,6 +139,7 @@ impl Rig {
     fn assign(&self, node: u32) {
         let replica = self.shard.replica(node);
         let time = replica.layer::<Time>().unwrap();
+        time.poll_before_every_write(true);
         let (vault, clock) =
             (self.vault.clone(), Arc::new(move || futures::FutureExt::boxed(time.clone().stamp())));
         let time = replica.layer::<Time>().unwrap();

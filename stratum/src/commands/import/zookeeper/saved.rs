@@ -9,7 +9,7 @@ use stratum_namespace::model::Zxid;
 
 use super::history::History;
 use super::tree::Tree;
-use super::{log, snapshot};
+use super::{Owners, log, snapshot};
 use crate::commands::import::files::{Stamps, cannot_read};
 use crate::commands::import::scratch::Scratch;
 use crate::commands::import::{Reading, Source};
@@ -22,15 +22,19 @@ pub struct LogOptions {
     /// Take the snapshot alone, and lose the writes from when it began
     #[arg(long, requires = "snapshot", conflicts_with = "logs")]
     without_logs: bool,
-    /// The leader's last zxid, as `srvr` shows it. The files must reach it. An ensemble's need it
+    /// The leader's last zxid, as `srvr` shows it. The files must reach it
     #[arg(long, value_name = "ZXID", requires = "snapshot", conflicts_with = "without_logs")]
     #[arg(value_parser = parse_zxid)]
     last_zxid: Option<Zxid>,
+    /// A lone server's last zxid cannot be had. Accept that the copy may lack its newest files
+    #[arg(long, requires = "snapshot", conflicts_with_all = ["without_logs", "last_zxid"])]
+    without_last_zxid: bool,
 }
 
 pub struct Saved {
     path: PathBuf,
     options: LogOptions,
+    owners: Owners,
     stamps: Stamps,
 }
 
@@ -41,8 +45,8 @@ struct Files {
 }
 
 impl Saved {
-    pub fn new(path: PathBuf, options: LogOptions) -> Self {
-        Self { path, options, stamps: Stamps::default() }
+    pub fn new(path: PathBuf, options: LogOptions, owners: Owners) -> Self {
+        Self { path, options, owners, stamps: Stamps::default() }
     }
 
     fn find_files(&self) -> anyhow::Result<Files> {
@@ -97,6 +101,7 @@ impl Source for Saved {
         let taken = zxid_in_name(snapshot, "snapshot").unwrap_or_default();
         let elected = files.start_of_epoch()?;
         if self.options.without_logs {
+            tree.assign(&self.owners)?;
             return tree.describe(taken.max(highest).max(elected));
         }
         let others = numbered_files(snapshot.parent().unwrap_or(snapshot), "snapshot")?;
@@ -106,6 +111,14 @@ impl Source for Saved {
         }
         history.check_has_no_gap(tree)?;
         history.check_end(elected, self.options.last_zxid)?;
+        ensure!(
+            self.options.last_zxid.is_some() || self.options.without_last_zxid,
+            "a copy cannot show that it has the newest files, and these end at zxid {:#x}. Give \
+             the source's last zxid as --last-zxid: that of `srvr`, or the one that this message \
+             shows for the server's own folder. If neither can be had, give --without-last-zxid",
+            history.last.0
+        );
+        tree.assign(&self.owners)?;
         tree.describe(history.last.max(elected))
     }
 

@@ -22,6 +22,8 @@ use crate::{Handler, Health, Message, Peers};
 const OVERDUE_AFTER_MIN: Duration = TICK.saturating_mul(3);
 /// A ping is overdue after so many times the longest delay that this node has lately seen.
 const OVERDUE_AFTER_DELAYS: u32 = 6;
+/// More than a node has unless it forwards to many shards.
+const CALLEES_PROBED_MAX: usize = 16;
 
 /// The sender's ping to this leader is overdue.
 #[derive(Serialize, Deserialize)]
@@ -98,8 +100,9 @@ impl Peers {
         [suspected, overdue]
     }
 
-    /// Pings a leader that is suspected, and its followers, since a failover would wait for any that
-    /// were lost with it. Returns them all, unless it has done so since the leader's last pong.
+    /// Pings a leader that is suspected, its followers, and whoever owes this node a reply, such as its
+    /// relay: a failover would wait for any that were lost with the leader. Returns the leader and its
+    /// followers, unless it has done so since the leader's last pong.
     fn probe_groups_of(&self, link: &Link) -> BTreeSet<NodeId> {
         let mut nodes = BTreeSet::new();
         {
@@ -109,7 +112,11 @@ impl Peers {
             }
         }
         nodes.remove(&self.me());
-        nodes.iter().for_each(|&node| self.probe(node));
+        if !nodes.is_empty() {
+            let callees = self.calls().callees().into_iter().filter(|&node| node != self.me());
+            let callees = callees.take(CALLEES_PROBED_MAX);
+            nodes.iter().copied().chain(callees).for_each(|node| self.probe(node));
+        }
         nodes
     }
 

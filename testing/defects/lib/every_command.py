@@ -42,7 +42,7 @@ class EveryCommand:
         session = self.cluster.ok("POST", "/v1/sessions")["session"]
         for request in (1, 2, 2, 3, 1, 4):
             self.table("POST", f"{name}/rows/sums?session={session}&request={request}&settled_below={max(1, request - 2)}",
-                  [{"sort": "first", "if_version": 0, "put": {"a": 1}}] * (request == 3) + [{"sort": "n", "add": {"n": request}}, {"sort": "x", "delete": True}])
+                       [{"sort": "first", "if_version": 0, "put": {"a": 1}}] * (request == 3) + [{"sort": "n", "add": {"n": request}}])
         for token in (wave + 5, wave + 4, wave + 6):
             self.table("PUT", f"{name}/rows/fenced/s?lock=lock{wave % 2}&token={token}", {"a": token})
         self.table("POST", f"{name}/rows/many", [{"sort": f"s{k}", "put": {"a": k}, "ttl_ms": 1500} for k in range(300)])
@@ -64,14 +64,14 @@ class EveryCommand:
 
     def keys(self):
         etcd, _ = self.connect()
-        etcd.put_many([f"large/{k}" for k in range(2600)], "v")
+        etcd.put_many([f"large/{k}" for k in range(9000)], "v")
         etcd.put_many([f"leased/{k:0600}" for k in range(2200)], "v", revoked := etcd.grant(600))
         etcd.put_many([f"brief/{k}" for k in range(2100)], "v", etcd.grant(3))
-        etcd.delete_prefix("large/")
         etcd.call(REVOKE, field(1, revoked))
+        etcd.delete_prefix("large/")
         etcd.call(COMPACT, field(1, etcd.put("large/1", "again")))
         for wave in range(3):
-            etcd.put_many([f"big/{k}" for k in range(30)], str(wave) * 30_000)
+            etcd.put_many([f"big/{wave}{k}" for k in range(30)], str(wave) * 30_000)
         etcd.call(COMPACT, field(1, etcd.delete_prefix("big/")[1]))
         for version in (0, 0, 1):
             compare = field(1, field(2, 0) + field(3, "guarded") + field(4, version))
@@ -97,9 +97,9 @@ class EveryCommand:
         session.call(wire.SET_DATA, wire.set_data(f"{root}/app/ttl", "renewed"))
         session.call(wire.MULTI, wire.multi(CHECK, [string(f"{root}/app") + i32(0), string(f"{root}/app") + i32(7)]))
         session.make("/zookeeper/quota/app")
-        session.call(wire.SET_DATA, wire.set_data(f"{root}/wide", "w" * 20_000))
-        session.call(wire.MULTI, wire.multi(wire.CREATE, [wire.create(f"{root}/wide/{k}") for k in range(1500)]))
-        session.call(wire.MULTI, wire.multi(DELETE_NODE, [string(f"{root}/wide/{k}") + i32(-1) for k in range(1450)]))
+        session.call(wire.SET_DATA, wire.set_data(f"{root}/wide", "w" * 200))
+        session.call(wire.MULTI, wire.multi(wire.CREATE, [wire.create(f"{root}/wide/{k}") for k in range(6000)]))
+        session.call(wire.MULTI, wire.multi(DELETE_NODE, [string(f"{root}/wide/{k}") + i32(-1) for k in range(5950)]))
         for ends_by_itself in (False, True):
             _, holder = self.connect(seconds=4)
             paths = [f"{root}/held/{ends_by_itself}-{k:0400}" for k in range(4000)]

@@ -1,54 +1,98 @@
-# Everything is built with the release profile, so that RocksDB is compiled once.
-.PHONY: build up lint test docs golden golden-folder
+# Everything is built with the release profile, so that RocksDB is compiled once. docs/testing.md has the tiers of checks.
+.PHONY: build up program check test ci long docs golden golden-folder compilers tools lint quick-lint slow-lint \
+	built-tests simulated-tests real-tests doc-tests go-tests last-release audit scripts
+MAKEFLAGS += --jobs
 
 # Where scripts/setup puts the Python linters, and Go if this machine's is too old.
 LINTERS := target/tools/linters/bin
 export PATH := $(CURDIR)/target/tools/go/bin:$(PATH)
 
-build:
-	@scripts/setup build
+# Incremental builds take seconds and give slower programs, so only the loop has them.
+export CARGO_INCREMENTAL ?= 0
+INCREMENTAL := CARGO_INCREMENTAL=1
+WORKSPACE := --release --locked --workspace
+BUILD_TESTS := cargo test $(WORKSPACE) --no-run --message-format=json-render-diagnostics
+# Takes only the CPU that the tests on a real clock leave.
+IDLE := $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0 || echo nice)
+
+build: compilers
 	cargo build --release --locked
 
-up: build
+up: compilers
+	cargo build $(WORKSPACE) --bin stratum
 	target/release/stratum up --nodes 5 --dir .stratum
+
+# The loop. Naming a test gives the dependencies the features that they have in tests, so that no crate is compiled twice.
+program: compilers
+	$(INCREMENTAL) cargo build $(WORKSPACE) --bin stratum --test wire
+
+check: quick-lint
+	$(INCREMENTAL) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
+	$(INCREMENTAL) $(BUILD_TESTS) --lib --test wire --test replay | scripts/test
+
+test: lint simulated-tests real-tests doc-tests go-tests
+
+ci: test audit scripts
+	scripts/known-issues
+
+long: tools build
+	scripts/long-suite
+
+compilers:
+	@scripts/setup build
+
+tools: compilers
+	@scripts/setup test
+
+lint: quick-lint slow-lint
 
 # The Python client is type-checked by a test, in stratum/tests/processes/clients, since it must be built first.
 # The Go client's tests run from there too, since they need a cluster.
-lint:
-	@scripts/setup test
+quick-lint: tools
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/generate-docs
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/floods
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/test-names
+	for script in generate-docs floods test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
 	! gofmt -l testing clients/go | grep .
 	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done
 	go vet -C clients/go ./...
 	cargo fmt --all --check
-	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 
-CARGO_TEST := cargo test --release --locked --workspace
-# These judge nothing by the real clock, so they run side by side, the longest first. The others run one at a time.
-UNTIMED := golden failed_calls meta seeds liveness recovery kit models model registry_simulation simulation
-TIMED = $(filter-out $(UNTIMED),$(shell scripts/test-names))
+# Only one cargo works at a time, and the tests should not wait for this one.
+slow-lint: tools $(if $(filter test ci,$(MAKECMDGOALS)),built-tests)
+	$(IDLE) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
 
-test: lint
+built-tests: compilers
+	$(BUILD_TESTS) >target/tests.json
+
+simulated-tests: built-tests tools
+	$(IDLE) scripts/test simulated <target/tests.json
+
+real-tests: built-tests quick-lint go-tests
+	scripts/test real <target/tests.json
+
+doc-tests: built-tests
+	$(IDLE) cargo test $(WORKSPACE) --doc
+
+go-tests: tools
 	go test -C testing/audit ./...
 	go test -C testing/referee ./check ./workload
-	$(CARGO_TEST) --no-run
-	$(MAKE) --jobs $$(( ($$(nproc) + 7) / 8 )) --output-sync $(UNTIMED:%=test-%)
-	$(CARGO_TEST) --lib --bins $(or $(TIMED:%=--test %),$(error scripts/test-names lists nothing))
-	$(CARGO_TEST) --doc
 
-test-%:
-	$(CARGO_TEST) --test $*
+last-release: built-tests
+	$(IDLE) scripts/build-release
+
+# Whatever reads a real clock runs in turn, so that none of it meets more load than it was written for.
+audit: real-tests
+	testing/audit/short
+
+scripts: audit last-release
+	testing/defects/run promises mended open
 
 docs:
 	scripts/generate-docs
 
 # These two only add. See docs/formats.md.
 golden:
-	ADD_GOLDEN=1 $(CARGO_TEST) --test golden
+	ADD_GOLDEN=1 cargo test $(WORKSPACE) --test golden
 
 golden-folder:
-	$(CARGO_TEST) --test processes add_archive -- --ignored
+	cargo test $(WORKSPACE) --test processes add_archive -- --ignored

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""As `restored_namespace_and_kv_disagree`, but OLD (e48733ea or a3b352b3) founds the 20 nodes, which are then upgraded.
+"""As `restored_namespace_and_kv_disagree`, but OLD (e48733ea) founds the 20 nodes, which are then stopped and upgraded.
 
 That release gave the default key-value store a shard of its own, and it keeps that. So the two are still cut by different clocks.
 """
@@ -11,17 +11,19 @@ import lib.cluster
 import lib.false_clocks
 from lib import STRATUM, need, wait_for
 
+OLD_RELEASE = "e48733ea"
+
 
 class Upgraded(lib.false_clocks.ClockedCluster):
     def __init__(self, **options):
-        lib.cluster.STRATUM = need(os.environ.get("OLD"), "OLD must name the program of e48733ea or a3b352b3")
+        lib.cluster.STRATUM = need(os.environ.get("OLD"), "OLD must name the program of e48733ea")
         super().__init__(**options)
         lib.cluster.STRATUM = STRATUM
+        self.kill(*self.nodes)
         for node in self.nodes:
             node.entry["argv"][0] = STRATUM
-            self.kill(node)
             self.start(node)
-            need(wait_for(lambda node=node: not self.unhealthy(node), 60), f"{node} is not healthy")
+        need(wait_for(lambda: not self.unhealthy(), 60), "the upgraded nodes are not healthy")
 
 
 lib.false_clocks.ClockedCluster = Upgraded

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""O13: a backup of a newer build is refused. OLD (the program of a142a9c6) verifies and restores one of this build's.
+"""O13: a backup of a newer build is refused. OLD (the last release) verifies and restores one of this build's.
 
 It may restore it exactly. If it cannot, `verify` must not call it sound, and `restore` must fail.
 """
@@ -7,7 +7,7 @@ import os
 
 from common import Cluster, clusters, need, say, succeed, verdict, wait_for
 
-OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(nodes=1)
 cluster.ok("PUT", "/v1/tables/t")
 cluster.ok("PUT", "/v1/tables/t/rows/p/s", {"v": "saved"})

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """O13: an entry, a store or a peer of a newer build is refused, and never misread, skipped or discarded.
 
-This build is the newer one, and OLD (the program of a142a9c6) meets what it wrote. So this judges the old build's refusals, and that
+This build is the newer one, and OLD (the last release) meets what it wrote. So this judges the old build's refusals, and that
 this build marks what it writes. `a_folder_in_a_newer_format_is_refused_and_left_alone` has this build refuse. A peer of a later
 protocol is played here. No real build lacks a layer that can be switched, so a silent replica stands for that.
 """
@@ -12,7 +12,7 @@ import time
 
 from common import SMALL, STRATUM, Cluster, Load, await_health, clusters, log_of, need, restart, verdict, wait_for
 
-OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 problems = []
 
 
@@ -34,14 +34,16 @@ def must_stop(node, what):
 
 
 clusters.STRATUM = OLD
-cluster = Cluster(shards=1, tune={**SMALL, "absence_max": "10m", "replace_after": "1h"})
+cluster = Cluster(shards=1, tune={**SMALL, "absence_max": "10m", "replace_after": "20s"})
 cluster.ok("PUT", "/v1/tables/t")
 load, last = Load(cluster, cluster.nodes[:2], pause=0.05), cluster.nodes[-1]
 for node in cluster.nodes[:-1]:
     restart(node, STRATUM)
     await_health(cluster)
+newest = max(it["format"] for it in need(wait_for(cluster.status, 30), "no status")["nodes"])
 last.stop()
-time.sleep(20)  # The others raise the format without it.
+need(wait_for(lambda: any(f"is now in format {newest}" in log_of(it) for it in cluster.nodes), 90), "the others do not raise the format without it")
+cluster.ok("PUT", "/v1/tables/t/rows/raised/s", {"v": 1})
 must_stop(last, "a newer entry")
 time.sleep(5)
 last.stop()

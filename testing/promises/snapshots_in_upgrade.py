@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """O14: during an upgrade, either build takes a snapshot from the other.
 
-One node runs this build among four of OLD (the program of a142a9c6), and then the reverse. It is emptied under load, and returns behind the
+One node runs this build among four of OLD (the last release), and then the reverse. It is emptied under load, and returns behind the
 trim point. It must catch up, and all five stores must then be alike.
 """
 import os
@@ -9,7 +9,7 @@ import time
 
 from common import SMALL, STRATUM, Cluster, Load, clusters, need, restart, say, verdict, wait_for
 
-OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(shards=1, tune={**SMALL, "absence_max": "1s", "snapshot_mib_per_second": 5})
 cluster.ok("PUT", "/v1/tables/t")
 cluster.must("bench", "--keys", 20_000, "--fill", "1/1", timeout=120)

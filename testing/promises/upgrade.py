@@ -1,38 +1,33 @@
 #!/usr/bin/env -S python3 -B
 """O14: nodes can be upgraded one at a time from the last release.
 
-Under load, two nodes go from OLD (the program of a3b352b3 or a later release) to this build and back, and then all five go to this build.
-Each is restarted once all pass `/healthz`. No write may be lost, no replica may diverge, the shards must end with leases off, and
-the cluster must then outlive a kill of all.
+Under load and with a backup running, two nodes go from OLD (the last release) to this build and back, and then all five go to this build.
+Every kind of command goes through each build while both have replicas. No answer may be wrong, no write lost, and no replica may diverge.
+The format must rise at the end and no sooner, the shards must end with leases off, the cluster must outlive a kill of all,
+and the backup must have no hole.
 """
 import os
 import time
 
-from common import SMALL, STRATUM, Cluster, Load, clusters, fail, need, restart, say, verdict, wait_for
+from common import STRATUM, need, verdict, wait_for
+from rolling import Rolling
 
-OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a3b352b3"))
-cluster = Cluster(shards=2, tune=SMALL)
-cluster.ok("PUT", "/v1/tables/t")
-load = Load(cluster, pause=0.05)
-for program, nodes in [(STRATUM, cluster.nodes[:2]), (OLD, cluster.nodes[:2]), (STRATUM, cluster.nodes)]:
-    way = "back" if program == OLD else "up"
-    for node in nodes:
-        say(node, "goes", way)
-        restart(node, program)
-        if not wait_for(lambda: not cluster.unhealthy(), 60):
-            fail(f"after {node} went {way}, {cluster.unhealthy()} do not serve: {cluster.http('GET', '/healthz', node=node)[1]}")
-        before = load.count()
-        time.sleep(1)
-        if not wait_for(lambda before=before: load.count() > before + 30, 10):
-            fail(f"no writes are taken after {node} went {way}: {load.errors[-1:]}")
-    time.sleep(12)  # Time for the format to rise, if it may, and for the load to go on in it.
-differs, comparison = cluster.cli("shard", "verify")
+OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
+rolling = Rolling(OLD)
+cluster, nodes = rolling.cluster, rolling.cluster.nodes
+rolling.roll(nodes[:2], STRATUM)
+need(rolling.formats_of_builds() == [rolling.old_format + 1] * 2 + [rolling.old_format] * 3, "OLD is not one format behind this build")
+rolling.send_every_command(nodes[0], "new-minority")
+time.sleep(12)  # Time for the format to rise, if it wrongly may.
+rolling.roll(nodes[:2], OLD)
+time.sleep(12)
+rolling.roll(nodes[:4], STRATUM)
+rolling.send_every_command(nodes[4], "old-minority")
+rose_early = rolling.has_risen()
+rolling.roll(nodes[4:], STRATUM)
+has_risen = wait_for(rolling.has_risen, 30)
+time.sleep(12)  # Time for the load to go on in the new format.
+rolling.send_every_command(nodes[0], "upgraded")
 leases_are_off = wait_for(lambda: "lease" in cluster.must("layer", "list", "--shard", "s2"), 30)
-cluster.kill(*cluster.nodes)
-cluster.start(*cluster.nodes)
-if not wait_for(lambda: not cluster.unhealthy(), 60):
-    fail(f"after a kill of all, {cluster.unhealthy()} do not serve")
-lost = load.lost()
-wait_for(lambda: not cluster.ailments(), 30)
-verdict([lost, differs and comparison,
-         not leases_are_off and "leases are still on", cluster.ailments()], f"{load.count()} writes are there after the upgrade")
+verdict([rose_early and "the format rose beside an old node", not has_risen and "the format did not rise", not leases_are_off and "leases are still on",
+         *rolling.problems()], f"{rolling.load.count()} writes are there after the upgrade, and in its backup")

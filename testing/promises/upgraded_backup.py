@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""O13, O14: a backup goes on through a rolling upgrade from OLD (the program of a142a9c6), under load, and has no hole.
+"""O13, O14: a backup goes on through a rolling upgrade from OLD (the last release), under load, and has no hole.
 
 This build restores its end. The old build restores a moment from before the upgrade, and refuses the end.
 """
@@ -8,7 +8,7 @@ import time
 
 from common import SMALL, STRATUM, Cluster, Load, await_health, clusters, need, restart, say, verdict, wait_for
 
-OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+OLD = clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(shards=2, tune=SMALL)
 cluster.ok("PUT", "/v1/tables/t")
 cluster.must("backup", "start", folder := f"{cluster.root}/backup", "--ship-every", "1s", "--snapshot-every", "10s")

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
-"""One of seven nodes is dead, and given up as lost, while the others go from OLD (a142a9c6) to this build. So the logs get salts,
-which the old program cannot read. Then that machine boots with its old program, and a server of a bare log dies.
+"""One of seven nodes is dead, and given up as lost, while the others go from OLD (the last release) to this build. So the format rises,
+and the old program cannot read it. Then that machine boots with its old program, and a server of a bare log dies.
 
 The controller holds that any build can serve a log, and sends the repair to the old node, which never opens it. The log stays a copy
 short, though an upgraded spare is free. A lost node's shards "go to other nodes": the log must have five working servers again.
@@ -17,7 +17,7 @@ from lib.ops_cluster import shard_named
 
 PATIENCE = 30
 
-clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(nodes=7, shards=1, tune={**SMALL, "replace_after": "4s", "balance_after": "1h"})
 clusters.STRATUM = STRATUM
 late = cluster.nodes[5]

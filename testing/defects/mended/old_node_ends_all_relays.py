@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""One of eight nodes is dead while the others go from OLD (a142a9c6) to this build. Making an instance says "upgrade or drain" it,
+"""One of eight nodes is dead while the others go from OLD (the last release) to this build. Making an instance says "upgrade or drain" it,
 so it is drained. The instance is made, and every node takes its clients. Then the dead machine is mended, and boots with its old program.
 
 The cluster takes it back, though it is drained and holds nothing. From then on no node relays: each one without a replica hangs up on every
@@ -22,7 +22,7 @@ def takes_write(node):
         return False
 
 
-clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(nodes=8, shards=1, tune={**SMALL, "replace_after": "5s"})
 clusters.STRATUM = STRATUM
 *others, late = cluster.nodes

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""One of six nodes is dead while the others go from OLD (a142a9c6) to this build, and is drained. Later it boots with its old program.
+"""One of six nodes is dead while the others go from OLD (the last release) to this build, and is drained. Later it boots with its old program.
 
 The cluster's common format then falls, and tokens are no longer sent round a table's shards (serving/src/dataset_wide.rs). So a lock's
 former holder can write after its successor has. None of its writes may land. With CONTROL=1 that node stays off.
@@ -18,7 +18,7 @@ def lands(partition, token):
     return cluster.http("PUT", f"/v1/tables/t/rows/p{partition}/s?lock=l&token={token}", {"v": token})[0] == 200
 
 
-clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of a142a9c6"))
+clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(nodes=6, shards=1, tune={"replace_after": "5s"})
 clusters.STRATUM = STRATUM
 *others, late = cluster.nodes

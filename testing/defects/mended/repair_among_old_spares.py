@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""A cluster is on its way from OLD, which is a3b352b3, to this build. A shard's nodes are upgraded, and then one of the five dies.
+"""A cluster is on its way from OLD, the last release, to this build. A shard's nodes are upgraded, and then one of the five dies.
 
 It must get a new copy, and five replicas must play it. Each scene has a cluster of its own:
   no_spare    No spare is upgraded.

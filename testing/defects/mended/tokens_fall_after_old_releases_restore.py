@@ -13,6 +13,7 @@ import lib.cluster
 from lib import STRATUM, Cluster, need, say, verdict, wire
 from lib.instance_backups import OTHER_PORT, PORT, SMALL
 
+OLD_RELEASE = "19faeba8"
 EARLIER = STRATUM if os.environ.get("CONTROL") else os.path.abspath(need(os.environ.get("OLD"), "OLD names no program"))
 
 

@@ -92,7 +92,7 @@ docs:
 
 # These two only add. See docs/formats.md.
 golden:
-	ADD_GOLDEN=1 cargo test $(WORKSPACE) --test golden
+	ADD_GOLDEN=1 $(INCREMENTAL) cargo test $(WORKSPACE) --test golden
 
 golden-folder:
 	cargo test $(WORKSPACE) --test processes add_archive -- --ignored

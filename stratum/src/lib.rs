@@ -55,6 +55,8 @@ enum Command {
     Shard(commands::shard::Args),
     /// Switch a layer on or off, while the cluster serves
     Layer(commands::layer::Args),
+    /// Hold an upgrade open, so that nodes can go back, or finalize it
+    Upgrade(commands::upgrade::Args),
     /// End a wait for a minority of the nodes, and go on without them
     Resume(commands::resume::Args),
     /// Say what a cluster that has lost too many disks awaits, or go on without it
@@ -89,6 +91,7 @@ impl Command {
             Self::Bench(args) => args.run()?,
             Self::Shard(args) => args.run()?,
             Self::Layer(args) => args.run()?,
+            Self::Upgrade(args) => args.run()?,
             Self::Resume(args) => args.run()?,
             Self::Recover(args) => args.run()?,
             Self::Backup(args) => args.run()?,

@@ -27,4 +27,4 @@ A shard gets a new format's fixes only when the whole cluster does. A dead old n
 An outdated node still answers the clients that call it, by its own program's rules. One of a142a9c6 sends no fencing token round.
 
 ## Tests
-The four scripts, and those in `cluster/cluster/src/format.rs`.
+The four scripts, and those in `cluster/cluster/src/format/mod.rs`.

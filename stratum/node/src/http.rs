@@ -63,6 +63,7 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .merge(super::instances::routes())
         .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
+        .merge(super::upgrade::routes())
         .route_layer(from_fn_with_state(node.clone(), super::tickets::with_ticket))
         .route_layer(from_fn_with_state(node.host().clone(), on_control_thread))
 }

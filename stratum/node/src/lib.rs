@@ -30,6 +30,7 @@ mod shared_pages;
 mod stores;
 pub mod tickets;
 mod tree;
+mod upgrade;
 mod zookeeper_frontend;
 
 use std::io::Write;

@@ -17,6 +17,7 @@ pub(crate) mod shard;
 pub(crate) mod status;
 pub(crate) mod table;
 pub(crate) mod up;
+pub(crate) mod upgrade;
 
 use std::io;
 

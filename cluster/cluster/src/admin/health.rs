@@ -27,6 +27,7 @@ impl Node {
             return Err(format!("the MetaStore awaits {awaited}{}", refusal.unwrap_or_default()));
         }
         self.check_seeds(&self.map())?;
+        self.check_may_begin()?;
         self.map().check_is_whole()?;
         self.unprotected().map_or(Ok(()), Err)?;
         if self.map().shards.is_empty() {

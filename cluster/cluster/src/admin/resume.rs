@@ -41,6 +41,7 @@ impl Node {
                 "there is no node {node}; see `stratum status`"
             )));
         }
+        self.check_no_earlier_build().map_err(unavailable)?;
         self.meta().resume(without).await.map_err(unavailable)?;
         let meta_store = overview.meta_store_down.is_some();
         let mut resumed = Resumed { meta_store, ..Resumed::default() };

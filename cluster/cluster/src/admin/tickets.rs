@@ -21,6 +21,7 @@ pub enum Subject {
     Backup,
     Instances,
     Layers,
+    Upgrade,
     Node(NodeId),
     Shard(LogId),
 }
@@ -32,6 +33,7 @@ impl Subject {
             Self::Backup => "tickets/backup".into(),
             Self::Instances => "tickets/instances".into(),
             Self::Layers => "tickets/layers".into(),
+            Self::Upgrade => "tickets/upgrade".into(),
             Self::Node(node) => format!("tickets/{node}"),
             Self::Shard(shard) => format!("tickets/{shard}"),
         }

@@ -148,6 +148,9 @@ impl Controller {
     }
 
     async fn run_round(&mut self) {
+        if self.node.check_may_begin().is_err() {
+            return;
+        }
         self.follow_moves(self.node.host().now());
         self.tally.renew(&self.node).await;
         let now = self.node.host().now();

@@ -127,6 +127,7 @@ impl Node {
     async fn attempt_recovery(&self, progress: &mut Progress) -> Result<(), AdminError> {
         let before = self.recovery_traces();
         let (is_meta_store_down, mut down) = self.find_losses().await;
+        self.check_no_earlier_build().map_err(unavailable)?;
         if is_meta_store_down {
             self.rebuild_meta_store(&down, &mut progress.given_up).await?;
             progress.recovered.meta_store = true;

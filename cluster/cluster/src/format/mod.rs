@@ -2,12 +2,15 @@
 //! the cluster has it, so until then any node can take any shard, and an upgrade can be undone.
 //! Afterwards a node with an older build is outdated, and counts as lost until it is upgraded.
 
-use stratum_log::MetaError;
+mod earlier_builds;
+mod hold;
+
+use stratum_log::{MetaError, MetaStore, Swap};
 use stratum_stack::Format;
 use stratum_types::NodeId;
 
 use crate::admin::members_of;
-use crate::map::{Key, Map};
+use crate::map::{Key, Map, to_json};
 use crate::{AdminError, MemberState, Node, NodeRecord};
 
 impl Map {
@@ -16,33 +19,46 @@ impl Map {
         self.nodes.iter().filter(|(_, record)| record.format() < self.format).map(|(&id, _)| id)
     }
 
-    /// What the cluster can rise to, if anything. Nodes that are lost or drained do not hold it back.
+    /// The newest format of each node that counts. Those that are lost or drained do not.
+    fn present_builds(&self, meta_members: &[NodeId]) -> impl Iterator<Item = (NodeId, Format)> {
+        (members_of(self, meta_members).into_iter())
+            .filter(|it| it.state != MemberState::Drained && !self.roll.lost.contains(&it.id))
+            .map(|it| (it.id, self.nodes[&it.id].format()))
+    }
+
+    /// What the cluster can rise to, if anything.
     fn next_format(&self, meta_members: &[NodeId]) -> Option<Format> {
         if self.format == Format::NEWEST {
             return None;
         }
-        let present = (members_of(self, meta_members).into_iter())
-            .filter(|it| it.state != MemberState::Drained && !self.roll.lost.contains(&it.id));
-        present.map(|it| self.nodes[&it.id].format()).min().filter(|&it| it > self.format)
+        let oldest = self.present_builds(meta_members).map(|(_, format)| format).min();
+        oldest.filter(|&it| it > self.format)
     }
 }
 
 impl Node {
-    /// Raises the cluster's format as far as its nodes' builds allow.
+    /// Raises the cluster's format as far as its nodes' builds allow, and any hold.
     pub(crate) async fn raise_format(&self) -> Result<(), MetaError> {
-        let next = || {
+        let (key, next) = (Key::Format.to_string(), || {
             let meta_members = self.meta().status().members;
             self.map().next_format(&meta_members)
-        };
-        if next().is_none() {
-            return Ok(());
-        }
-        // A map that lags may lack the nodes that have an earlier build.
-        self.refresh_map().await?;
-        let Some(format) = next() else { return Ok(()) };
-        let raise = |now: Option<u32>| (now < Some(format.number())).then_some(format.number());
-        if self.update(Key::Format, raise).await? {
-            tracing::info!("the cluster is now in {}", format.name());
+        });
+        while next().is_some() {
+            let register = self.meta().read(&key).await?;
+            let version = register.version;
+            self.absorb([(key.clone(), register)]);
+            // A hold that comes after this reading changes that version.
+            let ceiling = self.held_format().await?.unwrap_or(Format::NEWEST);
+            // A map that lags may lack the nodes that have an earlier build.
+            self.refresh_map().await?;
+            let allowed = next().map(|it| it.min(ceiling));
+            let Some(format) = allowed.filter(|&it| it > self.map().format) else { break };
+            let swap = self.meta().swap(&key, version, to_json(&format.number())).await?;
+            if let Swap::Done(raised) = swap {
+                self.absorb([(key.clone(), raised)]);
+                tracing::info!("the cluster is now in {}", format.name());
+                break;
+            }
         }
         Ok(())
     }
@@ -67,7 +83,7 @@ mod tests {
 
     use super::*;
     use crate::Purpose;
-    use crate::map::{ShardRecord, from_json, to_json};
+    use crate::map::{ShardRecord, from_json};
 
     const OLD: NodeId = NodeId(2);
 

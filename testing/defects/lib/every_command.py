@@ -29,7 +29,8 @@ class EveryCommand:
     def command(self, *words):
         """An early release lacks some."""
         code, said = self.cluster.cli(*words)
-        say(*words[:2], "failed: " + said[-200:] if code else "ok")
+        if code != 0:
+            say(*words[:2], "failed:", said[-200:])
 
     def connect(self, seconds=40):
         return Etcd(self.cluster._address(self.node, "etcd")), Session(self.cluster._address(self.node, "zookeeper"), seconds)

@@ -1,6 +1,6 @@
 # Everything is built with the release profile, so that RocksDB is compiled once. docs/testing.md has the tiers of checks.
 .PHONY: build up program check test ci long docs golden golden-folder compilers tools lint quick-lint slow-lint \
-	built-tests simulated-tests real-tests doc-tests go-tests last-release audit scripts
+	built-tests alone-tests simulated-tests real-tests doc-tests go-tests last-release audit scripts
 MAKEFLAGS += --jobs
 
 # Where scripts/setup puts the Python linters, and Go if this machine's is too old.
@@ -30,7 +30,7 @@ check: quick-lint
 	$(INCREMENTAL) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
 	$(INCREMENTAL) $(BUILD_TESTS) --lib --test wire --test replay | scripts/test
 
-test: lint simulated-tests real-tests doc-tests go-tests
+test: lint simulated-tests real-tests doc-tests
 
 ci: test audit scripts
 	scripts/known-issues
@@ -58,26 +58,30 @@ quick-lint: tools
 	cargo fmt --all --check
 
 # Only one cargo works at a time, and the tests should not wait for this one.
-slow-lint: tools $(if $(filter test ci,$(MAKECMDGOALS)),built-tests)
+slow-lint: tools $(if $(filter test ci,$(MAKECMDGOALS)),alone-tests)
 	$(IDLE) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
 
 built-tests: compilers
 	$(BUILD_TESTS) >target/tests.json
 
-simulated-tests: built-tests tools
+# They need an idle machine, so what came before has ended, and the rest waits.
+alone-tests: built-tests quick-lint go-tests
+	scripts/test alone <target/tests.json
+
+simulated-tests: alone-tests
 	$(IDLE) scripts/test simulated <target/tests.json
 
-real-tests: built-tests quick-lint go-tests
+real-tests: alone-tests
 	scripts/test real <target/tests.json
 
-doc-tests: built-tests
+doc-tests: alone-tests
 	$(IDLE) cargo test $(WORKSPACE) --doc
 
 go-tests: tools
 	go test -C testing/audit ./...
 	go test -C testing/referee ./check ./workload
 
-last-release: built-tests
+last-release: alone-tests
 	$(IDLE) scripts/build-release
 
 # Whatever reads a real clock runs in turn, so that none of it meets more load than it was written for.

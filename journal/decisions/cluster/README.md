@@ -27,3 +27,4 @@
 - [Importing CSV and plain JSON lines](importing-csv.md)
 - [Histories that diverge are refused, not ranked](histories-that-diverge.md)
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
+- [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)

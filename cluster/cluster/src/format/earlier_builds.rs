@@ -15,12 +15,13 @@ const SILENT_CHECKS: u32 = 20;
 impl Node {
     /// Once the cluster has the last release's format, such builds are outdated, and hinder nobody.
     pub(crate) fn check_no_earlier_build(&self) -> Result<(), String> {
+        let needed = self.settings().record.format().min(Format::PREVIOUS);
         let mut earlier = {
             let map = self.map();
-            if map.format >= Format::PREVIOUS {
+            if map.format >= needed {
                 return Ok(());
             }
-            let lacks = map.nodes.iter().filter(|(_, it)| it.format() < Format::PREVIOUS);
+            let lacks = map.nodes.iter().filter(|(_, it)| it.format() < needed);
             Vec::from_iter(lacks.map(|(&node, _)| node))
         };
         earlier.retain(|&node| node != self.id() && !self.peers().health(node).is_down());

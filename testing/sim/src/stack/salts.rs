@@ -39,11 +39,17 @@ pub fn a_log_is_sealed_once_when_the_last_node_is_upgraded(sim: &Sim) -> Result<
 
         for &node in &nodes {
             assert!(!chain().await.is_salted(), "{node} cannot read the chain");
+            if node != nodes[0] {
+                let first = system.stage.node(nodes[0]).expect("it runs");
+                let why = first.health().await.expect_err("it must wait beside an early build");
+                assert!(why.contains("upgrade every node to 97c10ed1 first"), "{why}");
+                assert!(first.log(SHARD).is_none());
+            }
             system.not_upgraded.lock().remove(&node);
             cluster.machine(node).kill();
             sim.sleep(ms(20_000)).await;
-            cluster.expect_health("after a node's upgrade").await;
         }
+        cluster.expect_health("after the last node's upgrade").await;
         assert!(chain().await.is_salted());
         let salted = chain().await.live().number;
         sim.sleep(ms(60_000)).await;

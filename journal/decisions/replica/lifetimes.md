@@ -41,6 +41,7 @@ The weakening `PauseForgetsEntries` was not caught at first. It takes a replica 
 - The leader first waited 100 ms for a write to bring a date. A TTL node of 1 s then lasted 1.11 s, and failed `a_ttl_counts_from_the_last_write`. It now waits 10 ms, unless it has just sent one.
 - A date can be nearer than a second to a row's own time. The simulation of tables holds a row that is cut back to that second, and failed. Rows keep it.
 - A node that restarted beside a slow clock began to count on only at its next poll, 125 ms later. The poll before each write had hidden that.
+- The sessions layer ordered its sessions by the log's time, and a new one by when it was issued. With stale stamps, a flood of new sessions pushed out one in use. A use now counts as no earlier than the last issue.
 
 ## What it gains, by itself
 GAIN

@@ -269,6 +269,7 @@ impl Sessions {
             let room = if has_room { self.settings.session_bytes_max } else { 0 };
             table.record(txn, Record::Answered { once, room, answer: answer.into(), digests });
             if table.windows.len() > sessions {
+                table.note_issue(txn, once.name.issued);
                 self.forget_one_if_idle(table, txn, owner);
             }
         }

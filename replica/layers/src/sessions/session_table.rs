@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -20,12 +21,15 @@ const TOTALS: &[u8] = b"t";
 const WINDOW: u8 = b'w';
 const TURN: u8 = b'o';
 const PAGE: u8 = b'p';
+const LAST_ISSUE: &[u8] = b"i";
 
 /// Folding writes no more keys than this, and loading replays no more bytes than that.
 const FOLD_AT_KEYS: usize = 2048;
 const FOLD_AT_BYTES: usize = 4 << 20;
 /// How much of large windows one fold may write again. It is more than can be added between two.
 const REWRITTEN_BYTES_MAX: usize = 16 << 20;
+/// A session that was issued further ahead of the log's time is from a wrong clock.
+const ISSUE_AHEAD_MAX: Duration = Duration::from_secs(2);
 
 type RowKey = SmallVec<[u8; 32]>;
 
@@ -75,6 +79,11 @@ pub(super) struct SessionTable {
     /// The entries that have a page, and the size of their records.
     pages: Vec<Position>,
     page_bytes: usize,
+    /// The time of the uses in the last page.
+    page_time: WallTime,
+    /// An entry's time may be a second behind that of a new session. No later use counts as before this, or a
+    /// flood of new sessions would push out one that is in use.
+    last_issue: WallTime,
     /// The last pages, which are not in the store yet, end to end. Each is a time, then records.
     unsaved: Vec<u8>,
     unsaved_starts: Vec<(Position, usize)>,
@@ -85,12 +94,21 @@ impl SessionTable {
         if !self.has_page(txn.position()) {
             self.pages.push(txn.position());
             self.unsaved_starts.push((txn.position(), self.unsaved.len()));
-            wire::encode_into(&txn.now(), &mut self.unsaved);
+            self.page_time = txn.now().max(self.last_issue);
+            wire::encode_into(&self.page_time, &mut self.unsaved);
         }
         let length = self.unsaved.len();
         wire::encode_into(&record, &mut self.unsaved);
         self.page_bytes += self.unsaved.len() - length;
-        self.absorb(record, txn.now());
+        self.absorb(record, self.page_time);
+    }
+
+    pub fn note_issue(&mut self, txn: &mut Txn, issued: WallTime) {
+        let is_credible = issued > txn.now() && issued - txn.now() <= ISSUE_AHEAD_MAX;
+        if is_credible && issued > self.last_issue && txn.has(Feature::LifetimesAreDated) {
+            self.last_issue = issued;
+            txn.put_value(LAST_ISSUE, &issued);
+        }
     }
 
     pub fn has_page(&self, entry: Position) -> bool {
@@ -191,6 +209,7 @@ impl SessionTable {
             windows: read_rows::<_, _, Row>(view, WINDOW, Window::absorb)?,
             turns: read_rows(view, TURN, |turn, row| *turn = row)?,
             totals: view.get_value(TOTALS)?.unwrap_or_default(),
+            last_issue: view.get_value(LAST_ISSUE)?.unwrap_or_default(),
             ..Self::default()
         };
         for (name, window) in table.windows.iter() {

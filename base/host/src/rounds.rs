@@ -41,14 +41,9 @@ impl<T: Clone> Rounds<T> {
 
     /// Waits until someone has joined, and returns where to send that round's answer.
     pub async fn begin(&self) -> oneshot::Sender<T> {
-        self.begin_counted().await.0
-    }
-
-    /// The same, with how many wait for that answer.
-    pub async fn begin_counted(&self) -> (oneshot::Sender<T>, usize) {
         loop {
             if let Some(round) = self.next.lock().take() {
-                return (round.announce, round.answer.strong_count().map_or(0, |all| all - 1));
+                return round.announce;
             }
             self.wanted.notified().await;
         }

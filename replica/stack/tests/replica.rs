@@ -88,33 +88,6 @@ fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
 }
 
 #[test]
-fn each_of_many_followers_paces_its_barriers_but_not_for_a_lone_reader() {
-    let sim = Sim::new(1);
-    sim.clone().run(async move {
-        let shard = TestShard::start(&sim, 40, bare).await;
-        let counters = shard.database::<Counters>(2);
-        counters.read().await.unwrap();
-        // Forty nodes that are starting keep the simulator busy, which delays every task.
-        sim.sleep(Duration::from_millis(2500)).await;
-        let read_after = async |pause| {
-            sim.sleep(pause).await;
-            let began = sim.elapsed();
-            counters.read().await.unwrap();
-            sim.elapsed() - began
-        };
-        for _ in 0..10 {
-            assert!(read_after(Duration::ZERO).await < Duration::from_millis(1));
-        }
-        let before = shard.log.barriers();
-        let pairs = (0..2000).map(|read| read_after(Duration::from_micros(100) * (read / 2)));
-        let times = join_all(pairs).await;
-        assert!(times.iter().all(|time| *time < Duration::from_millis(3)));
-        let rounds = shard.log.barriers() - before;
-        assert!(rounds <= 60, "{rounds} in 100 ms");
-    });
-}
-
-#[test]
 fn a_rejection_takes_back_only_its_own_writes_and_events() {
     with_shard(async |_, shard| {
         let counters = shard.database::<Counters>(1);

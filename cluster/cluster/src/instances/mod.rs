@@ -21,6 +21,7 @@ use stratum_types::{LogId, NodeId};
 
 pub use self::making::NewInstance;
 pub(crate) use self::ports::Ports;
+pub(crate) use self::serving::CLIENTS_LEAVE_TIME;
 pub use self::serving::InstanceFrontend;
 use crate::map::{Map, Stage};
 use crate::{AdminError, Instance, Node};

@@ -17,6 +17,10 @@ use tokio::sync::watch;
 use crate::{Instance, Node};
 
 const WARNING_PAUSE: Duration = Duration::from_secs(10);
+/// For a frontend to send away the clients that it owes nothing, which costs them no call.
+const IDLE_CLIENTS_LEAVE_TIME: Duration = Duration::from_millis(250);
+/// The same, and then for the other connections to drain. GOAWAY may be held back for 750 ms.
+pub(crate) const CLIENTS_LEAVE_TIME: Duration = Duration::from_millis(1500);
 
 /// The protocol of a database that is not sharded, for [`Node::serve_instances`].
 pub trait InstanceFrontend: Send + Sync + 'static {
@@ -120,12 +124,27 @@ impl<F: InstanceFrontend> Instances<F> {
         served: Served<F::Database>,
         gateway: Gateway<F::Database>,
     ) {
-        let serve = |replica: Replica| {
-            let replica = replica.database().expect("every stack has the database");
-            let entrance = self.entrance(&instance, gateway.listener(&replica));
-            self.frontend.serve(&instance, served.clone(), replica, entrance)
-        };
-        self.node.while_replica_in(|| Some(shard), serve).await;
+        loop {
+            let replica = self.node.until_replica(shard).await;
+            let handle = replica.database().expect("every stack has the database");
+            let entrance = self.entrance(&instance, gateway.listener(&handle));
+            tokio::select! {
+                biased;
+                () = self.until_clients_have_left(&replica, &gateway) => {}
+                () = self.frontend.serve(&instance, served.clone(), handle, entrance) => return,
+            }
+        }
+    }
+
+    /// Ends once the replica has gone. If it was moved away, its clients first get their answers.
+    async fn until_clients_have_left(&self, replica: &Replica, gateway: &Gateway<F::Database>) {
+        let mut changes = self.node.hosted().subscribe();
+        while self.node.replica(replica.shard()).is_some() && changes.changed().await.is_ok() {}
+        if replica.is_leaving() {
+            self.host.sleep(IDLE_CLIENTS_LEAVE_TIME).await;
+            gateway.drain();
+            self.host.sleep(CLIENTS_LEAVE_TIME - IDLE_CLIENTS_LEAVE_TIME).await;
+        }
     }
 
     fn entrance(&self, instance: &Instance, listener: Box<dyn Listener>) -> Entrance {

@@ -25,6 +25,7 @@ pub use self::layers::{LayerSettings, standard_layers};
 pub use self::load::ShardLoad;
 use self::log::ShardLog;
 pub use self::stores::Stores;
+use crate::instances::CLIENTS_LEAVE_TIME;
 use crate::map::CHAINS;
 use crate::{Node, Purpose};
 
@@ -82,16 +83,8 @@ impl Node {
         purpose: Purpose,
         serve: impl Fn(Replica) -> F,
     ) -> F::Output {
-        self.while_replica_in(|| self.find_shard(&purpose), serve).await
-    }
-
-    pub(crate) async fn while_replica_in<F: Future>(
-        &self,
-        shard: impl Fn() -> Option<LogId>,
-        serve: impl Fn(Replica) -> F,
-    ) -> F::Output {
         let mut changes = self.hosted().subscribe();
-        let current = || self.replica(shard()?);
+        let current = || self.replica(self.find_shard(&purpose)?);
         loop {
             let Some(replica) = current() else {
                 let _ = changes.changed().await;
@@ -238,7 +231,8 @@ impl Node {
         }
     }
 
-    /// A replica that is moved away serves nobody from then on, but finishes its transfers.
+    /// A replica that is moved away takes no new clients from then on. It sends an instance's clients
+    /// elsewhere, and finishes its transfers.
     async fn show_until_moved_away(
         &self,
         replica: &Replica,
@@ -252,12 +246,22 @@ impl Node {
                 _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
                 () = self.attend_splits(replica) => return,
             }
+            let has_clients =
+                self.map().shards.get(&replica.shard()).is_some_and(|it| it.purpose.has_instance());
+            if has_clients {
+                replica.announce_leaving();
+            }
             show(Ok(None));
+            if has_clients {
+                self.host().sleep(CLIENTS_LEAVE_TIME).await;
+            }
             let Some(snapshots) = replica.service::<Snapshot>() else { return };
+            let return_of_replica = replicas.wait_for(|replicas| replicas.contains(&self.id()));
             tokio::select! {
                 biased;
                 () = snapshots.finish_transfers() => return,
-                Ok(_) = replicas.wait_for(|replicas| replicas.contains(&self.id())) => {}
+                // One that has begun to leave cannot serve again, so it starts over.
+                Ok(_) = return_of_replica => if has_clients { return },
             }
         }
     }

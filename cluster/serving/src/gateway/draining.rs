@@ -30,13 +30,17 @@ impl Request for AwaitWrites {
     type Reply = bool;
 }
 
-/// The nodes that relay to one frontend.
+/// The nodes that bring connections to one frontend, its own included.
 #[derive(Clone, Default)]
 pub(super) struct Relays(Arc<Mutex<BTreeMap<NodeId, watch::Sender<()>>>>);
 
 impl Relays {
     pub fn drain_of(&self, relay: NodeId) -> Drain {
         Drain::once_dropped(self.0.lock().entry(relay).or_default())
+    }
+
+    pub fn drain_all(&self) {
+        self.0.lock().clear();
     }
 
     pub fn serve_leavers(self, peers: &Peers) -> Handler {

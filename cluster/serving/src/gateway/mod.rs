@@ -40,6 +40,8 @@ struct Shared<D: Database> {
     peers: Peers,
     /// Of the last frontend that ran here. It is closed once that has stopped.
     to_frontend: Mutex<Option<Arrivals>>,
+    /// The connections of that frontend, by the node that accepted them.
+    connections: Mutex<draining::Relays>,
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
@@ -87,12 +89,13 @@ impl<D: Database> Gateway<D> {
         let listener =
             ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
-        let (to_frontend, upstreams, draining) = Default::default();
+        let (to_frontend, connections, upstreams, draining) = Default::default();
         let shared = Arc::new(Shared {
             served,
             shard,
             peers,
             to_frontend,
+            connections,
             to_relay,
             upstreams,
             departure,
@@ -115,6 +118,7 @@ impl<D: Database> Gateway<D> {
         );
         let checks = upstreams::answer_checks(&self.0.peers, replica.clone());
         let hellos = surplus::take_hellos(&self.0.peers, to_frontend.clone());
+        *self.0.connections.lock() = relays.clone();
         let drains = relays.serve_leavers(&self.0.peers);
         *self.0.to_frontend.lock() = Some(to_frontend);
         Box::new(ArrivalListener {
@@ -123,6 +127,11 @@ impl<D: Database> Gateway<D> {
             drain: Drain::NEVER,
             _for_relays: Some((tunnels, [checks, hellos, drains])),
         })
+    }
+
+    /// Has the frontend here answer what it has begun on each of its connections, and close them.
+    pub fn drain(&self) {
+        self.0.connections.lock().drain_all();
     }
 
     /// Takes a port's connections for ever. Each goes to the gateway that `choose` gives for its
@@ -142,9 +151,14 @@ impl<D: Database> Gateway<D> {
                 if let Ok((stream, principal)) = outcome
                     && let Some(Self(gateway)) = choose(&principal)
                 {
-                    let next =
-                        gateway.serving_frontend().unwrap_or_else(|| gateway.to_relay.clone());
-                    let _ = next.send(Arrival::new(stream, principal, address, ration));
+                    let arrival = Arrival::new(stream, principal, address, ration);
+                    let _ = match gateway.serving_frontend() {
+                        Some(frontend) => {
+                            let drain = gateway.connections.lock().drain_of(gateway.peers.me());
+                            frontend.send(Arrival { drain, ..arrival })
+                        }
+                        None => gateway.to_relay.send(arrival),
+                    };
                 }
             });
             if (&mut admitting).now_or_never().is_none() {

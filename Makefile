@@ -19,6 +19,7 @@ lint:
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/generate-docs
+	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/benchmark scripts/benchmarks
 	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/floods
 	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/test-names
 	! gofmt -l testing clients/go | grep .

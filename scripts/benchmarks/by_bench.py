@@ -7,24 +7,25 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 
-from .machine import STRATUM, cluster
+from .machine import STRATUM, Json, cluster
 
 MILLION_ROWS = "--keys=1000000"
 
 
-def run(command):
+def run(command: list[str]) -> list[Json]:
     done = subprocess.run([*command, "--json"], capture_output=True, text=True)
     if done.returncode:
         sys.exit(done.stdout[-500:] + done.stderr[-500:])
-    results = json.loads(done.stdout)
-    results = results if isinstance(results, list) else [results]
+    printed = json.loads(done.stdout)
+    results: list[Json] = printed if isinstance(printed, list) else [printed]
     for result in results:
         show(result)
     return results
 
 
-def show(result):
+def show(result: Json) -> None:
     kinds = (
         "{} {p50:.2f}/{p99:.1f}".format(kind if kind == "shed" else kind[0], **it["latency_ms"])
         for kind, it in result["kinds"].items()
@@ -38,14 +39,14 @@ def show(result):
     )
 
 
-def table(read_percent, seconds, first_rate, *rates):
+def table(read_percent: str, seconds: str, first_rate: str, *rates: str) -> None:
     """A million rows of 600 B, at each rate in turn. Cores are the servers' + the bench's."""
     steps = [f"--rate={first_rate}", f"--seconds={seconds}", *(f"--then={it}:{seconds}" for it in rates)]
     with cluster() as nodes:
         run(nodes.command("bench", MILLION_ROWS, f"--reads={read_percent}", *steps))
 
 
-def hot_key(reads=1_000_000, seconds=60):
+def hot_key(reads: str = "1000000", seconds: str = "60") -> None:
     """One row, read at this rate and written 1,000 times a second."""
     rate = int(reads) + 1000
     options = [f"--rate={rate}", f"--reads={100 * int(reads) / rate}", f"--seconds={seconds}"]
@@ -53,7 +54,7 @@ def hot_key(reads=1_000_000, seconds=60):
         run(nodes.command("bench", "--keys=1", *options))
 
 
-def lone():
+def lone() -> None:
     """An idle cluster's CPU, then reads and writes 5 ms apart, each sent as it falls due."""
     with cluster() as nodes:
         time.sleep(2)
@@ -65,7 +66,7 @@ def lone():
             run(nodes.command("bench", f"--reads={reads}", *options))
 
 
-def barriers(*rates):
+def barriers(*rates: str) -> None:
     """Barrier rounds a second with leases off, at each rate of reads."""
     with cluster() as nodes:
         subprocess.run(nodes.command("layer", "disable", "lease"), check=True)
@@ -78,7 +79,7 @@ def barriers(*rates):
             print(f"  {rounds / result['seconds']:.0f} rounds/s")
 
 
-def slow_follower(rate):
+def slow_follower(rate: str) -> None:
     """The table mix, then the same while a follower is stopped for 90 ms in every 100."""
     with cluster() as nodes:
         command = nodes.command("bench", f"--rate={rate}", "--seconds=10")
@@ -93,16 +94,16 @@ def slow_follower(rate):
             slowing.join()
 
 
-def stutter(pid, done):
+def stutter(pid: int, done: threading.Event) -> None:
     while not done.wait(0.01):
         os.kill(pid, signal.SIGSTOP)
         time.sleep(0.09)
         os.kill(pid, signal.SIGCONT)
 
 
-def log(rate=250_000):
+def log(rate: str = "250000") -> None:
     """Appends of 600 B to a bare log."""
     run([f"{STRATUM}-lab", "log", "--scratch", f"--rate={rate}"])
 
 
-FIGURES = [table, hot_key, lone, barriers, slow_follower, log]
+FIGURES: list[Callable[..., None]] = [table, hot_key, lone, barriers, slow_follower, log]

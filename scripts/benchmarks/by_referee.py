@@ -5,55 +5,56 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
-from .machine import BASE_PORT, STRATUM
+from .machine import BASE_PORT, STRATUM, Json
 
 REFEREE = Path(__file__).resolve().parents[2] / "testing/referee"
 
 
-def workload(name):
-    return json.loads(Path(REFEREE, "workloads", f"{name}.json").read_text())
+def workload(name: str) -> Json:
+    return dict(json.loads(Path(REFEREE, "workloads", f"{name}.json").read_text()))
 
 
-def referee(verb, load, *options, nodes=5):
+def referee(verb: str, load: Json, *options: str, nodes: int = 5) -> Json:
     with tempfile.TemporaryDirectory() as folder:
         source, report = Path(folder, "workload.json"), Path(folder, "report.json")
         source.write_text(json.dumps(load))
-        command = [Path(REFEREE, "run"), verb, source, f"--up={nodes}", f"--base-port={BASE_PORT}"]
-        environment = {**os.environ, "STRATUM": str(STRATUM)}
+        command = [str(Path(REFEREE, "run")), verb, str(source), f"--up={nodes}", f"--base-port={BASE_PORT}"]
+        environment = {**os.environ, "STRATUM": STRATUM}
         command += [f"--json={report}", *options]
         run = subprocess.run(command, capture_output=True, text=True, env=environment)
         if not report.exists():
             sys.exit(run.stdout[-500:] + run.stderr[-500:])
-        return json.loads(report.read_text())
+        return dict(json.loads(report.read_text()))
 
 
-def latencies(part):
+def latencies(part: Json) -> str:
     reads, writes = ("{p50_ms:.1f}/{p99_ms:.1f}".format(**part[it]) for it in ("reads", "writes"))
     return f"r {reads} w {writes}"
 
 
-def show(report):
+def show(report: Json) -> None:
     for phase in report["phases"]:
         cores, late = phase["server_cores"], phase["generator"]["lateness_p99_ms"]
         print(f"{phase['rate'] / 1000:.1f}k {latencies(phase)} cores {cores:.2f} late {late:.1f}")
     print(report["summary"])
 
 
-def kestrel_at(rate, **changes):
+def kestrel_at(rate: str, **changes: object) -> Json:
     load = workload("kestrel")
     load["phases"][0].update(rate=float(rate), **changes)
     return load
 
 
-def seek(target="stratum"):
+def seek(target: str = "stratum") -> None:
     """The highest rate on kestrel.json, for stratum, zookeeper or etcd ($ETCD)."""
     own_cores = len(os.sched_getaffinity(0)) * 13 // 32  # The referee keeps these, and the cluster has the rest.
     show(referee("seek", workload("kestrel"), f"--target={target}", f"--own-cores={own_cores}"))
 
 
-def hold(rate):
+def hold(rate: str) -> None:
     """kestrel.json at one rate for 60 s."""
     report = referee("load", kestrel_at(rate, seconds=60))
     show(report)
@@ -62,14 +63,14 @@ def hold(rate):
     sys.exit(report["exit"])
 
 
-def scenario(name, nodes=5):
+def scenario(name: str, nodes: str = "5") -> None:
     """One of the referee's own workloads, as it is."""
-    report = referee("load", workload(name), nodes=nodes)
+    report = referee("load", workload(name), nodes=int(nodes))
     show(report)
     sys.exit(report["exit"])
 
 
-def fault(kind, rate):
+def fault(kind: str, rate: str) -> None:
     """kestrel.json while the sequencer is struck (kill, pause or cut) from second 3 to second 9."""
     strike = {"at_s": 3, "do": kind, "who": "sequencer", "for_s": 6}
     report = referee("load", kestrel_at(rate, seconds=16, faults=[strike]), "--promises-only")
@@ -80,11 +81,11 @@ def fault(kind, rate):
     print(phase["errors"])
 
 
-def namespace(first_rate=40_000):
+def namespace(first_rate: str = "40000") -> None:
     """The highest rate on the namespace alone, at six reads a write."""
-    load = kestrel_at(10_000, mix={"ns_get": 6, "ns_set": 1}, watchers={})
+    load = kestrel_at("10000", mix={"ns_get": 6, "ns_set": 1}, watchers={})
     del load["table"]
     show(referee("seek", load, f"--scale={float(first_rate) / 10_000}"))
 
 
-FIGURES = [seek, hold, scenario, fault, namespace]
+FIGURES: list[Callable[..., None]] = [seek, hold, scenario, fault, namespace]

@@ -1,0 +1,175 @@
+"""Figures of many nodes, or many sessions, in three zones. The referee gives the load and checks every answer.
+
+Packets and connections are the whole machine's, so run these in a network namespace of their own, or on a quiet machine.
+"""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from .by_referee import REFEREE, latencies
+from .machine import Cluster, Json, Meter, cluster
+
+TABLE = {"table_get": 78, "table_scan": 1, "table_put": 9, "table_cas": 0.5, "table_add": 0.3, "table_txn": 0.3}
+NAMES = {"ns_get": 9, "ns_children": 0.9, "ns_set": 0.8, "ns_ephemeral": 0.15, "ns_lock": 0.05}
+MIXES = {"get": {"table_get": 1.0}, "put": {"table_put": 1.0}, "table": TABLE, "names": NAMES, "mix": TABLE | NAMES}
+FAULTS = {"leader": signal.SIGKILL, "zone": signal.SIGKILL, "freeze": signal.SIGSTOP, "restart": signal.SIGKILL}
+ZONES = 3
+STEADY_SECONDS, FAULT_SECONDS = 8, 22
+# Into a phase.
+STRIKE_AT, RETURN_AT = 3, 11
+HEALING_SECONDS_MAX = 60
+# Unused connections close within this.
+SETTLING_SECONDS = 16
+
+
+class Load:
+    """One phase of the referee, which runs in the background."""
+
+    def __init__(self) -> None:
+        self.began = time.monotonic()
+
+    def sleep_until(self, second: float) -> None:
+        time.sleep(max(self.began + second - time.monotonic(), 0))
+
+
+@contextmanager
+def load(nodes: Cluster, called: Sequence[Json], workload: Json, **phase: object) -> Iterator[Load]:
+    """ZooKeeper's sessions go to the nodes that are `called`. Prints the result, and exits if a promise was broken."""
+    file, source, report = (nodes.file.with_name(it) for it in ("called.json", "workload.json", "report.json"))
+    file.write_text(json.dumps({"nodes": [node if node in called else node | {"zookeeper": ""} for node in nodes.nodes]}))
+    source.write_text(json.dumps({"name": "scale", "seed": 1, **workload, "phases": [{"keys": {"zipf": 0.99}, **phase}]}))
+    command = [str(Path(REFEREE, "run")), "load", str(source), f"--cluster={file}", f"--json={report}", "--promises-only"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as referee:
+        assert referee.stdout is not None
+        said = ""
+        while "phase 1" not in said and (line := referee.stdout.readline()):
+            said += line
+        try:
+            if "phase 1" not in said:
+                sys.exit(said[-1500:])
+            yield Load()
+            said += referee.stdout.read()
+        except BaseException:
+            referee.terminate()
+            raise
+    if referee.returncode:
+        sys.exit(said[-1500:])
+    show(json.loads(report.read_text())["phases"][0])
+
+
+def show(phase: Json) -> None:
+    stall = max(phase["longest_read_stall_ms"], phase["longest_write_stall_ms"])
+    late = ", generator late" if phase["generator"]["bound"] else ""
+    print(f"  done {phase['achieved_rate']:.0f}/s, {latencies(phase)}, failed {failures(phase)}, stall {stall:.0f} ms{late}")
+    if failures(phase):
+        print("  failed by second:", *map(failures, phase["timeline"]), phase["errors"])
+
+
+def failures(part: Json) -> int:
+    return int(part["reads"]["failed"] + part["writes"]["failed"])
+
+
+def zone_of(nodes: Cluster, name: str) -> list[Json]:
+    """`stratum up` deals the nodes out to the zones in turn."""
+    return nodes.nodes[nodes.nodes.index(nodes.node(name)) % ZONES :: ZONES]
+
+
+def home_of(status: Json) -> Json:
+    return dict(next(shard for shard in status["shards"] if "namespace" in shard["databases"]))
+
+
+def replicas_of(nodes: Cluster, shard: Json) -> list[Json]:
+    return [nodes.node(replica["node"]) for replica in shard["replicas"]]
+
+
+def measure(nodes: Cluster, running: Load) -> None:
+    running.sleep_until(1)
+    meter = Meter(nodes.nodes)
+    running.sleep_until(STEADY_SECONDS - 1)
+    print(f"  {meter.read()}")
+
+
+def strike(nodes: Cluster, running: Load, victims: Sequence[Json], number: signal.Signals) -> None:
+    """They are started again some seconds later, or at once if they are all."""
+    running.sleep_until(STRIKE_AT)
+    nodes.send(number, victims)
+    if len(victims) < len(nodes.nodes):
+        meter = Meter(nodes.nodes)
+        running.sleep_until(RETURN_AT)
+        print(f"  without {len(victims)} nodes: {meter.read()}")
+    began = time.monotonic()
+    nodes.restart(victims)
+    meter = Meter(nodes.nodes)
+    state = "healthy" if nodes.await_healthy(HEALING_SECONDS_MAX) else "NOT healthy"
+    print(f"  {state} {time.monotonic() - began:.1f} s after their start: {meter.read()}")
+
+
+def victims_of(fault: str, nodes: Cluster) -> list[Json]:
+    """The leader is that of the table's busiest shard, and the zone that of the MetaStore's leader."""
+    status = nodes.status()
+    if fault == "leader":
+        busiest = max((it for it in status["shards"] if it["tables"]), key=lambda it: it["load"]["writes_per_second"])
+        return [nodes.node(busiest["sequencer"])]
+    return nodes.nodes if fault == "restart" else zone_of(nodes, status["meta_store"]["leader"])
+
+
+def drop_tables(nodes: Cluster) -> None:
+    """So that the next load's table gets the same shards."""
+    for name in {name for shard in nodes.status()["shards"] for name in shard["tables"]}:
+        subprocess.run(nodes.command("table", "drop", name, "--yes"), check=True, stdout=subprocess.DEVNULL)
+
+
+def fleet(size: str = "100", *steps: str, shards: str = "") -> None:
+    """Each step is idle, or KIND:RATE. A kind is a mix (get, put, table, names, mix) or a fault (leader, zone, freeze, restart)."""
+    workload = {
+        "table": {"partitions": 1000, "rows_per_partition": 10, "value_bytes": [[1, 600]]},
+        "namespace": {"sessions": 50, "nodes": 500, "value_bytes": [[1, 100]]},
+    }
+    plan = [step.partition(":")[::2] for step in steps or ["idle", "mix:1000"]]
+    if any(kind != "idle" and not (kind in MIXES | FAULTS and rate.isdigit()) for kind, rate in plan):
+        sys.exit(fleet.__doc__)
+    began = time.monotonic()
+    with cluster(f"--nodes={size}", f"--zones={ZONES}", *([f"--shards={shards}"] if shards else [])) as nodes:
+        status = nodes.status()
+        called = replicas_of(nodes, home_of(status))
+        print(f"{size} nodes are up after {time.monotonic() - began:.1f} s, with {len(status['shards'])} shards and {len(called)} replicas of the namespace")
+        for kind, rate in plan:
+            print(kind, rate)
+            if kind == "idle":
+                time.sleep(SETTLING_SECONDS)
+                measure(nodes, Load())
+            elif kind in MIXES:
+                with load(nodes, called, workload, seconds=STEADY_SECONDS, rate=int(rate), mix=MIXES[kind]) as running:
+                    measure(nodes, running)
+            else:
+                with load(nodes, called, workload, seconds=FAULT_SECONDS, rate=int(rate), mix=MIXES["mix"]) as running:
+                    running.sleep_until(STRIKE_AT - 1)
+                    strike(nodes, running, victims_of(kind, nodes), FAULTS[kind])
+            drop_tables(nodes)
+
+
+def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others: str = "0") -> None:
+    """The namespace, at one write in ten. Sessions call its replicas, or so many other nodes. A fault (zone, freeze) strikes two replicas."""
+    if fault not in ("", "zone", "freeze"):
+        sys.exit(sessions.__doc__)
+    workload = {"namespace": {"sessions": int(count), "nodes": 20_000, "value_bytes": [[1, 100]]}}
+    mix = {"ns_get": 87.3, "ns_children": 2.7, "ns_set": 10}
+    with cluster(f"--nodes={5 + int(others)}", f"--zones={ZONES}", "--shards=1") as nodes:
+        home = home_of(nodes.status())
+        replicas = replicas_of(nodes, home)
+        called = [node for node in nodes.nodes if node not in replicas] or replicas
+        victims = sorted(replicas, key=lambda node: node["id"] != home["sequencer"])[:2]
+        with load(nodes, called, workload, seconds=FAULT_SECONDS if fault else STEADY_SECONDS, rate=int(rate), mix=mix) as running:
+            if fault:
+                strike(nodes, running, victims, FAULTS[fault])
+            else:
+                measure(nodes, running)
+
+
+FIGURES: list[Callable[..., None]] = [fleet, sessions]

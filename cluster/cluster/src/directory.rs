@@ -148,7 +148,7 @@ impl Node {
     fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {
         let map = self.map();
         let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");
-        let usual = map.cluster.as_ref().ok_or_else(unfounded)?.shards_per_dataset;
+        let usual = map.first_shards().ok_or_else(unfounded)?;
         let most =
             usual.max((map.nodes.len() * SHARDS_PER_NODE_MAX / 5).max(SHARDS_PER_NODE_MAX) as u32);
         match asked {

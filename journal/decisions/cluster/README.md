@@ -5,6 +5,7 @@
 - [A budget for disks](disk-budget.md)
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [Five replicas, dedicated nodes, and tables that begin on few shards](five-replicas.md)
 - [What quiet costs, and a saturated machine](what-quiet-costs.md)
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)

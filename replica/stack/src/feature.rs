@@ -106,6 +106,9 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// No shard gets replicas by the cluster's size, a large cluster dedicates nodes to the MetaStore
+        /// and to instances, and a new dataset begins on few shards.
+        FiveReplicas,
     }
 }
 

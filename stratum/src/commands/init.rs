@@ -13,7 +13,7 @@ pub struct Args {
     /// How many nodes to wait for before shards are placed
     #[arg(long)]
     nodes: usize,
-    /// How many shards a table gets by default [default: one for every five nodes]
+    /// How many shards a table begins on by default [default: one for every five nodes, up to 8]
     #[arg(long)]
     shards: Option<u32>,
     #[command(flatten)]
@@ -31,5 +31,5 @@ impl Args {
 }
 
 pub(super) fn founding(nodes: usize, shards: Option<u32>) -> Founding {
-    Founding { nodes, shards: shards.unwrap_or(nodes.div_ceil(5) as u32) }
+    shards.map_or(Founding::usual(nodes), |shards| Founding { nodes, shards })
 }

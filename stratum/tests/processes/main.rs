@@ -21,6 +21,7 @@ mod instances;
 mod java;
 mod json;
 mod kv;
+mod large_cluster;
 mod log;
 mod long_cursors;
 mod members;

@@ -6,9 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_meta::MEMBERS_MAX;
+use stratum_stack::Feature;
 
 use super::{AdminError, unavailable};
-use crate::map::{ClusterRecord, Key, to_json};
+use crate::map::{ClusterRecord, FIRST_SHARDS_MAX, Key, to_json};
+use crate::placement::COPIES;
 use crate::{Node, Purpose};
 
 const JOIN_WAIT: Duration = Duration::from_secs(60);
@@ -22,14 +24,26 @@ pub struct Founding {
     pub shards: u32,
 }
 
+impl Founding {
+    /// With a shard for every five nodes, up to what a new dataset should begin on.
+    pub fn usual(nodes: usize) -> Self {
+        Self { nodes, shards: nodes.div_ceil(COPIES).min(FIRST_SHARDS_MAX as usize) as u32 }
+    }
+}
+
 impl Node {
     /// Founds the MetaStore on this node's seeds, and makes the first shards.
     pub async fn found(&self, Founding { nodes, shards }: Founding) -> Result<(), AdminError> {
         if nodes == 0 || shards == 0 {
             return Err(AdminError::Invalid("a cluster needs a node and a shard at least".into()));
         }
-        let cluster = ClusterRecord { shards_per_dataset: shards, apart_from_home: Vec::new() };
+        let cluster = ClusterRecord { shards_per_dataset: shards, ..Default::default() };
         self.found_with(vec![(Key::Cluster.to_string(), to_json(&cluster))], nodes).await?;
+        if shards > FIRST_SHARDS_MAX && self.format().has(Feature::FiveReplicas) {
+            let uncap =
+                |it: Option<ClusterRecord>| Some(ClusterRecord { is_uncapped: true, ..it? });
+            self.update(Key::Cluster, uncap).await.map_err(unavailable)?;
+        }
         let indexes = 0..self.map().first_dataset_shard() + shards;
         let purposes = Vec::from_iter(indexes.map(Purpose::Databases));
         self.ensure_shards(&purposes).await.map_err(unavailable)?;

@@ -364,7 +364,7 @@ mod tests {
             for &(number, from, until) in copies {
                 let (shards, datasets, dropped, grants, token_floor) = Default::default();
                 let (cluster, last_dataset_id) =
-                    (ClusterRecord { shards_per_dataset: 1, apart_from_home: Vec::new() }, 0);
+                    (ClusterRecord { shards_per_dataset: 1, ..Default::default() }, 0);
                 let map = SavedMap {
                     cluster,
                     shards,

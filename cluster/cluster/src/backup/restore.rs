@@ -218,7 +218,7 @@ impl Backups {
         saved: &SavedShard,
         start: Position,
     ) -> Result<Position, AdminError> {
-        let loglet = self.node.map().first_loglets(1, |_| false).pop();
+        let loglet = self.node.first_loglets([&saved.purpose], |_| false).pop();
         let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
         let (key, chain) = (
             Key::Chain(shard).to_string(),
@@ -229,7 +229,7 @@ impl Backups {
         self.node.absorb([(key, chain.clone())]);
         let chain = Chain::decode(&chain.value).map_err(unavailable)?;
         let (start, servers) = (chain.trimmed(), &chain.live().config.servers);
-        let record = self.node.map().first_record(saved.purpose.clone(), servers);
+        let record = ShardRecord::new(saved.purpose.clone(), servers.clone());
         let record = ShardRecord { lineage: saved.lineage.clone(), ..record };
         let record = |taken: Option<ShardRecord>| taken.is_none().then(|| record.clone());
         self.node.update(Key::Shard(shard), record).await.map_err(unavailable)?;

@@ -74,18 +74,20 @@ pub(super) fn shards_to_split(
 
 /// How many more shards could each have nodes of their own.
 fn shards_lacking(layout: &Layout, shards: &[Shard]) -> usize {
-    let open = layout.nodes().filter(|&node| layout.is_open(node)).count();
-    open.saturating_sub(shards.iter().map(|it| it.placement.servers.len()).sum()) / COPIES
+    let has_own_nodes = |shard: &&Shard| {
+        shard.is_anchored && shard.placement.servers.iter().all(|&node| layout.is_dedicated(node))
+    };
+    let copies = shards.iter().filter(|it| !has_own_nodes(it)).map(|it| it.placement.servers.len());
+    layout.common_nodes().count().saturating_sub(copies.sum()) / COPIES
 }
 
 /// Two shards on the same nodes are no less work than one.
 fn has_idle_nodes(layout: &Layout, shard: &Shard) -> bool {
     let is_idle = |&node: &NodeId| {
-        layout.is_open(node)
-            && !shard.placement.contains(node)
+        !shard.placement.contains(node)
             && Weight(layout.burden(node).0 * IDLE_SHARE) < shard.weight()
     };
-    layout.nodes().filter(is_idle).count() >= COPIES
+    layout.common_nodes().filter(is_idle).count() >= COPIES
 }
 
 fn is_ready(layout: &Layout, shard: &Shard) -> bool {

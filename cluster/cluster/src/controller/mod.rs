@@ -12,12 +12,14 @@
 //! plan      which moves to begin, and how many at a time
 //! mover     carries one out
 //! leading   evens out the sequencers
+//! legacy    takes away the replicas that the home shard had before format 8
 //! ```
 
 mod absences;
 mod growth;
 mod job;
 mod leading;
+mod legacy;
 mod mover;
 mod plan;
 mod splitting;
@@ -27,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use stratum_host::{Instant, Task};
 use stratum_log::MetaStore;
 use stratum_stack::Headroom;
@@ -92,6 +95,7 @@ struct Controller {
     regrouping: Job,
     handing_over: Job,
     splitting: BTreeMap<LogId, Job>,
+    surplus: Mutex<legacy::Surplus>,
 }
 
 struct Mover {
@@ -144,6 +148,7 @@ impl Controller {
             regrouping,
             handing_over,
             splitting,
+            surplus: Default::default(),
         }
     }
 
@@ -165,8 +170,8 @@ impl Controller {
         self.distrusted.retain(|_, since| now - *since < distrust_time);
         self.distrusted.extend(broken.iter().map(|&(_, node)| (node, now)));
         self.splitting.retain(|_, job| job.is_running());
-        let (layout, shards) = self.survey(&broken);
         let is_calm = now - self.calm.1 >= self.settings.balance_after;
+        let (layout, shards) = self.survey(&broken, is_calm);
 
         let mut planner = Planner::new(layout, &shards);
         planner.redirect(&failed);
@@ -240,8 +245,8 @@ impl Controller {
         }
     }
 
-    fn survey(&self, broken: &[(LogId, NodeId)]) -> (Layout, Vec<Shard>) {
-        let map = self.node.map();
+    fn survey(&self, broken: &[(LogId, NodeId)], is_calm: bool) -> (Layout, Vec<Shard>) {
+        let (meta_members, map) = (self.node.meta().status().members, self.node.map());
         let datasets = map.dataset_counts();
         // A recovery may copy from an old store of any ancestor.
         let recovering = map.shards.iter().filter(|(_, record)| record.is_recovering);
@@ -251,7 +256,7 @@ impl Controller {
             id,
             placement: record.placement(),
             moving: record.moving.clone(),
-            replicas_wanted: map.replicas_wanted(record),
+            replicas_wanted: self.replicas_wanted_now(&map, record, is_calm),
             bulk: self.tally.bulk_of(id),
             disk_bytes: Headroom::cost_of_store(self.tally.bulk_of(id).bytes),
             last_split: self.last_split(&map, id, record),
@@ -270,6 +275,7 @@ impl Controller {
         };
         let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));
+        map.dedicate_nodes(&mut layout, &meta_members);
         self.distrusted.keys().for_each(|&node| layout.close(node));
         layout.set_headrooms(|node| self.tally.headroom_of(node));
         (layout, map.shards.iter().map(describe).collect())

@@ -192,8 +192,8 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Spreads shards over more failure domains, and then evens out the nodes' burdens, unless
-    /// there is mending to do.
+    /// Spreads shards over more failure domains, takes them off dedicated nodes, and then evens out
+    /// the nodes' burdens, unless there is mending to do.
     pub fn improve(&mut self) {
         if self.is_mending {
             return;
@@ -211,10 +211,12 @@ impl<'a> Planner<'a> {
             }
         }
 
+        shards.retain(|it| !(it.is_anchored || it.is_pinned || it.is_sweeping));
+        shards.iter().for_each(|shard| self.leave_dedicated_nodes(shard));
+
         let lightest_first = self.layout.by_burden();
         let mut replicas = Vec::new();
-        for &shard in shards.iter().filter(|it| !(it.is_anchored || it.is_pinned || it.is_sweeping))
-        {
+        for &shard in &shards {
             replicas.extend(shard.placement.servers.iter().map(|&node| (node, shard)));
         }
         let unweighed = nodes_in_flux(self.shards);
@@ -232,6 +234,19 @@ impl<'a> Planner<'a> {
             if let Some(servers) = servers {
                 self.begin_on(shard, servers, Reason::Balance);
             }
+        }
+    }
+
+    fn leave_dedicated_nodes(&mut self, shard: &Shard) {
+        let (layout, servers) = (&self.layout, &shard.placement.servers);
+        let dedicated =
+            Vec::from_iter(servers.iter().copied().filter(|&it| layout.is_dedicated(it)));
+        let fits = |node| shard.fits_on(node, layout, Reason::Balance);
+        if self.has_budget(shard)
+            && !self.has_step_for(shard.id)
+            && let Some(servers) = layout.vacate(servers, &dedicated, fits)
+        {
+            self.begin_on(shard, servers, Reason::Balance);
         }
     }
 
@@ -306,7 +321,12 @@ pub(super) fn meta_members(
         return Some(mended);
     }
     let is_sound = now.iter().all(|&node| layout.is_open(node));
-    (may_improve && is_sound).then(|| layout.spread_group(now))?
+    // It makes way for an instance, since it has no clients that would have to reconnect.
+    let make_way = || {
+        let mut contested = now.iter().filter(|&&node| layout.is_contested(node));
+        contested.find_map(|&member| layout.vacate(now, &[member], |_| true))
+    };
+    (may_improve && is_sound).then(|| layout.spread_group(now).or_else(make_way))?
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use stratum_stack::Headroom;
 use stratum_types::{LogId, NodeId};
 
 use super::TICK;
-use crate::fleet::Census;
+use crate::fleet::{Census, FrontendHealth};
 use crate::map::Map;
 use crate::placement::Bulk;
 use crate::{Node, ShardLoad};
@@ -136,6 +136,10 @@ impl Tally {
 
     pub fn headroom_of(&self, node: NodeId) -> Option<Headroom> {
         self.census.disk_of(node)?.headroom
+    }
+
+    pub fn frontends_of(&self, node: NodeId) -> Option<&FrontendHealth> {
+        self.census.frontends_of(node)
     }
 
     pub fn is_sweeping(&self, shard: LogId) -> bool {

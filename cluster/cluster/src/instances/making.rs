@@ -162,10 +162,10 @@ impl Node {
     ) -> Result<LogId, AdminError> {
         let unfit = self.nodes_unfit_for_new_shards().await;
         loop {
-            let loglet = self.map().first_loglets(1, |node| unfit.contains(&node)).pop();
-            let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
             let purpose = Purpose::Instance(instance.clone());
-            let record = self.map().first_record(purpose, &loglet.servers);
+            let loglet = self.first_loglets([&purpose], |node| unfit.contains(&node)).pop();
+            let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
+            let record = ShardRecord::new(purpose, loglet.servers.clone());
             let record = ShardRecord { stage: Stage::Preparing, ..record };
             let shard = self.claim_log(Chain::starting_at(start, loglet, self.new_salt())).await?;
             // Whoever makes a table's shard may take a chain that has no record yet.

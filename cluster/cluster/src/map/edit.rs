@@ -103,7 +103,7 @@ impl Node {
             if missing.is_empty() {
                 return Ok(purposes.iter().filter_map(find).collect());
             }
-            for (id, made) in self.ensure_chains(missing.len(), &claimed).await? {
+            for (id, made) in self.ensure_chains(&missing, &claimed).await? {
                 if self.is_claimed(id, &made).await? {
                     claimed.push(id);
                     continue;
@@ -115,7 +115,7 @@ impl Node {
                     break;
                 };
                 let record =
-                    self.map().first_record((*purpose).clone(), &chain.live().config.servers);
+                    ShardRecord::new((*purpose).clone(), chain.live().config.servers.clone());
                 let key = Key::Shard(id).to_string();
                 let (Swap::Done(register) | Swap::Lost(register)) =
                     self.meta().swap(&key, Version::ZERO, to_json(&record)).await?;
@@ -127,15 +127,16 @@ impl Node {
     /// Sees that the lowest IDs without a record have chains, and returns those.
     async fn ensure_chains(
         &self,
-        count: usize,
+        purposes: &[&Purpose],
         claimed: &[LogId],
     ) -> Result<Vec<(LogId, Swap)>, MetaError> {
         let unfit = self.nodes_unfit_for_new_shards().await;
+        let purposes = purposes.iter().copied().take(CHAINS_AT_ONCE);
+        let loglets = self.first_loglets(purposes, |node| unfit.contains(&node));
         let loglets: Vec<_> = {
             let map = self.map();
             let unseen = map.free_shard_ids().filter(|id| !claimed.contains(id));
-            let is_down = |node| unfit.contains(&node);
-            unseen.zip(map.first_loglets(count.min(CHAINS_AT_ONCE), is_down)).collect()
+            unseen.zip(loglets).collect()
         };
         if loglets.is_empty() {
             return Err(MetaError("no node has joined the cluster yet".into()));

@@ -2,11 +2,13 @@
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
 mod borrowed;
+mod dedicated;
 mod dropped;
 mod edit;
 mod history;
 mod instances;
 mod json;
+mod legacy;
 mod lineage;
 mod missing_databases;
 mod new_datasets;
@@ -30,6 +32,7 @@ pub use self::instances::Instance;
 pub(crate) use self::instances::Stage;
 pub(crate) use self::json::{from_json, to_json};
 pub(crate) use self::lineage::{Lineage, SplitPlan};
+pub(crate) use self::new_datasets::FIRST_SHARDS_MAX;
 pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord, Switches};

@@ -9,15 +9,12 @@ use stratum_loglets::{local, native};
 use stratum_types::NodeId;
 
 use super::{Map, Purpose, ShardRecord};
+use crate::Node;
 use crate::placement::{COPIES, Layout, Placement, Presence, Weight, majority, union};
 
 /// From this many nodes on, new datasets keep off the namespace's shard, so that a busy table
 /// cannot hold up locks and sessions.
 const HOME_APART_FROM_NODES: usize = 20;
-/// The namespace gets a replica for so many nodes, up to a limit: forty share 300,000 sessions at
-/// 7,500 each, and every further one is one more to send each write to.
-const NODES_PER_HOME_REPLICA: usize = 10;
-const HOME_REPLICAS_MAX: usize = 40;
 
 /// The nodes that are to hold nothing. It is one register, so that two drains cannot each count on
 /// the other's node.
@@ -126,7 +123,7 @@ impl Map {
     }
 
     /// Lost nodes count, so that an outage changes nothing that depends on the cluster's size.
-    fn size(&self) -> usize {
+    pub(super) fn size(&self) -> usize {
         self.nodes.len().saturating_sub(self.roll.draining.len())
     }
 
@@ -147,24 +144,26 @@ impl Map {
         // The log is trimmed only to what as many stores hold as it would itself.
         let least = majority(record.destination().servers.len().max(COPIES));
         let asked = record.replicas_wanted.map(|asked| asked.max(least));
-        asked.or(self.usual_replicas(&record.purpose))
+        asked.or(self.replicas_before_format_8(record))
     }
+}
 
-    fn usual_replicas(&self, purpose: &Purpose) -> Option<usize> {
-        let for_home = (self.size() / NODES_PER_HOME_REPLICA).min(HOME_REPLICAS_MAX);
-        (*purpose == Purpose::HOME && for_home > COPIES).then_some(for_home)
-    }
-
-    /// The first loglets of so many new shards, or none if no node can take them.
-    pub(crate) fn first_loglets(
+impl Node {
+    /// The first loglets of new shards with these purposes, or none if no node can take them.
+    pub(crate) fn first_loglets<'a>(
         &self,
-        shards: usize,
+        purposes: impl IntoIterator<Item = &'a Purpose>,
         is_down: impl Fn(NodeId) -> bool,
     ) -> Vec<LogletConfig> {
-        let mut layout = self.filled_layout(is_down);
-        let place = |_| {
-            let placement = layout.place(|node| self.roll.draining.contains(&node));
+        let (meta_members, map) = (self.meta().status().members, self.map());
+        let mut layout = map.filled_layout(is_down);
+        map.dedicate_nodes(&mut layout, &meta_members);
+        let place = |purpose: &Purpose| {
+            let placement = layout.place(|node| map.roll.draining.contains(&node));
             layout.add(&placement, Weight::IDLE);
+            if *purpose == Purpose::HOME && map.is_large() {
+                layout.dedicate(&placement.servers);
+            }
             // Shards on the same nodes take turns to lead. The lowest node comes last, since it is
             // the MetaStore's first leader. Each group begins elsewhere, or one zone would lead
             // all.
@@ -179,16 +178,6 @@ impl Map {
                 _ => native::founding(servers, sequencer.unwrap_or(lowest)),
             })
         };
-        (0..shards).map_while(place).collect()
-    }
-
-    /// The record of a new shard whose log is on `servers`.
-    pub(crate) fn first_record(&self, purpose: Purpose, servers: &[NodeId]) -> ShardRecord {
-        let record = ShardRecord::new(purpose, union(servers, &[]));
-        let Some(wanted) = self.usual_replicas(&record.purpose) else { return record };
-        let (layout, now) = (self.filled_layout(|_| false), record.placement());
-        let Placement { replicas, .. } =
-            layout.with_replicas(now.servers.clone(), &now, Some(wanted), &|_| false);
-        ShardRecord { replicas, ..record }
+        purposes.into_iter().map_while(place).collect()
     }
 }

@@ -10,6 +10,7 @@ use stratum_types::{LogId, NodeId, Position};
 
 use super::{Instance, Lineage, Move, Stage};
 use crate::Location;
+use crate::placement::union;
 
 /// What the keys of the map's own records begin with, and those of the logs' chains.
 pub(crate) const RECORDS: &str = "map/";
@@ -17,14 +18,19 @@ pub(crate) const CHAINS: &str = "chain/";
 /// Comes before the name of a database, in a node's record.
 const DATABASE: &str = "database ";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
-    /// What a dataset gets when its creator leaves the choice to the cluster.
+    /// What a dataset gets when its creator leaves the choice to the cluster, up to
+    /// [`FIRST_SHARDS_MAX`](super::FIRST_SHARDS_MAX).
     pub shards_per_dataset: u32,
     /// The databases whose default instances have shards of their own, in place of the home shard.
     /// Only earlier releases founded such clusters.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub apart_from_home: Vec<String>,
+    /// The founder asked for more than that, so a dataset gets them all. Before format 8, such a
+    /// number may have come from the cluster's size.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_uncapped: bool,
 }
 
 /// Written by the node itself.
@@ -118,6 +124,7 @@ pub(crate) struct ShardRecord {
 impl ShardRecord {
     /// With a replica on each log server.
     pub fn new(purpose: Purpose, servers: Vec<NodeId>) -> Self {
+        let servers = union(&servers, &[]);
         let (lineage, moving, replicas_wanted, is_pinned) = Default::default();
         Self {
             purpose,

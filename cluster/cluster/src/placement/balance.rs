@@ -7,9 +7,9 @@ use stratum_types::NodeId;
 use super::{Layout, Placement, Weight, union, without};
 
 impl Layout {
-    /// The open nodes, lightest first.
+    /// The common nodes, lightest first.
     pub fn by_burden(&self) -> Vec<NodeId> {
-        let mut nodes = Vec::from_iter(self.nodes().filter(|&node| self.is_open(node)));
+        let mut nodes = Vec::from_iter(self.common_nodes());
         nodes.sort_by_key(|&node| self.burden(node));
         nodes
     }

@@ -50,6 +50,8 @@ struct Spot {
     presence: Presence,
     /// It keeps what it has, and is given nothing more.
     is_closed: bool,
+    /// How many groups should have it to themselves. It is given more only if no other node will do.
+    owners: usize,
     burden: Weight,
     /// Of its disk, if that is known.
     headroom: Option<Headroom>,
@@ -92,6 +94,25 @@ impl Layout {
 
     pub fn close(&mut self, node: NodeId) {
         self.nodes.entry(node).and_modify(|it| it.is_closed = true);
+    }
+
+    /// Keeps other shards off a group's nodes.
+    pub fn dedicate(&mut self, group: &[NodeId]) {
+        group.iter().for_each(|&node| _ = self.nodes.entry(node).and_modify(|it| it.owners += 1));
+    }
+
+    pub fn is_dedicated(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.owners > 0)
+    }
+
+    /// Whether several groups should each have it to themselves.
+    pub fn is_contested(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.owners > 1)
+    }
+
+    /// The open nodes that any shard may have.
+    pub fn common_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(|&node| self.is_open(node) && !self.is_dedicated(node))
     }
 
     pub fn has_majority_up(&self, group: &[NodeId]) -> bool {
@@ -149,8 +170,9 @@ impl Layout {
 
     /// Adds `eligible` nodes to a group until it has `size`, or there are none left.
     ///
-    /// Each is the node that crowds the domains least, then keeps peers within bounds, then has the
-    /// least to do, then has the fewest strangers in the group. So groups repeat, as copysets.
+    /// Each is the node that crowds the domains least, then is not dedicated, then keeps peers within
+    /// bounds, then has the least to do, then has the fewest strangers in the group. So groups repeat,
+    /// as copysets.
     pub fn fill(
         &self,
         mut group: Vec<NodeId>,
@@ -164,7 +186,7 @@ impl Layout {
                 let crowding =
                     neighbours.map(|before| excess(before + 1, size) - excess(before, size));
                 let (strangers, overflow) = spot.strangers(&members);
-                (crowding, overflow, spot.burden, strangers, neighbours, node)
+                (crowding, spot.owners, overflow, spot.burden, strangers, neighbours, node)
             };
             let candidates =
                 self.nodes.iter().filter(|&(node, _)| eligible(*node) && !group.contains(node));

@@ -43,6 +43,23 @@ impl Layout {
         (self.crowding(&best) < self.crowding(group)).then_some(best)
     }
 
+    /// The group with common nodes in place of `members`, unless that would crowd it more.
+    pub fn vacate(
+        &self,
+        group: &[NodeId],
+        members: &[NodeId],
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<NodeId>> {
+        let is_common = |node| self.is_open(node) && !self.is_dedicated(node) && eligible(node);
+        let swap = |group: Vec<NodeId>, &member: &NodeId| {
+            let other = self.fill(without(&group, &[member]), group.len(), is_common);
+            let is_as_good =
+                other.len() == group.len() && self.crowding(&other) <= self.crowding(&group);
+            if is_as_good { other } else { group }
+        };
+        Some(members.iter().fold(group.to_vec(), swap)).filter(|other| other != group)
+    }
+
     /// Gives `servers` their replicas, of which as many as can be are those of `now`.
     pub fn with_replicas(
         &self,

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use stratum_cluster::Founding;
 use stratum_cluster::backup::{Restoration, Restored};
+use stratum_cluster::{Founding, Member};
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -26,6 +26,9 @@ use crate::node::{allow_all_open_files, huge_pages, until_told_to_stop};
 /// Made once the cluster is founded, and outside every data folder, so that a cluster whose disks
 /// are lost is never founded again by mistake.
 const FOUNDED: &str = "founded";
+/// A new cluster has at most two such waves of nodes that have not joined yet. A thousand at once would
+/// take the cores from the MetaStore that they are waiting for.
+const NODES_PER_WAVE: usize = 32;
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 const REMIND_EVERY: Duration = Duration::from_secs(5);
 
@@ -37,7 +40,7 @@ pub struct Args {
     /// Where the configs, logs and data go. A cluster that is already there is brought back
     #[arg(long, default_value = ".stratum")]
     dir: PathBuf,
-    /// How many shards a table gets by default [default: one for every five nodes]
+    /// How many shards a table begins on by default [default: one for every five nodes, up to 8]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     shards: Option<u32>,
     /// Deal the nodes out to this many failure domains
@@ -115,9 +118,17 @@ impl Args {
             let restoration = self.restoration.clone();
             founded = Some(spawn_blocking(move || found(&founder, founding, restoration, &marker)));
             // Or else all the others would go round and round the seeds, which have work to do.
-            unless_one_ends(processes, spawn_blocking(move || await_meta_store(&first))).await?;
+            let asked = first.clone();
+            unless_one_ends(processes, spawn_blocking(move || await_meta_store(&asked))).await?;
         }
-        processes::start_all(dir, others, processes).await?;
+        for wave in others.chunks(NODES_PER_WAVE) {
+            if founded.is_some() && processes.len() > NODES_PER_WAVE + seeds.len() {
+                let (asked, earlier) = (first.clone(), processes.len() - NODES_PER_WAVE);
+                let joining = spawn_blocking(move || await_members(&asked, earlier));
+                unless_one_ends(processes, joining).await?;
+            }
+            processes::start_all(dir, wave, processes).await?;
+        }
         if let Some(founded) = founded {
             unless_one_ends(processes, founded).await??;
         }
@@ -200,6 +211,14 @@ fn await_meta_store(first: &AdminClient) {
     keep_trying("the MetaStore", || {
         let awaited = first.get::<Status>("/v1/status")?.meta_store.awaiting;
         awaited.map_or(Ok(()), |awaited| Err(anyhow!("it awaits {awaited}")))
+    });
+}
+
+fn await_members(first: &AdminClient, count: usize) {
+    keep_trying("nodes to join", || {
+        let joined = first.get::<Vec<Member>>("/v1/nodes")?.len();
+        ensure!(joined >= count, "only {joined} of the first {count} have");
+        Ok(())
     });
 }
 

@@ -53,7 +53,10 @@ pub fn run(options: &Options, pace: &driver::Options) -> anyhow::Result<()> {
     allow_all_open_files();
     let tune = format!("replace_after='{}s'", options.replace_after_seconds);
     let began = Instant::now();
-    let cluster = ScratchCluster::start(crate::program()?, options.size, &["--tune", &tune])?;
+    // So that nearly every node has a shard to lose.
+    let shard_count = (options.size as usize).div_ceil(COPIES).to_string();
+    let settings = ["--shards", &shard_count, "--tune", &tune];
+    let cluster = ScratchCluster::start(crate::program()?, options.size, &settings)?;
     let (ready, before) = (began.elapsed(), eventually(|| cluster.status())?);
     println!("ready       {} nodes, {} shards in {ready:.1?}", options.size, before.shards.len());
 

@@ -137,3 +137,21 @@ fn a_cluster_that_doubles_to_400_nodes_moves_side_by_side_and_then_rests_while_l
         assert_eq!(later.sum::<usize>(), 0, "with {count} shards");
     }
 }
+
+#[test]
+fn a_table_on_eight_shards_grows_onto_every_node_that_is_not_dedicated() {
+    let mut layout = zoned(400);
+    let meta_members = layout.place(|_| false).servers;
+    layout.dedicate(&meta_members);
+    let home = layout.place(|_| false);
+    layout.dedicate(&home.servers);
+    let mut shards = shards([vec![home], place_many(&mut layout.clone(), 8)].concat());
+    shards[1..].iter_mut().for_each(|it| it.bulk = Bulk { bytes: 2 << 30, load: 100_000 });
+    (shards[0].is_anchored, shards[0].has_datasets) = (true, false);
+    settle(&layout, &mut shards);
+    assert_eq!(shards.len(), 1 + 390 / 5);
+    assert_even(390, &shards[1..]);
+    assert!(
+        shards[1..].iter().flat_map(|it| it.placement.nodes()).all(|it| !layout.is_dedicated(it))
+    );
+}

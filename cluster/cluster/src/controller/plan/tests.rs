@@ -202,3 +202,64 @@ fn no_shard_makes_way_for_halves_that_have_not_been_measured() {
     shards[2].is_unmeasured = true;
     assert_eq!(plan(&plain(10), &shards, &[]), []);
 }
+
+/// As the controller sees it, with the first shard as the home shard.
+fn dedicating(nodes: u32, members: &[NodeId], shards: &[Shard]) -> Layout {
+    let mut layout = losing(nodes, |_| false);
+    layout.dedicate(members);
+    layout.dedicate(&shards[0].placement.servers);
+    layout
+}
+
+#[test]
+fn the_meta_store_and_the_tables_make_way_for_the_home_shard_and_then_rest() {
+    let mut shards = shards(place_many(&mut losing(400, |_| false), 81));
+    shards[0].is_anchored = true;
+    let home = shards[0].placement.clone();
+    let mut members = home.servers.clone();
+    assert_eq!(
+        meta_members(&dedicating(400, &members, &shards), &members, &[].into(), false),
+        None
+    );
+    let mut moves = 0;
+    loop {
+        let layout = dedicating(400, &members, &shards);
+        moves += settle(&layout, &mut shards).concat().len();
+        let planner = Planner::new(layout, &shards);
+        let Some(next) = meta_members(planner.layout(), &members, &[].into(), true) else { break };
+        assert_eq!(union(&members, &next).len(), 6, "one member changes at a time");
+        members = next;
+    }
+    assert_eq!(shards[0].placement, home);
+    assert_eq!(most_in_one(&members, |n| n % 3), 2);
+    assert!(members.iter().all(|node| replicas(&shards, node.0) == 0));
+    assert!(home.servers.iter().all(|node| replicas(&shards, node.0) == 1));
+    assert!(shards.iter().all(|it| most_in_one(&it.placement.servers, |n| n % 3) == 2));
+    assert!(moves <= 10, "{moves}");
+}
+
+#[test]
+fn a_dedicated_node_keeps_a_shard_that_is_pinned_or_needs_its_zone() {
+    let zone = |n: u32| if n <= 2 { 0 } else { 1 + n % 2 };
+    let mut layout = layout(50, |n| (zone(n), 0), |_| Presence::default());
+    layout.dedicate(&ids(1..=5));
+    let mut shards = shards([on([1, 3, 4, 11, 12]), on([2, 3, 4, 13, 14])]);
+    shards[1].is_pinned = true;
+    settle(&layout, &mut shards);
+    assert_eq!(
+        [1, 3, 4].map(|node| shards[0].placement.contains(NodeId(node))),
+        [true, false, false]
+    );
+    assert_eq!(shards[1].placement, on([2, 3, 4, 13, 14]));
+}
+
+#[test]
+fn a_repair_takes_a_dedicated_node_only_if_there_is_no_other() {
+    let shards = shards([on(1..=5), on(11..=15), on(11..=15)]);
+    for (nodes, newcomer) in [(15, 11), (10, 6)] {
+        let presence = |n| if n == 1 { LOST } else { Presence::default() };
+        let mut layout = layout(nodes, |_| (0, 0), presence);
+        layout.dedicate(&ids(6..=10));
+        assert_eq!(plan(&layout, &shards, &[])[0].to, on([2, 3, 4, 5, newcomer]));
+    }
+}

@@ -93,7 +93,7 @@ impl Backups {
         }
         self.check_nodes_can_take(&point).await?;
         if let Some(users) = &map.users {
-            self.restore_register(USERS, users).await?;
+            self.restore_register(USERS, &self.node.unseal(users)).await?;
         }
         let last_id = Some(map.last_dataset_id + DATASET_IDS_SKIPPED);
         self.node
@@ -101,7 +101,7 @@ impl Backups {
             .await
             .map_err(unavailable)?;
         let last_floor = map.token_floor.unwrap_or_default();
-        let floor = self.node.record_token_floor_after(last_floor, requested_floor).await?;
+        let floor = self.node.record_token_floor_after(last_floor, requested_floor, None).await?;
         let progress = self.note_progress(|it| it.floor = it.floor.or(Some(floor))).await?;
         let floor = progress.floor.expect("it was just noted");
 

@@ -9,7 +9,7 @@ use super::{Create, Edit, Effect, Event, Step, TtlQuota, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Change, Checked, Code, Data, SessionId, path};
-use crate::tree::{Ending, Lifetime, Node, children, ephemerals, ttl_counts};
+use crate::tree::{Ending, Lifetime, Node, children, ephemerals, ttl_counts, watches};
 
 /// ZooKeeper keeps a TTL in 40 bits.
 const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
@@ -74,7 +74,7 @@ impl Edit<'_> {
             ephemerals::add(self.txn, owner, &path);
             self.totals.ephemerals += 1;
         }
-        self.schedule_reaping(&path, &node);
+        self.renew(&path, &node);
         let stat = node.stat();
         self.announce(Change::Created, &path, node, Some(create.data));
         parent.children_made = parent.children_made.wrapping_add(1);
@@ -136,6 +136,9 @@ impl Edit<'_> {
             }
         }
         self.note_ending(path, &node, true);
+        if self.totals.watches > 0 {
+            watches::note_deletion(self.txn, path, self.zxid)?;
+        }
         self.announce(Change::Deleted, path, node, None);
         self.schedule_reaping(parent_path, &parent);
         self.save_parent(parent_path, parent);
@@ -175,7 +178,7 @@ impl Edit<'_> {
         node.modified = (self.zxid, self.time_for(node.lifetime));
         node.set_data(self.txn, path, data.clone());
         node.save(self.txn, path);
-        self.schedule_reaping(path, &node);
+        self.renew(path, &node);
         let stat = node.stat();
         self.announce(Change::Data, path, node, Some(data));
         Ok(Effect::Updated(stat))

@@ -20,6 +20,17 @@ So a deletion costs one more read, and one write however many watch it, and noth
 - A client that may only read can now take room on the disks, so it has a share of 256 MB. A session's records go with it, in steps.
 - A removal whose answer is lost may have dropped the record. The watch is recorded again when it is set again, and only a deletion past the horizon in between is missed.
 
+## Cost
+One run each, on five nodes of a crowded machine. The new build was less optimised, so compare within a column.
+
+| | before | with records |
+| --- | --- | --- |
+| a lone `addWatch`, median | 0.2 ms | 7.8 ms |
+| a lone `create`, median | 1.6 ms | 5.1 ms |
+| 30,000 `addWatch` calls, 500 at a time | 0.8 s | 3.6 s |
+
+A client with paths of 32 KB was refused at its 4,186th watch, stayed connected, and had room again about a second after it closed that session.
+
 ## The fix that failed
 The first one told a persistent watch nothing. A second reader rejected it: a client that waits for a node to go would wait for ever, and the manual promises that no change goes by in silence.
 

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use stratum_namespace::Namespace;
-use stratum_namespace::model::Change::Deleted;
+use stratum_namespace::model::Change::{Created, Deleted};
+use stratum_namespace::model::Code;
 use stratum_namespace::protocol::opcode::*;
 use stratum_namespace::testing::Totals;
-use stratum_stack::Read;
+use stratum_stack::{FailureKind, Read};
 
 use crate::support::calls::*;
-use crate::support::client::{Client, event};
+use crate::support::client::{Client, event, refused};
 use crate::support::cluster::{Cluster, simulate};
 
 fn watch(path: &str) -> Call {
@@ -83,5 +84,20 @@ fn watches_share_commands_are_set_again_without_one_and_go_with_their_session() 
         client.ok(call(CLOSE_SESSION, ())).await;
         cluster.sim.sleep(Duration::from_secs(2)).await;
         assert_eq!(recorded(cluster).await, 0);
+    });
+}
+
+#[test]
+fn full_disks_refuse_a_new_watch_and_let_an_old_one_be_set_again() {
+    simulate(async |cluster| {
+        let (mut old, mut writer) = (cluster.client(3).await, cluster.client(1).await);
+        old.ok(watch("/old")).await;
+        let mut client = cluster.connect(2, &old.session).await.unwrap();
+        cluster.saboteur(2).fail_every(1, FailureKind::DiskFull);
+        client.ok(set_lasting_watches(old.session.last_seen, &["/old"], &[])).await;
+        assert_eq!(client.ask(watch("/new")).await, refused(Code::QuotaExceeded));
+
+        writer.ok(multi(MULTI, ["/old", "/new"].map(|path| create(path, PERSISTENT)))).await;
+        assert_eq!(client.take_events().await, [event(Created, "/old")]);
     });
 }

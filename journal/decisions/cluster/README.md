@@ -5,6 +5,7 @@
 - [A budget for disks](disk-budget.md)
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [Five replicas, dedicated nodes, and tables that begin on few shards](five-replicas.md)
 - [What quiet costs, and a saturated machine](what-quiet-costs.md)
 - [The wake-ups of a thousand nodes](wake-ups-of-a-thousand-nodes.md)
 - [Outages of a large cluster](outages-of-a-large-cluster.md)

@@ -51,14 +51,8 @@ lint: quick-lint slow-lint
 quick-lint: tools
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
-<<<<<<< HEAD
 	for script in generate-docs floods test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
-=======
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/generate-docs
 	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/benchmark scripts/benchmarks
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/floods
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/test-names
->>>>>>> next
 	! gofmt -l testing clients/go | grep .
 	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done
 	go vet -C clients/go ./...

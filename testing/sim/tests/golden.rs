@@ -28,6 +28,7 @@ fn every_stored_type_reads_what_it_once_wrote() {
         // No simulation has backups, recoveries, imports or hot shards, nor a log on etcd.
         declare_json::<Option<bool>>("true");
         declare_json::<Option<TokenFloor>>(r#"{"value":2000,"raised_at":2}"#);
+        stratum_namespace::testing::declare_watch_rows();
         declare_stored::<BackupId>();
         declare_stored::<Reach>();
         declare_stored::<Progress>();

@@ -3,4 +3,5 @@
 pub mod calls;
 pub mod client;
 
+pub use crate::tree::watches::declare_watch_rows;
 pub use crate::tree::{Endings, Node, Totals};

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
+use stratum_types::wire::declare_stored;
 
 use super::{Key, Totals, damaged, key, text};
 use crate::model::{SessionId, Zxid};
@@ -23,6 +24,12 @@ struct Watch {
 struct WatchedPath {
     watches: u64,
     last_deletion: Zxid,
+}
+
+/// For the test of golden files, whose simulations set no persistent watch.
+pub fn declare_watch_rows() {
+    declare_stored::<Watch>();
+    declare_stored::<WatchedPath>();
 }
 
 /// When the session's watch was recorded, if it was.

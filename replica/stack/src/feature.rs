@@ -108,6 +108,9 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// No shard gets replicas by the cluster's size, a large cluster dedicates nodes to the MetaStore
+        /// and to instances, and a new dataset begins on few shards.
+        FiveReplicas,
         /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
         LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
-use rocksdb::{Options, SstFileWriter};
+use rocksdb::{DB, ErrorKind, Options, SstFileWriter, WaitForCompactOptions};
 use stratum_host::DiskSpace;
 
 use super::draft::{Draft, STEP_BYTES};
@@ -77,6 +77,8 @@ fn write_file<'a>(
     read_back.finish(&draft)
 }
 
+/// It does not wait for compactions that fail. The ingestion then says what went wrong, or it is of
+/// the deletions that make room.
 pub(super) fn wait_for_compaction(
     engine: &RocksEngine,
     generation: &Generation,
@@ -85,13 +87,22 @@ pub(super) fn wait_for_compaction(
     let db = generation.db();
     let count = || db.property_int_value(num_files_at_level(0)).map(Option::unwrap_or_default);
     let due = generation.merging.review(db, count()?);
+    // This counts every failure since the database was opened.
+    let failures = || db.property_int_value(BACKGROUND_ERRORS);
+    let earlier_failures = failures()?;
     loop {
         let files = count()?;
         engine.throttle.note_backlog((files + 1).saturating_sub(due));
-        // After an error, the ingestion says what went wrong.
-        if files < files_max || db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
+        if files < files_max || failures()? > earlier_failures || has_standing_error(db) {
             return Ok(());
         }
         std::thread::sleep(COMPACTION_CHECK);
     }
+}
+
+/// Whether RocksDB has yet to recover from an error. Of its calls, only this one tells.
+fn has_standing_error(db: &DB) -> bool {
+    let mut at_once = WaitForCompactOptions::default();
+    at_once.set_timeout(1);
+    db.wait_for_compact(&at_once).is_err_and(|error| error.kind() != ErrorKind::TimedOut)
 }

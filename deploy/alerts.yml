@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: "{{ $value | humanize }} calls a second are refused as overloaded"
           description: "Add nodes, or split the busiest shard."
+      - alert: StratumMetaStoreStalled
+        expr: stratum_meta_stalled == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes no part in the MetaStore, or cannot change its members"
+          description: "See docs/runbook.md#a-metastore-that-is-held-up."
       - alert: StratumMetaStoreUnstable
         expr: max by (cluster) (changes(stratum_meta_term[30m])) > 5
         labels: {severity: warning}

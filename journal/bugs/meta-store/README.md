@@ -35,3 +35,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A half-copied member passed for one that was put back](partial-copy-passed-for-put-back.md)
 - [New members believed that a lost history had removed them](new-members-believed-themselves-removed.md)
 - [A member dropped a seed that had a write's last copy](seed-dropped-with-a-last-copy.md)
+- [One member's new address froze the membership, and status said healthy](new-address-froze-the-members.md)

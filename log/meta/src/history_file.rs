@@ -48,7 +48,10 @@ pub async fn keep_saving(peers: Peers, mut saved: History) {
         let bytes = [&body[..], &xxh3_64(&body).to_be_bytes()].concat();
         match peers.host().unblock(move || disk.replace_whole(Path::new(PATH), &bytes)).await {
             Ok(()) => saved = history,
-            Err(_) => peers.host().sleep(RETRY_PAUSE).await,
+            Err(why) => {
+                tracing::warn!("cannot write `{PATH}` in the data folder: {why}");
+                peers.host().sleep(RETRY_PAUSE).await;
+            }
         }
     }
 }

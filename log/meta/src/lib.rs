@@ -31,6 +31,7 @@ mod recovery_survey;
 mod refounding;
 mod registers;
 mod settings;
+mod stalls;
 mod status;
 mod storage;
 mod view;

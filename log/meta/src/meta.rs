@@ -24,6 +24,7 @@ use crate::patience::Patience;
 use crate::protocol::{Answer, Changes, Operation};
 use crate::recovery_survey::RecoverySurvey;
 use crate::registers::{Keys, Revision, Roster, Write};
+use crate::stalls::{self, BehindSince, STALL_MIN};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
@@ -41,8 +42,9 @@ pub struct Meta {
     client: Client,
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
-    _relaying: Handler,
-    _tasks: [Task; 5],
+    behind_since: Arc<BehindSince>,
+    _handlers: [Handler; 2],
+    _tasks: [Task; 6],
 }
 
 impl Meta {
@@ -59,17 +61,22 @@ impl Meta {
         let patience = Patience::new(peers.clone());
         let client = Client { peers, directory, seeds, patience, call_seconds };
         let relay = Relay::new(watches.clone(), client.directory.clone());
-        let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
+        let (host, relaying) = (client.peers.host(), relay.listen(&client.peers));
+        let behind_since = Arc::<BehindSince>::default();
         let polling =
             keep_polling(client.clone(), watches.clone(), relay, slots.current().standing());
         let _tasks = [
             host.spawn(polling),
+            host.spawn(behind_since.clone().follow(host.clone(), slots.current().standing())),
             host.spawn(history_file::keep_saving(client.peers.clone(), saved_history)),
             host.spawn(slots.clone().keep_healing()),
             host.spawn(growth.clone().keep_file(client.directory.changes())),
             host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
-        Ok(Arc::new(Self { client, watches, slots, _relaying, _tasks }))
+        Ok(Arc::new_cyclic(|this| {
+            let _handlers = [relaying, stalls::listen(&client.peers, this.clone())];
+            Self { client, watches, slots, behind_since, _handlers, _tasks }
+        }))
     }
 
     /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
@@ -196,6 +203,22 @@ impl Meta {
             awaited: if awaiting.is_some() { awaited } else { Awaited::default() },
             awaiting,
         }
+    }
+
+    /// What this node has long awaited, as a member or as the leader. It reads on from the node's name.
+    pub fn stall(&self) -> Option<String> {
+        let is_long = |since| self.client.peers.host().now() - since >= STALL_MIN;
+        let change = self.slots.current().member().and_then(|member| member.pending_change());
+        if let Some(change) = change.filter(|it| is_long(it.since)) {
+            return Some(format!("cannot change the members: it awaits {}", change.awaited));
+        }
+        self.behind_since.get().filter(|&since| is_long(since))?;
+        self.status().awaiting.map(|awaited| format!("takes no part: it awaits {awaited}"))
+    }
+
+    /// The [`stall`](Self::stall) of each of `members` that has one, and answers within `wait`.
+    pub async fn stalls(&self, members: &[NodeId], wait: Duration) -> BTreeMap<NodeId, String> {
+        stalls::gather(&self.client.peers, members, wait).await
     }
 
     /// Why this node does not trust its data folder yet, if that makes it the only member.

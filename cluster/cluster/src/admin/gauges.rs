@@ -38,6 +38,12 @@ impl Node {
         let lost = own.disk.lost_entries.len() as u64;
         set("shards_with_lost_entries", "Shards that lost committed entries which it holds", lost);
         set("meta_caught_up", "1 if it hears the MetaStore", meta.caught_up.into());
+        let help = "1 if it is a member that has long been behind, or cannot change the members";
+        set(
+            "meta_stalled",
+            help,
+            (meta.members.contains(&self.id()) && self.meta().stall().is_some()).into(),
+        );
         set("meta_term", "The MetaStore's term, which grows with each election", meta.term);
 
         let refusing = |priority| shards().filter(|it| it.refused >= Some(priority)).count() as u64;

@@ -32,6 +32,9 @@ pub struct Overview {
     pub meta_store: stratum_meta::Status,
     /// Why the MetaStore is down for everyone, if it is.
     pub meta_store_down: Option<String>,
+    /// What its members have long been waiting for.
+    #[serde(default)]
+    pub meta_store_stalls: BTreeMap<NodeId, String>,
     /// Why the node that was asked could not tell a wrong data folder from its own.
     pub unprotected: Option<String>,
     /// The moment of a restore that has not ended.
@@ -159,11 +162,15 @@ impl Node {
         let nodes =
             Vec::from_iter(surviving_map.as_ref().unwrap_or(&self.map()).nodes.keys().copied());
         let mut census = Census::default();
-        if surviving_map.is_some() {
-            census = Census::take_directly(self.peers(), &nodes, CENSUS_WAIT).await;
-        } else {
-            census.take(self.peers(), &nodes, CENSUS_WAIT).await;
-        }
+        let counting = async {
+            if surviving_map.is_some() {
+                census = Census::take_directly(self.peers(), &nodes, CENSUS_WAIT).await;
+            } else {
+                census.take(self.peers(), &nodes, CENSUS_WAIT).await;
+            }
+        };
+        let ((), meta_store_stalls) =
+            futures::join!(counting, self.meta().stalls(&meta_store.members, CENSUS_WAIT));
         let unprotected = self.unprotected();
         let (nodes, mut shards, down) = self.describe_all(
             surviving_map,
@@ -183,6 +190,7 @@ impl Node {
             nodes,
             meta_store,
             meta_store_down,
+            meta_store_stalls,
             unprotected,
             shards,
             controller,

@@ -124,6 +124,9 @@ pub struct Member {
     machine_in_use: watch::Sender<()>,
     /// Writes hold this to read, and a hand-over to write.
     writes: RwLock<()>,
+    /// Held from reading the roster until it is written.
+    roster_writes: tokio::sync::Mutex<()>,
+    pending_change: Mutex<Option<voters::PendingChange>>,
     check_leader: Notify,
     check_roster: Notify,
 }
@@ -153,6 +156,8 @@ impl Member {
             invitation: Mutex::default(),
             machine_in_use,
             writes: RwLock::default(),
+            roster_writes: tokio::sync::Mutex::default(),
+            pending_change: Mutex::default(),
             check_leader: Notify::new(),
             check_roster: Notify::new(),
         }))

@@ -79,6 +79,7 @@ impl Member {
                 Some(Answer::No)
             }
             Operation::SetRoster(roster) => {
+                let _no_other_roster = self.roster_writes.lock().await;
                 self.raft.client_write(Command::SetRoster(roster)).await.ok()?;
                 self.check_roster.notify_one();
                 Some(Answer::Yes)

@@ -4,20 +4,24 @@
 //! A new ID first copies the log as a learner, and then becomes a voter by joint consensus.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::{ChangeMembers, EntryPayload, LogIdOptionExt};
+use stratum_host::Instant;
 use stratum_types::NodeId;
 use stratum_types::wire::Appended;
 
 use super::Member;
 use super::slot_messages::Enlist;
-use crate::raft::{Address, MemberId, Members, Membership};
+use crate::raft::{Address, MemberId, Members, Membership, Types};
 use crate::reach::{Reach, backoff};
 use crate::registers::{Command, Roster};
+use crate::stalls::STALL_MIN;
+use crate::status::list;
 
 const ENLIST_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_MIN: Duration = Duration::from_millis(5);
@@ -28,8 +32,16 @@ type Voters = BTreeSet<MemberId>;
 
 enum Progress {
     Made,
-    Awaited,
     NothingToDo,
+}
+
+/// What stands in the way of the next step. It reads on from "it awaits".
+struct Awaited(String);
+
+#[derive(Clone)]
+pub struct PendingChange {
+    pub since: Instant,
+    pub awaited: String,
 }
 
 impl Member {
@@ -37,6 +49,7 @@ impl Member {
         loop {
             self.check_roster.notified().await;
             self.while_leading(self.reconcile()).await;
+            *self.pending_change.lock() = None;
         }
     }
 
@@ -56,13 +69,25 @@ impl Member {
         self.peers().health(node).is_down() || self.peers().has_bad_disk(node)
     }
 
+    /// The change of members that this leader has yet to finish, if any.
+    pub fn pending_change(&self) -> Option<PendingChange> {
+        self.pending_change.lock().clone()
+    }
+
     async fn reconcile(&self) {
-        let mut tries = 0;
+        let (since, mut tries, mut logged) = (self.host().now(), 0, None);
+        let note = |awaited| *self.pending_change.lock() = Some(PendingChange { since, awaited });
+        note("the members, to answer".into());
         loop {
             match self.advance().await {
-                Progress::NothingToDo => return,
-                Progress::Made => tries = 0,
-                Progress::Awaited => {
+                Ok(Progress::NothingToDo) => return,
+                Ok(Progress::Made) => tries = 0,
+                Err(Awaited(awaited)) => {
+                    if self.host().now() - since >= STALL_MIN && logged.as_ref() != Some(&awaited) {
+                        tracing::warn!("a change of the MetaStore's members awaits {awaited}");
+                        logged = Some(awaited.clone());
+                    }
+                    note(awaited);
                     let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
                     let _ = self.host().timeout(pause, self.check_roster.notified()).await;
                     tries += 1;
@@ -71,11 +96,11 @@ impl Member {
         }
     }
 
-    async fn advance(&self) -> Progress {
+    async fn advance(&self) -> Result<Progress, Awaited> {
         let (roster, is_open) = self.node.feed.read(|it| (it.roster.clone(), it.is_open));
         let membership = self.server().membership_config;
         let configs = membership.get_joint_config();
-        let Some(voters) = configs.last() else { return Progress::Awaited };
+        let voters = configs.last().ok_or_else(|| Awaited("its first membership".into()))?;
         let mut listed = BTreeMap::from_iter(membership.nodes().map(|(&id, at)| (id, at.clone())));
         if configs.len() > 1 {
             listed.retain(|id, _| voters.contains(id) || configs.iter().all(|it| !it.contains(id)));
@@ -87,12 +112,15 @@ impl Member {
             Roster::from_iter(voters.iter().map(|id| (id.node, listed[id].clone())));
         addresses.extend(roster.clone());
         let enlisted = self.enlist(&addresses).await;
+        addresses.extend(enlisted.keys().filter_map(|&it| Some((it, self.address_of(it)?))));
+        // Raft refuses a change of members that also gives a known ID another address.
+        let address_of = |id: &MemberId| listed.get(id).unwrap_or(&addresses[&id.node]).clone();
         let ids = voters.iter().chain(enlisted.values());
-        let nodes = BTreeMap::from_iter(ids.map(|&id| (id, addresses[&id.node].clone())));
+        let nodes = BTreeMap::from_iter(ids.map(|id| (*id, address_of(id))));
         if nodes.keys().ne(listed.keys()) {
             // A deposed leader's log would make an empty or old disk look as if it had caught up.
             if !self.confirm_leadership().await {
-                return Progress::Awaited;
+                return Err(Awaited("a majority, to confirm its leader".into()));
             }
             if nodes.keys().any(|id| !listed.contains_key(id)) {
                 self.host().mark("meta.learners_added");
@@ -105,26 +133,26 @@ impl Member {
                 let cluster = self.storage.read(|contents| contents.founding.cluster());
                 let since = membership.log_id().next_index();
                 let next = Vec::from_iter(next.iter().map(|id| (*id, nodes[id].clone())));
-                if self.growth().remember(cluster, since, next).await.is_err() {
-                    return Progress::Awaited;
-                }
+                let remembered = self.growth().remember(cluster, since, next).await;
+                remembered.map_err(|why| Awaited(format!("its members file: {why}")))?;
             }
             self.host().mark("meta.voters_changed");
             return self.change(&membership, vec![voters.clone(), next], nodes).await;
         }
+        if is_open && voters.len() > 1 {
+            self.record_addresses(&membership, &addresses).await?;
+        }
 
-        let is_accounted_for = |node| enlisted.contains_key(node) || self.is_unavailable(*node);
-        if !self.has_whole_roster() || nodes.len() > voters.len() {
-            Progress::Awaited
-        } else if !is_open {
-            self.raft
-                .client_write(Command::Open)
-                .await
-                .map_or(Progress::Awaited, |_| Progress::Made)
-        } else if roster.keys().all(is_accounted_for) {
-            Progress::NothingToDo
-        } else {
-            Progress::Awaited
+        let is_settled = self.has_whole_roster() && nodes.len() == voters.len();
+        let is_needed = |node| !is_settled || !self.is_unavailable(node);
+        let silent = roster.keys().filter(|&&it| !enlisted.contains_key(&it) && is_needed(it));
+        let learners = nodes.keys().filter(|id| !voters.contains(id)).map(|id| id.node);
+        match (list(silent.copied()), list(learners)) {
+            _ if is_settled && !is_open => self.write(Command::Open).await.map(|()| Progress::Made),
+            (silent, _) if !silent.is_empty() => Err(Awaited(format!("{silent}, to answer"))),
+            _ if is_settled => Ok(Progress::NothingToDo),
+            (_, learners) if learners.is_empty() => Err(Awaited("its members' disks".into())),
+            (_, learners) => Err(Awaited(format!("{learners}, to copy its log"))),
         }
     }
 
@@ -134,13 +162,46 @@ impl Member {
         from: &Membership,
         configs: Vec<Voters>,
         nodes: BTreeMap<MemberId, Address>,
-    ) -> Progress {
+    ) -> Result<Progress, Awaited> {
         let to = Members::new(configs, nodes).expect("each voter has an address");
         tracing::info!("MetaStore membership: {to}");
-        let unchanged =
-            Precondition::LastMembershipLogId { last_membership_log_id: *from.log_id() };
-        let changing = self.raft.append_membership(to, EntryPayload::Blank, [unchanged]);
-        changing.await.map_or(Progress::Awaited, |_| Progress::Made)
+        let changing = self.raft.append_membership(to, EntryPayload::Blank, [unchanged(from)]);
+        changing.await.map(|_| Progress::Made).map_err(refused)
+    }
+
+    async fn write(&self, command: Command) -> Result<(), Awaited> {
+        self.raft.client_write(command).await.map(drop).map_err(refused)
+    }
+
+    fn address_of(&self, node: NodeId) -> Option<Address> {
+        let peers = self.peers();
+        if node == peers.me() {
+            Some(peers.identity().address.clone())
+        } else {
+            peers.address(node)
+        }
+    }
+
+    /// After they have all restarted, members find each other by these records. A wrong address does
+    /// no other harm, since a request names the member that it is for.
+    async fn record_addresses(&self, from: &Membership, now: &Roster) -> Result<(), Awaited> {
+        let no_other_roster = self.roster_writes.lock().await;
+        let roster = self.node.feed.read(|it| it.roster.clone());
+        let current = roster.iter().map(|(node, at)| (*node, now.get(node).unwrap_or(at).clone()));
+        let current = Roster::from_iter(current);
+        if current != roster {
+            self.write(Command::SetRoster(current)).await?;
+        }
+        drop(no_other_roster);
+        let moved = from.nodes().filter(|(id, at)| now[&id.node] != **at);
+        let moved = BTreeMap::from_iter(moved.map(|(&id, _)| (id, now[&id.node].clone())));
+        if !moved.is_empty() {
+            tracing::info!("MetaStore members have new addresses: {moved:?}");
+            self.host().mark("meta.addresses_changed");
+            let edit = ChangeMembers::SetNodes(moved);
+            self.raft.change_membership_if(edit, true, [unchanged(from)]).await.map_err(refused)?;
+        }
+        Ok(())
     }
 
     /// Which member each of these nodes is now, if it answers.
@@ -177,4 +238,12 @@ impl Member {
         };
         [moved, swapped].into_iter().flatten().find(|next| next != voters && can_serve(next))
     }
+}
+
+fn unchanged(membership: &Membership) -> Precondition<Types> {
+    Precondition::LastMembershipLogId { last_membership_log_id: *membership.log_id() }
+}
+
+fn refused(error: impl Display) -> Awaited {
+    Awaited(format!("Raft, which has refused it: {error}"))
 }

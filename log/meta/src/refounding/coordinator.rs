@@ -70,7 +70,9 @@ async fn refound_until_led(slot: &MemberSlot) {
             let _ = host.timeout(pause, health.changed()).await;
             (surveys, has_waited_its_turn) = (surveys.saturating_add(1), false);
         } else if has_waited_its_turn {
-            let _repeated_if_need_be = refound(slot, &survey, mode, attempts).await;
+            if let Err(why) = refound(slot, &survey, mode, attempts).await {
+                tracing::info!("the MetaStore is not refounded yet: {why}");
+            }
             (attempts, has_waited_its_turn) = (attempts + 1, false);
         } else {
             // The next survey shows whether another member has begun meanwhile.

@@ -1,6 +1,6 @@
 //! Simulated nodes that run a MetaStore and nothing else. Nodes are named by their numbers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,12 +72,15 @@ pub struct Cluster {
     pub size: u32,
     pub settings: Settings,
     nodes: Arc<Mutex<BTreeMap<u32, Node>>>,
+    /// The nodes that listen on another port from their next boot on. Nodes boot without knowing where those are.
+    pub moved: Arc<Mutex<BTreeSet<u32>>>,
 }
 
 impl Cluster {
     pub async fn start(sim: &Sim, size: u32, settings: Settings) -> Self {
         let settings = Settings { seeds: ids(1..=size.min(7)), ..settings };
-        let cluster = Self { sim: sim.clone(), size, settings, nodes: Arc::default() };
+        let (nodes, moved) = Default::default();
+        let cluster = Self { sim: sim.clone(), size, settings, nodes, moved };
         for node in 1..=size {
             cluster.boot(node).await;
         }
@@ -100,11 +103,15 @@ impl Cluster {
     pub async fn boot_stamped(&self, node: u32, stamp: Option<ClusterId>) {
         let (host, size) = (self.machine(node).boot(), self.size);
         let (settings, address) = (self.settings.clone(), |node| format!("n{node}:1"));
+        let moved = self.moved.lock().clone();
+        let own = if moved.contains(&node) { format!("n{node}:2") } else { address(node) };
         let starting = run_on(host.clone(), async move {
-            let identity = identity(&host, node, address(node));
-            let peers = Peers::start(host, identity, &address(node)).await.unwrap();
+            let identity = identity(&host, node, own.clone());
+            let peers = Peers::start(host, identity, &own).await.unwrap();
             assert!(stamp.is_none_or(|cluster| peers.owner().join(cluster)));
-            (1..=size).for_each(|other| peers.set_address(NodeId(other), address(other)));
+            let seeds = (1..=size).filter(|other| !moved.contains(other));
+            seeds.for_each(|other| peers.set_address(NodeId(other), address(other)));
+            peers.set_address(NodeId(node), own);
             (peers.clone(), Meta::start(peers, settings).await.unwrap())
         });
         if let Some(started) = starting.await {

@@ -1,6 +1,7 @@
 //! The MetaStore from outside, on simulated machines unless a file says otherwise.
 
 mod absences;
+mod addresses;
 mod bare_majority;
 mod cluster;
 mod disks;

@@ -10,6 +10,7 @@ use stratum_types::NodeId;
 
 use super::Key;
 use super::clock::{Clock, Delay, Reading, TICK_MAX};
+use super::report::Renewal;
 
 /// So many stalls in one silence give a full timeout anew. With no limit, nothing would expire on a
 /// log that is merely uneven.
@@ -36,15 +37,37 @@ struct Watched {
     /// How often its timeout has begun anew since its last renewal, or the last outage.
     restarts: u32,
     check_at: Reading,
-    /// The replica that answers its client before the renewals count.
-    reporter: Option<NodeId>,
+    reported: Option<Reported>,
     /// The hash of the client that last renewed it.
     client: Option<u32>,
+    /// Its last renewal at this replica's own frontends, which a new expiry leader must hear of.
+    own_renewal: Option<Renewal>,
+}
+
+/// The latest renewal that any replica has reported.
+#[derive(Clone, Copy)]
+struct Reported {
+    /// The replica, if it answers its client before the renewals count.
+    by: Option<NodeId>,
+    heard: Instant,
+    age_then: Duration,
+    /// That replica has been lost since.
+    was_lost: bool,
+}
+
+impl Reported {
+    fn age(&self, now: Instant) -> Duration {
+        now - self.heard + self.age_then
+    }
 }
 
 impl Deadlines {
     pub fn is_empty(&self) -> bool {
         self.watched.is_empty()
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.watched.contains_key(&key)
     }
 
     pub fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
@@ -55,8 +78,9 @@ impl Deadlines {
             deadline,
             restarts: 0,
             check_at: deadline,
-            reporter: None,
+            reported: None,
             client: None,
+            own_renewal: None,
         };
         // A session that is resumed keeps its place, unless its timeout has become shorter.
         if let Some(old) = self.watched.get_mut(&key).filter(|old| old.check_at <= deadline) {
@@ -91,19 +115,39 @@ impl Deadlines {
         }
     }
 
-    pub fn note_reporter(&mut self, key: Key, reporter: Option<NodeId>, client: Option<u32>) {
-        self.watched.entry(key).and_modify(|it| (it.reporter, it.client) = (reporter, client));
+    /// A replica that the client has left may report an older renewal after the new one has.
+    pub fn note_reporter(
+        &mut self,
+        (key, age): (Key, Duration),
+        by: Option<NodeId>,
+        client: Option<u32>,
+        now: Instant,
+    ) {
+        let Some(watched) = self.watched.get_mut(&key) else { return };
+        if watched.reported.is_none_or(|last| age <= last.age(now)) {
+            let reported = Reported { by, heard: now, age_then: age, was_lost: false };
+            (watched.reported, watched.client) = (Some(reported), client);
+        }
     }
 
-    /// Once for each watch, so that a replica which keeps failing keeps nobody alive.
+    /// After the first time, only for clients that were heard within their timeouts. So a replica that
+    /// keeps failing keeps nobody alive.
     pub fn renew_all_reported_by(&mut self, node: NodeId, now: Instant) {
-        let keys = self
-            .watched
-            .iter_mut()
-            .filter_map(|(&key, watched)| watched.reporter.take_if(|it| *it == node).map(|_| key));
+        let keys = self.watched.iter_mut().filter_map(|(&key, watched)| {
+            let last = watched.reported.as_mut().filter(|it| it.by == Some(node))?;
+            (!replace(&mut last.was_lost, true) || last.age(now) < watched.timeout).then_some(key)
+        });
         for key in Vec::from_iter(keys) {
             self.renew(key, Duration::ZERO, now);
         }
+    }
+
+    pub fn note_own_renewal(&mut self, key: Key, renewal: Renewal) {
+        self.watched.entry(key).and_modify(|it| it.own_renewal = Some(renewal));
+    }
+
+    pub fn own_renewals(&self) -> impl Iterator<Item = (Key, Renewal)> {
+        self.watched.iter().filter_map(|(&key, it)| Some((key, it.own_renewal?)))
     }
 
     pub fn time_left(&self, key: Key, now: Instant) -> Option<Duration> {

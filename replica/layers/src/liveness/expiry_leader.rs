@@ -149,7 +149,8 @@ impl Liveness {
         let mut clients = clients.into_iter();
         for (key, age) in report.renewed {
             state.deadlines.renew(key, age, now);
-            state.deadlines.note_reporter(key, unconfirmed_at, clients.next().flatten());
+            let client = clients.next().flatten();
+            state.deadlines.note_reporter((key, age), unconfirmed_at, client, now);
         }
         if report.has_backlog {
             state.deadlines.clock.note_backlog(now);

@@ -76,10 +76,14 @@ impl Request for Attributed {
     type Reply = Receipt;
 }
 
+/// When, and the hash of the client.
+pub(super) type Renewal = (Instant, Option<u32>);
+
 #[derive(Default)]
 pub(super) struct Renewals {
-    /// When, and the hash of the client.
-    unconfirmed: HashMap<Key, (Instant, Option<u32>)>,
+    unconfirmed: HashMap<Key, Renewal>,
+    /// The last term whose leader has heard of all of this replica's clients.
+    term_told: u64,
     /// There is none while nothing is watched and nothing waits.
     confirmed: Option<Instant>,
     has_backlog: bool,
@@ -195,12 +199,13 @@ impl Liveness {
         let (host, mut deliveries) = (self.context.host(), FutureSet::default());
         loop {
             let sent = host.now();
-            let Some(report) = self.next_report(sent) else { return };
+            let Some((report, term)) = self.next_report(sent) else { return };
             let liveness = self.clone();
             deliveries.push(async move {
                 if liveness.deliver(&report).await.is_some() {
                     let mut renewals = liveness.renewals.lock();
                     renewals.confirmed = renewals.confirmed.max(Some(sent));
+                    renewals.term_told = term;
                     renewals.unconfirmed.retain(|_, (at, _)| *at >= sent);
                 }
                 sent
@@ -211,8 +216,8 @@ impl Liveness {
         }
     }
 
-    /// There is none while nothing is watched and nothing waits.
-    fn next_report(&self, now: Instant) -> Option<Attributed> {
+    /// There is none while nothing is watched and nothing waits. It comes with the term that it is for.
+    fn next_report(&self, now: Instant) -> Option<(Attributed, u64)> {
         let is_idle = self.state.lock().deadlines.is_empty();
         let may_tell_backlog = self.context.format() >= Format::Third;
         let mut renewals = self.renewals.lock();
@@ -223,15 +228,24 @@ impl Liveness {
             return None;
         }
         renewals.confirmed.get_or_insert(now);
-        let mut renewed = Vec::from_iter(
-            renewals.unconfirmed.iter().map(|(&key, &(at, by))| ((key, now - at), by)),
-        );
+        let mut own = Vec::from_iter(renewals.unconfirmed.iter().map(|(&key, &it)| (key, it)));
+        let term_told = renewals.term_told;
         drop(renewals);
+        let mut state = self.state.lock();
+        own.iter().for_each(|&(key, renewal)| state.deadlines.note_own_renewal(key, renewal));
+        let term = state.term.number;
+        // A new leader must know whose pings would be lost with this replica, before the next comes.
+        if term != term_told {
+            own.retain(|&(key, _)| !state.deadlines.has(key));
+            own.extend(state.deadlines.own_renewals());
+        }
+        drop(state);
+        let mut renewed = Vec::from_iter(own.iter().map(|&(key, (at, by))| ((key, now - at), by)));
         // A simulation must replay exactly.
         renewed.sort_unstable();
         let (renewed, clients) = renewed.into_iter().unzip();
         let report = Report { renewed, asked: Vec::new(), has_backlog };
-        Some(Attributed { clients, backlogs, ..self.attribute(report, self.context.me()) })
+        Some((Attributed { clients, backlogs, ..self.attribute(report, self.context.me()) }, term))
     }
 
     pub(super) fn attribute(&self, report: Report, from: NodeId) -> Attributed {

@@ -64,9 +64,40 @@ fn a_renewal_counts_though_its_node_is_cut_from_the_expiry_leader_and_then_fails
     });
 }
 
+#[test]
+fn the_first_renewal_under_a_new_expiry_leader_counts_though_its_node_fails() {
+    with_client(async |sim, mut shard| {
+        ping(sim, &shard, 3, 2).await;
+        sim.sleep(SECOND / 2).await;
+        shard.restart(1).await;
+        sim.sleep(SECOND * 2).await;
+        assert_a_last_renewal_counts(sim, &mut shard).await;
+    });
+}
+
+#[test]
+fn a_renewal_counts_though_its_node_fails_for_a_second_time_since_the_last() {
+    with_client(async |sim, shard| {
+        ping(sim, &shard, 3, 2).await;
+        sim.sleep(SECOND / 2).await;
+        shard.machine(3).pause();
+        sim.sleep(SECOND * 3 / 2).await;
+        shard.machine(3).resume();
+        sim.sleep(SECOND / 2).await;
+        frontend(&shard, 3).keep_alive::<Bells>(CLIENT);
+        shard.machine(3).kill();
+        sim.sleep(TIMEOUT + SECOND / 2).await;
+        assert_eq!(expiries(&shard, 2), 0);
+    });
+}
+
 async fn assert_an_unreported_renewal_counts(sim: &Sim, shard: &mut TestShard) {
     ping(sim, shard, 3, 2).await;
     sim.sleep(SECOND).await;
+    assert_a_last_renewal_counts(sim, shard).await;
+}
+
+async fn assert_a_last_renewal_counts(sim: &Sim, shard: &mut TestShard) {
     ping(sim, shard, 3, 1).await;
     match sim.seed() % 3 {
         0 => shard.machine(3).kill(),

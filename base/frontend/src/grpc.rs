@@ -7,8 +7,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::http::{Request, Response};
-use futures::future::{Either, ready};
+use axum::http::{HeaderValue, Method, Request, Response, StatusCode, header};
+use axum::response::IntoResponse;
+use futures::future::{BoxFuture, Either, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hyper::service::Service;
@@ -23,6 +24,7 @@ use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
 use crate::draining::Draining;
 use crate::gathered::Gathered;
+use crate::http::GuardedRouter;
 use crate::inbox::{Inbox, Inboxes};
 use crate::lasting::LastingCalls;
 use crate::replies::{charged_until_sent, with_streamed_replies};
@@ -38,6 +40,7 @@ const CALLS_FREE: usize = 2;
 /// Accepting fails when files run out, and trying again at once would only spin.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
+type Others = Option<Arc<GuardedRouter>>;
 type Socket = Gathered<CountedIo<Backpressure>>;
 
 /// What the caller of a method may do.
@@ -61,7 +64,11 @@ pub(crate) fn over_budget(why: OverBudget) -> Status {
 /// charged to the caller's account, so a method need charge only what it keeps besides. They
 /// run in the caller's share of the thread, and so must any task that a method starts for it.
 pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Routes) {
-    let mut entrance = entrance.into();
+    serve(host, entrance.into(), routes, None).await;
+}
+
+/// Requests that are not gRPC go to `others`. Without it they get 415.
+pub(crate) async fn serve(host: Host, mut entrance: Entrance, routes: Routes, others: Others) {
     let service = TowerToHyperService::new(routes.prepare());
     let mut connections = FuturesUnordered::new();
     loop {
@@ -72,8 +79,8 @@ pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Route
         };
         match accepted {
             Ok((admission, client)) => {
-                let (service, needs) = (service.clone(), entrance.needs);
-                let serving = serve_connection(host.clone(), admission, service, needs);
+                let (service, others, needs) = (service.clone(), others.clone(), entrance.needs);
+                let serving = serve_connection(host.clone(), admission, service, others, needs);
                 connections.push(run_as_task(&host, async move {
                     if let Err(error) = serving.await {
                         tracing::debug!(client, %error, "a gRPC client's connection broke");
@@ -92,14 +99,25 @@ async fn serve_connection(
     host: Host,
     admission: Admission,
     service: TowerToHyperService<Routes>,
+    others: Others,
     needs: Needs,
 ) -> io::Result<()> {
     let (stream, permit) = admission.await?;
     let (window, account) = (Window::new(&permit), permit.account());
     let (inboxes, unanswered, lasting, draining) = Default::default();
     let (host, permit) = (&host, &permit);
-    let calls =
-        Calls { host, permit, service, needs, window, inboxes, unanswered, lasting, draining };
+    let calls = Calls {
+        host,
+        permit,
+        service,
+        others,
+        needs,
+        window,
+        inboxes,
+        unanswered,
+        lasting,
+        draining,
+    };
     let serving = async {
         let backpressure = Backpressure::new(host, account, &calls.window, &calls.unanswered);
         let (stream, socket) = Gathered::pair(CountedIo::new(stream, backpressure), account);
@@ -142,6 +160,7 @@ struct Calls<'a> {
     host: &'a Host,
     permit: &'a Permit,
     service: TowerToHyperService<Routes>,
+    others: Others,
     needs: Needs,
     window: Window,
     inboxes: Inboxes,
@@ -187,10 +206,13 @@ impl Calls<'_> {
         request: Request<Inbox>,
     ) -> impl Future<Output = Response<Body>> + Unpin + use<> {
         let Self { host, permit, window, .. } = self;
+        if !is_grpc(&request) {
+            return Either::Right(self.answer_plain_http(request));
+        }
         let (mut head, body) = request.into_parts();
         let need = (self.needs)(head.uri.path());
         if let Err(denied) = permit.check_need(need) {
-            return Either::Right(ready(refuse(denied).into_http()));
+            return Either::Right(ready(refuse(denied).into_http()).boxed());
         }
         let hold = permit.drain().is_asked().then(|| Box::pin(self.draining.hold(host)));
         let is_free = hold.is_none() && Arc::strong_count(&self.draining.open) <= CALLS_FREE;
@@ -220,6 +242,31 @@ impl Calls<'_> {
                 .map(|body| charged_until_sent(body, account, overhead, Some(requests)))
         }))
     }
+
+    /// gRPC tells of a failure under the status 200, which any other caller would take for success.
+    fn answer_plain_http(&self, request: Request<Inbox>) -> BoxFuture<'static, Response<Body>> {
+        let (head, body) = request.into_parts();
+        let (router, permit, window) = (self.others.clone(), self.permit.clone(), &self.window);
+        let (account, is_stopping) = (permit.account().clone(), permit.drain().is_asked());
+        let charge = account.hold(CALL_BYTES + head_bytes(&head));
+        let open = (!is_stopping).then(|| self.draining.open.clone());
+        let of_call = Arc::new((charge, open, window.slots::<SLOTS_OF_STREAM>()));
+        let overhead = (of_call, window.slots::<1>());
+        Box::pin(async move {
+            let response = match router {
+                None => StatusCode::UNSUPPORTED_MEDIA_TYPE.into_response(),
+                Some(_) if is_stopping => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+                Some(router) => router.answer(&permit, Request::from_parts(head, body)).await,
+            };
+            response.map(|body| charged_until_sent(body, account, overhead, None))
+        })
+    }
+}
+
+fn is_grpc<B>(request: &Request<B>) -> bool {
+    let content_type = request.headers().get(header::CONTENT_TYPE).map(HeaderValue::as_bytes);
+    let rest = content_type.and_then(|it| it.strip_prefix(b"application/grpc"));
+    request.method() == Method::POST && matches!(rest, Some([] | [b'+' | b';', ..]))
 }
 
 /// Starts `work` now. The result ends when it does, and stops it if dropped.

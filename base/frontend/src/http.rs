@@ -7,13 +7,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::Request;
-use hyper::body::{Body as _, Incoming};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -35,33 +36,68 @@ const BODY_BYTES_MAX: usize = 32 << 20;
 /// The rights that a request's headers prove, in place of its connection's.
 pub type Identify = Arc<dyn Fn(&Permit, &HeaderMap) -> Option<Permit> + Send + Sync>;
 
-/// A handler is reached only by callers who have what the entrance says that its path needs. It
-/// can take an `Extension<Permit>` to ask for more. Bodies and replies are charged to the caller's
-/// account, and a request with no room for its body is answered 429.
-pub async fn serve_http(host: Host, mut entrance: Entrance, router: Router) -> Infallible {
-    let router = router.with_state(());
-    loop {
-        match entrance.accept().await {
-            Ok((caller, _)) => {
-                let Entrance { needs, has_tls, .. } = entrance;
-                host.spawn(attend(host.clone(), caller, needs, has_tls, router.clone(), None))
-                    .detach();
+/// A router behind the checks of its entrance, for requests of any version of HTTP.
+#[derive(Clone)]
+pub(crate) struct GuardedRouter {
+    service: TowerToHyperService<Router>,
+    needs: Needs,
+    has_tls: bool,
+    identify: Option<Identify>,
+}
+
+impl GuardedRouter {
+    pub fn new(entrance: &Entrance, router: Router, identify: Option<Identify>) -> Self {
+        let service = TowerToHyperService::new(router.with_state(()));
+        Self { service, needs: entrance.needs, has_tls: entrance.has_tls, identify }
+    }
+
+    pub async fn answer(&self, permit: &Permit, request: Request<impl RequestBody>) -> Response {
+        let (mut head, body) = request.into_parts();
+        let (need, mut charge) = ((self.needs)(head.uri.path()), permit.account().hold(0));
+        let admitting = async {
+            check_browser(&head, self.has_tls).map_err(forbidden)?;
+            let proven =
+                self.identify.as_ref().and_then(|identify| identify(permit, &head.headers));
+            let caller = proven.as_ref().unwrap_or(permit);
+            caller.check_need(need).map_err(forbidden)?;
+            let body = read_body(body, caller, need, &mut charge).await?;
+            // The body may have come long after the head.
+            caller.check_need(need).map(|()| body).map_err(forbidden)
+        };
+        match admitting.await {
+            Ok(body) => {
+                head.extensions.insert(permit.clone());
+                let Ok(answer) =
+                    self.service.call(Request::from_parts(head, Body::from(body))).await;
+                answer
             }
-            Err(_) => host.sleep(ACCEPT_PAUSE).await,
+            Err(refusal) => refusal,
         }
     }
 }
 
-pub(crate) async fn attend(
-    host: Host,
-    admission: Admission,
-    needs: Needs,
-    has_tls: bool,
-    router: Router,
-    identify: Option<Identify>,
-) {
+pub(crate) trait RequestBody: HttpBody<Data = Bytes> + Unpin {}
+
+impl<B: HttpBody<Data = Bytes> + Unpin> RequestBody for B {}
+
+/// A handler is reached only by callers who have what the entrance says that its path needs. It
+/// can take an `Extension<Permit>` to ask for more. Bodies and replies are charged to the caller's
+/// account, and a request with no room for its body is answered 429.
+pub async fn serve_http(host: Host, mut entrance: Entrance, router: Router) -> Infallible {
+    let router = GuardedRouter::new(&entrance, router, None);
+    loop {
+        match entrance.accept().await {
+            Ok((caller, _)) => host.spawn(attend(host.clone(), caller, router.clone())).detach(),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP client; check the limit on open files");
+                host.sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+pub(crate) async fn attend(host: Host, admission: Admission, router: GuardedRouter) {
     let Ok((stream, permit)) = admission.await else { return };
-    let service = TowerToHyperService::new(router);
     // What has been read since the last answer, as far as hyper may be keeping it.
     let buffered = Mutex::new(permit.account().hold(0));
     let stream = CountedIo::new(stream, |bytes: usize| {
@@ -70,24 +106,7 @@ pub(crate) async fn attend(
         buffered.set(bytes);
     });
     let guarded = service_fn(|request: Request<Incoming>| async {
-        let ((mut head, body), account) = (request.into_parts(), permit.account().clone());
-        let (need, mut charge) = (needs(head.uri.path()), account.hold(0));
-        let admitting = async {
-            check_browser(&head.method, &head.headers, has_tls).map_err(forbidden)?;
-            let proven = identify.as_ref().and_then(|identify| identify(&permit, &head.headers));
-            let caller = proven.as_ref().unwrap_or(&permit);
-            caller.check_need(need).map_err(forbidden)?;
-            let body = read_body(body, caller, need, &mut charge).await?;
-            // The body may have come long after the head.
-            caller.check_need(need).map(|()| body).map_err(forbidden)
-        };
-        let response = match admitting.await {
-            Ok(body) => {
-                head.extensions.insert(permit.clone());
-                service.call(Request::from_parts(head, Body::from(body))).await?
-            }
-            Err(refusal) => refusal,
-        };
+        let (response, account) = (router.answer(&permit, request).await, permit.account().clone());
         buffered.lock().set(0);
         Ok::<_, Infallible>(response.map(|body| charged_until_sent(body, account, (), None)))
     });
@@ -111,7 +130,7 @@ pub(crate) async fn attend(
 
 /// Rights and room are checked by the stated length, or else before each chunk is kept.
 async fn read_body(
-    mut body: Incoming,
+    mut body: impl RequestBody,
     permit: &Permit,
     need: Option<Need>,
     charge: &mut Charge,
@@ -146,9 +165,10 @@ fn failed(status: StatusCode, code: &str, message: impl std::fmt::Display) -> Re
 }
 
 /// A browser lends its owner's certificate, and its place in the network, to the pages of any site.
-fn check_browser(method: &Method, headers: &HeaderMap, has_tls: bool) -> Result<(), String> {
+fn check_browser(Parts { method, uri, headers, .. }: &Parts, has_tls: bool) -> Result<(), String> {
     let header = |name| headers.get(name).map(|it| it.to_str().unwrap_or_default());
     let (origin, site) = (header(header::ORIGIN), header(header::HOST));
+    let site = site.or(uri.authority().map(|it| it.as_str()));
     if origin.is_some_and(|it| it.split_once("://").is_none_or(|(_, from)| Some(from) != site)) {
         return Err("pages of other sites may not call this node".into());
     }

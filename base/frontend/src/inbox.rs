@@ -5,11 +5,13 @@
 //! its flow-control credit back only when the call reads the data, so a slow call slows its sender.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 
-use axum::body::Bytes;
+use axum::body::{Bytes, HttpBody};
 use h2::RecvStream;
+use hyper::body::Frame;
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 
@@ -133,5 +135,17 @@ impl Inbox {
             unread.reader = Some(context.waker().clone());
             Poll::Pending
         }
+    }
+}
+
+impl HttpBody for Inbox {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        self.poll_chunk(context).map_ok(Frame::data)
     }
 }

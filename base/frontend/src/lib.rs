@@ -37,7 +37,7 @@ pub use replies::{
     Encode, adopt_framed, encode_protobuf, send_replies, send_reply, stream_replies,
 };
 pub use requests::{Requests, requests_of};
-pub use shared_port::share_with_http1;
+pub use shared_port::serve_grpc_and_http;
 use stratum_access::Permit;
 use stratum_host::Host;
 pub use tcp::{Caller, Closed, Protocol, serve_tcp};

@@ -37,3 +37,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A killed import's late writes replaced later lines](killed-import-overwrote-later-lines.md)
 - [A late try undid a call that had changed nothing, within a second of another](prompt-idle-change-voided-nothing.md)
 - [An empty partition key, and a token with no lock, were passed over](empty-key-and-lone-token-passed-over.md)
+- [Over plain HTTP/2 every request got 200](http2-caller-was-told-200.md)
+- [The JSON gateway put several of a watch's answers in one chunk](json-watch-joined-answers.md)

@@ -156,6 +156,10 @@ fn values_and_keys_come_back_exactly_and_mistakes_are_explained() {
     ] {
         curl.fails(request, status, words);
     }
+    let mut conditional = curl.command("DELETE", "tables/t/rows/p/s");
+    let said = conditional.args(["-H", r#"If-Match: "9""#]).output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&said).contains("if_version"));
+    curl.ok("GET tables/t/rows/p/s");
 }
 
 #[test]

@@ -14,8 +14,11 @@ impl Frontend {
             self.host.sleep(self.settings.history).await;
             if let (Ok(then), Ok(now)) = (then, totals().await)
                 && then.revision > now.compacted.max(1)
+                && let Err(why) = self.propose(Command::Compact(then.revision)).await
+                // Another frontend has just done it.
+                && why.code() != tonic::Code::OutOfRange
             {
-                let _next_time_will_do = self.propose(Command::Compact(then.revision)).await;
+                tracing::warn!("the key-value store's history is not compacted: {}", why.message());
             }
         }
     }

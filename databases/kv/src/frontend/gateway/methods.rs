@@ -65,18 +65,19 @@ impl Method {
     }
 
     /// A line for each message of a frame of gRPC replies. Our frames hold only whole ones.
-    pub fn json_of(&self, mut frame: Bytes) -> Vec<u8> {
-        let mut json = Vec::new();
+    pub fn json_of(&self, mut frame: Bytes) -> Vec<Bytes> {
+        let mut lines = Vec::new();
         let (before, after) = if self.is_stream { (r#"{"result":"#, "}\n") } else { ("", "\n") };
         while frame.has_remaining() {
             let (_is_compressed, length) = (frame.get_u8(), frame.get_u32() as usize);
-            json.extend(before.bytes());
+            let mut json = Vec::from(before);
             serde_json::to_writer(&mut json, &Encoded(&self.response, &frame.split_to(length)))
                 .expect("every message has a form in JSON");
             json.extend(after.bytes());
+            json.shrink_to_fit();
+            lines.push(json.into());
         }
-        json.shrink_to_fit();
-        json
+        lines
     }
 }
 

@@ -1,4 +1,4 @@
-//! etcd's JSON gateway: the same methods over HTTP/1.1. A request is turned into protobuf, takes the
+//! etcd's JSON gateway: the same methods over plain HTTP. A request is turned into protobuf, takes the
 //! path of a gRPC call with all of its checks, and has its answers turned back.
 
 mod encoded;
@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, BodyStream};
 use serde_json::json;
 use stratum_access::{Permit, SMALL_BYTES_MAX};
@@ -35,7 +35,7 @@ pub(super) const ANSWER_COPIES: usize = 4;
 const TIMEOUT_MAX: Duration = Duration::from_hours(24 * 365);
 
 impl Frontend {
-    /// All that the port serves over HTTP/1.1, but for `/metrics`, which is the node's.
+    /// All that the port serves over plain HTTP, but for `/metrics`, which is the node's.
     pub fn http_routes(self: Arc<Self>) -> Router {
         let gateway = post(serve).layer(DefaultBodyLimit::max(2 * MESSAGE_BYTES_MAX));
         let routes = probes::routes().route("/v3/{*path}", gateway.clone());
@@ -60,7 +60,7 @@ impl Frontend {
         self.host.unblock(working).await
     }
 
-    async fn json_of(&self, method: &'static Method, frame: Bytes) -> Vec<u8> {
+    async fn json_of(&self, method: &'static Method, frame: Bytes) -> Vec<Bytes> {
         let _waiting = self.account().hold(frame.len());
         self.transcode(ANSWER_COPIES * frame.len(), || method.json_of(frame)).await
     }
@@ -124,22 +124,26 @@ async fn call(
     let replies = answer(&frontend, method.grpc_path, permit, metadata, source).await?.into_body();
     if !method.is_stream {
         let reply = replies.collect().await.map_err(|why| Status::internal(why.to_string()))?;
-        return Ok(frontend.json_of(method, reply.to_bytes()).await.into());
+        let line = frontend.json_of(method, reply.to_bytes()).await.pop();
+        return line.map(Body::from).ok_or_else(|| Status::internal("the method gave no answer"));
     }
     let lines = BodyStream::new(replies).filter_map(move |frame| {
         let frontend = frontend.clone();
         async move {
-            match frame.ok()?.into_data() {
-                Ok(messages) => Some(frontend.json_of(method, messages).await),
-                Err(end) => last_line(&Status::from_header_map(end.trailers_ref()?)?),
-            }
+            let lines = match frame.ok()?.into_data() {
+                Ok(messages) => frontend.json_of(method, messages).await,
+                Err(end) => vec![last_line(&Status::from_header_map(end.trailers_ref()?)?)?],
+            };
+            let mut unsent = frontend.account().hold(lines.iter().map(Bytes::len).sum());
+            Some(stream::iter(lines).inspect(move |line| unsent.set(unsent.bytes() - line.len())))
         }
     });
-    Ok(Body::from_stream(lines.map(Ok::<_, Infallible>)))
+    // Each line is a chunk of its own, as in etcd. Some clients read a chunk as one answer.
+    Ok(Body::from_stream(lines.flatten().map(Ok::<_, Infallible>)))
 }
 
 /// A stream that ends well has none.
-fn last_line(status: &Status) -> Option<Vec<u8>> {
+fn last_line(status: &Status) -> Option<Bytes> {
     let (code, http) = (status.code(), http_status(status.code()));
     let error = json!({ "error": {
         "grpc_code": code as i32,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
-use axum::http::Method;
+use axum::http::{Method, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
@@ -73,6 +73,12 @@ async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer 
         invalid(format!("cannot read the body ({why}); keep it within {BODY_BYTES_MAX} bytes"))
     })?;
     let (method, path) = (head.method.as_str(), head.uri.path());
+    let conditions = [header::IF_MATCH, header::IF_NONE_MATCH, header::IF_UNMODIFIED_SINCE];
+    if method != "GET" && conditions.iter().any(|it| head.headers.contains_key(it)) {
+        return Err(invalid(
+            "a header cannot make a write conditional; give `if_version` after a ?",
+        ));
+    }
     let steps = Vec::from_iter(path.split('/').skip(2));
     let table = steps.get(1).map_or(Ok(String::new()), |name| text(name))?;
     let call = Call::new(service, permit, table, head.uri.query().unwrap_or_default(), body)?;

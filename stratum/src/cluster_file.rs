@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use stratum_client::{Client, Settings};
@@ -122,8 +122,19 @@ impl Target {
             };
             self.nodes.iter().all(has)
         };
-        let known = || ClusterFile::read(&self.cluster).ok().filter(is_meant)?.certs;
-        dialer(certs.clone().or_else(known).as_deref(), caller)
+        let file = ClusterFile::read(&self.cluster).ok().filter(is_meant);
+        if let Some((certs, file)) =
+            certs.as_ref().zip(file.as_ref()).filter(|_| self.nodes.is_empty())
+        {
+            ensure!(
+                file.certs.is_some(),
+                "the cluster of {} has no TLS, so it cannot be called with {}; leave out --certs, \
+                 and unset STRATUM_CERTS",
+                self.cluster.display(),
+                certs.display()
+            );
+        }
+        dialer(certs.clone().or(file.and_then(|it| it.certs)).as_deref(), caller)
     }
 
     /// A client of the table store.

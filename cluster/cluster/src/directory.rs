@@ -37,7 +37,7 @@ impl<D: Database> Directory<D> for Node {
         let shards = self.shards_for_dataset(shards)?;
         // Before any shard is made for it.
         check_revision(if_revision, Directory::<D>::revision(self, name).await?)?;
-        match self.create_dataset(D::NAME, name, shards, if_revision).await {
+        match self.create_dataset::<D>(name, shards, if_revision).await {
             Ok(outcome) => outcome,
             Err(why) => Err(FailureKind::OutcomeUnknown.because(format!("{why}; try again"))),
         }
@@ -70,8 +70,8 @@ impl<D: Database> Directory<D> for Node {
         self.update(Key::Dataset { database: D::NAME, name }, swap).await.map_err(unavailable)
     }
 
-    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure> {
-        self.remove_dataset(D::NAME, name, id).await.map_err(unavailable)
+    async fn remove(&self, name: &str, id: DatasetId, floor: u64) -> Result<(), Failure> {
+        self.remove_dataset(D::NAME, name, id, floor).await.map_err(unavailable)
     }
 
     async fn refresh(&self) -> Result<(), Failure> {

@@ -30,6 +30,8 @@ pub struct Settings {
     pub cluster: String,
     /// Nodes that differ in this refuse to talk.
     pub secret: Vec<u8>,
+    /// Whether its ports ask for certificates. A backup notes that.
+    pub has_tls: bool,
     pub id: NodeId,
     pub record: NodeRecord,
     /// Where to listen for peers; `record.peer_address` must lead there.

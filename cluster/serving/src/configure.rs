@@ -12,13 +12,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stratum_stack::{
-    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Handle, Notes, View,
+    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Feature, Handle,
+    Notes, View,
 };
 use stratum_types::{LogId, wire};
 
 use crate::Served;
 use crate::datasets::{check_revision, no_such_dataset};
 use crate::fan_out::{Covered, OnSlice};
+use crate::floors::Discard;
 use crate::job::Job;
 
 /// Calls that change nothing renew a revision only so often, or no real change could name it in time.
@@ -35,6 +37,7 @@ impl<D: Configurable> Served<D> {
     #[must_use]
     pub fn configuring(self) -> Self {
         self.accept::<OnSlice<Configuration>>();
+        self.accept::<OnSlice<Discard>>();
         if !self.shared.is_settling.swap(true, Relaxed) {
             self.host().spawn(self.clone().keep_settling()).detach();
         }
@@ -166,11 +169,20 @@ impl<D: Configurable> Served<D> {
         dataset: &Dataset,
         configuration: Configuration,
     ) -> Result<(), Failure> {
-        self.fan_out(dataset, &configuration, |()| Ok(())).await?;
+        let mut floor = 0;
+        if configuration.is_dropped && self.common_format().has(Feature::VersionsOutliveDrops) {
+            let gather = |highest: u64| {
+                floor = floor.max(highest);
+                Ok(())
+            };
+            self.fan_out(dataset, &Discard(configuration.clone()), gather).await?;
+        } else {
+            self.fan_out(dataset, &configuration, |()| Ok(())).await?;
+        }
         self.host().mark("serving.change_sent");
         let directory = &self.shared.directory;
         if configuration.is_dropped {
-            return self.patiently(directory.remove(name, dataset.id)).await;
+            return self.patiently(directory.remove(name, dataset.id, floor)).await;
         }
         let unsettled = Notes { configuration, is_unsettled: true };
         let settled = Notes { is_unsettled: false, ..unsettled.clone() };
@@ -185,7 +197,12 @@ impl<D: Configurable> Served<D> {
                 let Notes { configuration, is_unsettled } = &dataset.notes;
                 if *is_unsettled && self.led_replica(dataset.shard_of(0)).is_some() {
                     self.host().mark("serving.change_finished_by_another");
-                    let _ = self.settle(&name, &dataset, configuration.clone()).await;
+                    if let Err(why) = self.settle(&name, &dataset, configuration.clone()).await {
+                        tracing::warn!(
+                            "a change or drop of {} {name:?} is unfinished: {why}",
+                            D::NAME
+                        );
+                    }
                 } else if !is_unsettled && let Some(held) = self.held_after_loss(&dataset).await {
                     let _ =
                         self.note_unsettled(&name, &dataset, held.max(configuration.clone())).await;

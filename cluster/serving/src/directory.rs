@@ -38,8 +38,8 @@ pub trait Directory<D: Database>: Send + Sync {
     ) -> Result<bool, Failure>;
 
     /// Frees a name, if the dataset with this ID still has it. Its shards must have stopped serving
-    /// it, since other nodes hear of this late.
-    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure>;
+    /// it, since other nodes hear of this late. The counters of a successor are to begin above `floor`.
+    async fn remove(&self, name: &str, id: DatasetId, floor: u64) -> Result<(), Failure>;
 
     /// Waits until [`find`](Self::find) knows of every change that was made before this call.
     async fn refresh(&self) -> Result<(), Failure>;

@@ -34,6 +34,7 @@ mod datasets;
 mod directory;
 mod executor;
 mod fan_out;
+mod floors;
 mod forward;
 mod gateway;
 pub mod hub;

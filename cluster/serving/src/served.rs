@@ -15,6 +15,7 @@ use crate::admission::CostlyCalls;
 use crate::counters::Counters;
 use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
+use crate::floors::BeginAbove;
 use crate::forward::Channels;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
@@ -102,6 +103,7 @@ impl<D: Database> Served<D> {
         };
         served.accept::<Write<D>>();
         served.accept::<OnSlice<Delivery>>();
+        served.accept::<BeginAbove>();
         served
     }
 

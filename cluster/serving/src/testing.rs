@@ -59,7 +59,7 @@ impl<D: Database> Directory<D> for HomeOnly<D> {
         no_map()
     }
 
-    async fn remove(&self, _: &str, _: DatasetId) -> Result<(), Failure> {
+    async fn remove(&self, _: &str, _: DatasetId, _: u64) -> Result<(), Failure> {
         no_map()
     }
 

@@ -51,3 +51,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A stopping relay refused calls before its GOAWAY](stopping-relay-refused-calls.md)
 - [A stopping relay did not wait for a slow commit](stopping-relay-outran-a-slow-commit.md)
 - [A stopping relay's GOAWAY overtook its answers](goaway-overtook-answers.md)
+- [Settings were misread in silence](settings-were-misread.md)

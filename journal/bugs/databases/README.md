@@ -77,3 +77,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [An election's observer ended when its watch was cancelled](observer-ended-with-its-watch.md)
 - [A leap of the shard's time put a row's expiry off for as long](leap-put-a-row-off.md)
 - [A write that a feed had no room for was refused for good](refused-delete-stayed-refused.md)
+- [A new expiry leader did not know whose pings a server could lose](new-expiry-leader-lost-a-ping.md)
+- [A table's versions started over after a drop](versions-started-over-after-a-drop.md)
+- [A cluster that was wiped and founded again kept its etcd ID](refounded-cluster-kept-its-etcd-id.md)

@@ -33,6 +33,12 @@ pub trait Configurable: Database {
     /// If those keys could be watched, the same steps should [trim](crate::ChangeLog::trim) the
     /// dataset's change log with no retention, until it is empty.
     fn discard(dataset: DatasetId) -> Self::Command;
+
+    /// The highest value that a counter of any discarded dataset had on this shard. See
+    /// [`begin_above`](Database::begin_above).
+    fn highest_discarded(_view: &View) -> Result<u64, Fault> {
+        Ok(0)
+    }
 }
 
 /// Of two, the greater is the newer. So a drop is final.

@@ -127,6 +127,12 @@ pub trait Database: Send + Sync + 'static {
     fn on_loss(_txn: &mut Txn, _floor: u64, _datasets: &[DatasetId]) -> Result<(), Fault> {
         Ok(())
     }
+
+    /// The command that has the counters of a new dataset begin above `floor`, which no earlier dataset
+    /// of its name has passed. Each of its shards gets it, perhaps twice, before any client finds the dataset.
+    fn begin_above(_dataset: DatasetId, _floor: u64) -> Option<Self::Command> {
+        None
+    }
 }
 
 /// What a database said to a command.

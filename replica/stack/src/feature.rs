@@ -106,6 +106,12 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// A new cluster's etcd stores take their IDs from its random ID, and not from its name alone.
+        ClustersShowTheirIds,
+        /// A table's versions begin above those of every earlier table of its name.
+        VersionsOutliveDrops,
+        /// A backup's copies of the map say whether the cluster had TLS.
+        BackupsNoteTls,
     }
 }
 

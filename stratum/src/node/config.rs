@@ -17,8 +17,13 @@ use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
 
+use super::typed::{check_path, duration, trimmed};
+
 /// How many ports, from its first, a node may use.
 pub const PORTS_PER_NODE: u16 = 10;
+
+/// 16 TiB. A larger setting was meant in bytes, and would be no limit at all.
+const MEMORY_MIB_MAX: usize = 16 << 20;
 
 /// What listens where, counted from a node's first port.
 #[derive(Clone, Copy)]
@@ -50,9 +55,9 @@ pub struct Config {
     pub port: u16,
     /// What the node fails together with. No zone, and then no rack, is given a majority of a log
     /// where that can be avoided.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default, deserialize_with = "trimmed", skip_serializing_if = "String::is_empty")]
     pub zone: String,
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default, deserialize_with = "trimmed", skip_serializing_if = "String::is_empty")]
     pub rack: String,
     /// Where a node whose only seed is itself notes its cluster's members, once others join. It must
     /// outlast `data`. The default is this file's path, with `.members` added.
@@ -113,19 +118,20 @@ pub struct Tuning {
     /// would. That spares an operator's command when machines reboot while others are dead. It is off
     /// by default, because a disk that is an older copy could then lose writes unnoticed. Turn it on
     /// where disks are never put back. See `journal/decisions/log/a-seal-counts-the-unsure.md`.
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub resume_after: Option<Duration>,
     #[serde(skip_serializing, deserialize_with = "refuse_rollbacks_tolerated")]
     pub rollbacks_tolerated: (),
     /// A holder that dies stalls its shard this long. Under two commits' time, leases have gaps.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub lease_term: Duration,
     /// How often stores are flushed, after which the log is trimmed. A busy one may wait four times
     /// that.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub absence_max: Duration,
     pub snapshot_mib_per_second: u64,
     /// While a log grows faster than this and the sequencer's links lag by 10 ms, its servers pass
@@ -135,7 +141,7 @@ pub struct Tuning {
     /// a second than this. The default is 300,000 for each of `threads` (4 if not set).
     pub spread_reads_above: Option<u64>,
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub kv_history: Duration,
     /// How many etcd leases there may be. Each takes about 180 bytes of every replica's memory. One
     /// client may have a quarter of them.
@@ -162,13 +168,13 @@ pub struct Tuning {
     #[serde(skip_serializing_if = "is_default_ttl_nodes")]
     pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub replace_after: Duration,
     /// How long no node must have joined or left, before shards move to even things out.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub balance_after: Duration,
     /// The zone whose nodes lead the shards, wherever one of them can.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "trimmed", skip_serializing_if = "Option::is_none")]
     pub leader_zone: Option<String>,
     /// A shard of tables that grows past this is split.
     pub split_above_mib: u64,
@@ -275,7 +281,7 @@ impl Tuning {
         layers.lease.term = self.lease_term;
         layers.trim.flush_every = self.flush_every;
         layers.trim.absence_max = self.absence_max;
-        layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second << 20;
+        layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second.saturating_mul(1 << 20);
         layers
     }
 
@@ -328,6 +334,21 @@ impl Tuning {
         ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");
         ensure!(self.split_above_mib > 0, "`split_above_mib` must be 1 or more");
         ensure!(self.snapshot_mib_per_second > 0, "`snapshot_mib_per_second` must be 1 or more");
+        // Zero switches `kv_history` off, and would make these act at once.
+        ensure!(
+            self.resume_after != Some(Duration::ZERO),
+            "to switch `resume_after` off, delete it"
+        );
+        ensure!(self.split_above_load > 0, "`split_above_load` must be 1 or more");
+        let memory = [
+            ("store_memory_mib", self.store_memory_mib),
+            ("clients_memory_mib", self.clients_memory_mib),
+            ("one_client_memory_mib", self.one_client_memory_mib),
+            ("connections_memory_mib", self.connections_memory_mib),
+        ];
+        for (name, mib) in memory {
+            ensure!(mib < MEMORY_MIB_MAX, "`{name}` counts mebibytes, and {mib} are too many");
+        }
         Ok(())
     }
 }
@@ -362,6 +383,15 @@ impl Config {
 
     pub fn checked(self) -> anyhow::Result<Self> {
         self.check_port()?;
+        let is_nowhere = self.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
+        ensure!(
+            !is_nowhere || self.seeds.keys().eq([&self.node]),
+            "others cannot reach this node at {}; give that as `bind`, and its address as `host`",
+            self.host
+        );
+        [&self.data].into_iter().chain(&self.members_file).try_for_each(|it| check_path(it))?;
+        // A list of revoked certificates need not exist, so a wrong path would go unnoticed.
+        self.tls.iter().flat_map(|tls| &tls.crl).try_for_each(|it| check_path(it))?;
         ensure!(!self.seeds.is_empty(), "`seeds` must name a node, if only this one");
         ensure!(self.secret.0.len() >= 16, "`secret` must be 16 or more random characters");
         self.tuning.check().map(|()| self)
@@ -389,4 +419,47 @@ impl Config {
 
 fn join(host: &str, port: u16) -> String {
     if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(changed: &str, tuning: &str) -> anyhow::Result<Config> {
+        let usual = r#"
+            cluster = "c"
+            secret = "0123456789abcdef"
+            node = "n1"
+            data = "/data"
+            host = "10.0.0.1"
+            port = 7000
+            seeds = { n1 = "10.0.0.1:7004", n2 = "10.0.0.2:7004" }"#;
+        let key = changed.split(' ').next().unwrap_or_default();
+        let kept = usual.lines().filter(|it| !it.trim().starts_with(&format!("{key} =")));
+        let lines = Vec::from_iter(kept.chain([changed, "[tuning]", tuning]));
+        Config::parse(&lines.join("\n"))?.checked()
+    }
+
+    #[test]
+    fn a_setting_that_would_be_misread_is_refused() {
+        for (changed, tuning, said) in [
+            ("", r#"replace_after = "5M""#, "minutes or months"),
+            ("", r#"resume_after = "1M""#, "minutes or months"),
+            ("", r#"resume_after = "0s""#, "delete it"),
+            ("", "split_above_load = 0", "1 or more"),
+            ("", "store_memory_mib = 2147483648", "mebibytes"),
+            (r#"data = "~/stratum""#, "", "only a shell"),
+            (r#"members_file = "$HOME/members""#, "", "only a shell"),
+            (r#"host = "0.0.0.0""#, "", "`bind`"),
+        ] {
+            let refusal = read(changed, tuning).expect_err(said).to_string();
+            assert!(refusal.contains(said), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn a_zone_is_read_without_spaces_at_its_ends() {
+        let config = read(r#"zone = "east ""#, r#"leader_zone = " east""#).unwrap();
+        assert_eq!((&*config.zone, config.tuning.leader_zone.as_deref()), ("east", Some("east")));
+    }
 }

@@ -3,6 +3,7 @@
 use stratum_access::Entrance;
 use stratum_access::users::TokenKey;
 use stratum_cluster::{Instance, InstanceFrontend, Node};
+use stratum_frontend::serve_grpc_and_http;
 use stratum_host::Listener;
 use stratum_kv::Kv;
 use stratum_kv::frontend::{Auth, Frontend, Settings};
@@ -27,7 +28,7 @@ impl InstanceFrontend for EtcdFrontend {
         instance: &Instance,
         served: Served<Kv>,
         kv: Handle<Kv>,
-        mut entrance: Entrance,
+        entrance: Entrance,
     ) {
         let (host, settings) =
             (served.host().clone(), self.settings(instance, kv.replica().shard()));
@@ -35,13 +36,8 @@ impl InstanceFrontend for EtcdFrontend {
         let (frontend, _open) = Frontend::open(served, kv, settings);
         let paths =
             frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
-        stratum_frontend::share_with_http1(
-            host.clone(),
-            &mut entrance,
-            paths,
-            frontend.clone().identify(),
-        );
-        futures::join!(stratum_frontend::serve_grpc(host, entrance, frontend.routes()), importing);
+        let (identify, routes) = (frontend.clone().identify(), frontend.routes());
+        futures::join!(serve_grpc_and_http(host, entrance, routes, paths, identify), importing);
     }
 }
 
@@ -50,8 +46,8 @@ impl EtcdFrontend {
         let Self(node, config) = self;
         // An instance that is made anew has another history, and so must not pass for its namesake.
         let identity = match instance.is_default() {
-            true => config.cluster.clone(),
-            false => format!("{}/{}/{shard}", config.cluster, instance.name),
+            true => node.cluster_identity(),
+            false => format!("{}/{}/{shard}", node.cluster_identity(), instance.name),
         };
         let (auth, scheme) = (self.auth(instance), config.scheme());
         let (own, node, instance) = (node.clone(), node.clone(), instance.clone());

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_log::MetaError;
 use stratum_meta::MEMBERS_MAX;
+use stratum_stack::Feature;
 
 use super::{AdminError, unavailable};
 use crate::map::{ClusterRecord, Key, to_json};
@@ -28,7 +30,7 @@ impl Node {
         if nodes == 0 || shards == 0 {
             return Err(AdminError::Invalid("a cluster needs a node and a shard at least".into()));
         }
-        let cluster = ClusterRecord { shards_per_dataset: shards, apart_from_home: Vec::new() };
+        let cluster = ClusterRecord { shards_per_dataset: shards, ..Default::default() };
         self.found_with(vec![(Key::Cluster.to_string(), to_json(&cluster))], nodes).await?;
         let indexes = 0..self.map().first_dataset_shard() + shards;
         let purposes = Vec::from_iter(indexes.map(Purpose::Databases));
@@ -52,7 +54,28 @@ impl Node {
             _ => unavailable(error),
         })?;
         self.until_joined(nodes).await?;
-        self.retry_for(JOIN_WAIT, || self.raise_format()).await.map_err(unavailable)
+        self.retry_for(JOIN_WAIT, || self.raise_format()).await.map_err(unavailable)?;
+        self.show_id_if_new().await.map_err(unavailable)
+    }
+
+    /// What tells this cluster from an earlier one with the same name. It never changes once there is a shard.
+    pub fn cluster_identity(&self) -> String {
+        let name = self.peers().identity().cluster.clone();
+        let shows_its_id = self.map().cluster.as_ref().is_some_and(|it| it.shows_its_id);
+        match self.peers().owner().cluster().filter(|_| shows_its_id) {
+            Some(id) => format!("{name}#{id}"),
+            None => name,
+        }
+    }
+
+    async fn show_id_if_new(&self) -> Result<(), MetaError> {
+        self.refresh_map().await?;
+        if self.format().has(Feature::ClustersShowTheirIds) && self.map().shards.is_empty() {
+            let show =
+                |it: Option<ClusterRecord>| Some(ClusterRecord { shows_its_id: true, ..it? });
+            self.update(Key::Cluster, show).await?;
+        }
+        Ok(())
     }
 
     async fn until_joined(&self, nodes: usize) -> Result<(), AdminError> {

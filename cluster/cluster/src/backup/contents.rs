@@ -54,6 +54,11 @@ impl Contents {
         Ok(Self { vault, epochs, newest_map_loss, shards, promised })
     }
 
+    /// Whether the cluster had TLS at the end of the backup, as far as that says.
+    pub fn has_had_tls(&self) -> bool {
+        self.epochs.last().is_some_and(|it| it.last_map().has_tls)
+    }
+
     /// Keeps only the shard of the named instance, at the moments when there was one.
     pub fn of_instance(mut self, name: &str) -> Result<Self, BackupError> {
         let mut own = BTreeSet::new();

@@ -144,7 +144,7 @@ mod tests {
         let copy = |(from, until): (u64, u64)| {
             let tables = [("t".into(), Dataset::spread(DatasetId(1), &[LogId(1)]))].into();
             let (shards, dropped, grants, token_floor) = Default::default();
-            let cluster = ClusterRecord { shards_per_dataset: 1, apart_from_home: Vec::new() };
+            let cluster = ClusterRecord { shards_per_dataset: 1, ..Default::default() };
             let datasets = [("table".into(), tables)].into();
             let map = SavedMap {
                 cluster,
@@ -155,6 +155,7 @@ mod tests {
                 grants,
                 users: None,
                 shards_dropped: None,
+                has_tls: false,
                 token_floor,
             };
             MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
 use stratum_access::users::Users;
 use stratum_services::backup::{Backup, BackupError, Clock, Schedule, Vault};
-use stratum_stack::{Dataset, Format, Replica, TokenFloor, WallTime};
+use stratum_stack::{Dataset, Feature, Format, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::looks::Looks;
@@ -48,6 +48,9 @@ pub(super) struct SavedMap {
     /// none before format 6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards_dropped: Option<usize>,
+    /// So a restored copy needs it too. It is false before format 8.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_tls: bool,
 }
 
 /// Nothing of where it was, so that moves change nothing here.
@@ -336,6 +339,8 @@ impl Backups {
             users: Some(users).filter(|it| !it.is_unused()),
             token_floor,
             shards_dropped,
+            has_tls: self.node.settings().has_tls
+                && self.node.format().has(Feature::BackupsNoteTls),
         }))
     }
 }
@@ -364,7 +369,7 @@ mod tests {
             for &(number, from, until) in copies {
                 let (shards, datasets, dropped, grants, token_floor) = Default::default();
                 let (cluster, last_dataset_id) =
-                    (ClusterRecord { shards_per_dataset: 1, apart_from_home: Vec::new() }, 0);
+                    (ClusterRecord { shards_per_dataset: 1, ..Default::default() }, 0);
                 let map = SavedMap {
                     cluster,
                     shards,
@@ -374,6 +379,7 @@ mod tests {
                     grants,
                     users: None,
                     shards_dropped: None,
+                    has_tls: false,
                     token_floor,
                 };
                 let (from, until) = (WallTime(from * 1000), WallTime(until * 1000));

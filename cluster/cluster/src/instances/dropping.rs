@@ -110,9 +110,13 @@ impl Node {
         let removing = has_store.then(|| self.host().unblock(move || stores.remove(shard)));
         let (removal, is_log_erased) =
             join(OptionFuture::from(removing), self.loglets().erase(shard)).await;
-        if let Some(Ok(())) = removal {
-            tracing::info!("deleted this node's store of {shard}, which was dropped");
-            self.host().mark("cluster.dropped_store_deleted");
+        match &removal {
+            Some(Ok(())) => {
+                tracing::info!("deleted this node's store of {shard}, which was dropped");
+                self.host().mark("cluster.dropped_store_deleted");
+            }
+            Some(Err(why)) => tracing::warn!("cannot delete the store of {shard} yet: {why}"),
+            None => {}
         }
         is_log_erased && removal.is_none_or(|it| it.is_ok())
     }

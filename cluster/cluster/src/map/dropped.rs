@@ -19,6 +19,9 @@ pub(crate) struct Dropped {
     pub count: u64,
     /// The last of those, oldest first.
     latest: VecDeque<DroppedDataset>,
+    /// No counter of any that was dropped since format 8 has passed this.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub floor: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,7 +33,7 @@ pub(crate) struct DroppedDataset {
 
 impl Dropped {
     /// `None` if it is listed already.
-    pub fn with(mut self, dropped: DroppedDataset) -> Option<Self> {
+    pub fn with(mut self, dropped: DroppedDataset, floor: u64) -> Option<Self> {
         if self.latest.iter().any(|it| it.dataset.id == dropped.dataset.id) {
             return None;
         }
@@ -40,7 +43,7 @@ impl Dropped {
             weight -= weigh(&oldest);
         }
         self.latest.push_back(dropped);
-        self.count += 1;
+        (self.count, self.floor) = (self.count + 1, self.floor.max(floor));
         Some(self)
     }
 
@@ -49,6 +52,10 @@ impl Dropped {
         let new = self.count.checked_sub(earlier.count)?;
         Some(self.latest.range(self.latest.len().checked_sub(new as usize)?..))
     }
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 #[cfg(test)]
@@ -65,10 +72,11 @@ mod tests {
             name: "t".into(),
             dataset: Dataset::spread(DatasetId(id), &[LogId(1)]),
         };
-        let after = |count| (0..count).try_fold(Dropped::default(), |all, id| all.with(record(id)));
+        let after =
+            |count| (0..count).try_fold(Dropped::default(), |all, id| all.with(record(id), 0));
         let [early, late, last] = [10, 998, 1000].map(|count| after(count).unwrap());
         assert!(last.since(&late).unwrap().eq(&[record(998), record(999)]));
         assert!(last.since(&early).is_none() && late.since(&last).is_none());
-        assert_eq!(last.with(record(999)), None);
+        assert_eq!(last.with(record(999), 0), None);
     }
 }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
 use stratum_serving::check_revision;
-use stratum_stack::{Dataset, DatasetId, Failure, WallTime};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Feature, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
@@ -172,9 +172,8 @@ impl Node {
     }
 
     /// Returns false if there already is such a dataset, and refuses if `if_revision` does not hold.
-    pub(crate) async fn create_dataset(
+    pub(crate) async fn create_dataset<D: Database>(
         &self,
-        database: &str,
         name: &str,
         shard_count: u32,
         if_revision: Option<u64>,
@@ -183,7 +182,7 @@ impl Node {
         let is_child = |shard: &LogId| self.map().ancestors(*shard).next().is_some();
         let children = Vec::from_iter(shards.iter().copied().filter(is_child));
         self.switch_unused_shards(&shards).await.map_err(|why| MetaError(why.to_string()))?;
-        let key = Key::Dataset { database, name }.to_string();
+        let key = Key::Dataset { database: D::NAME, name }.to_string();
         let mut register = self.meta().read(&key).await?;
         let mut is_created = false;
         // Each try takes a new ID, after it has seen the name free: see `Dataset::is_successor`.
@@ -201,6 +200,11 @@ impl Node {
             let admitting = try_join_all(children.iter().map(admit));
             admitting.await.map_err(|why| MetaError(why.to_string()))?;
             let is_successor = register.version > Version::ZERO;
+            if let Err(why) =
+                self.begin_above_namesakes::<D>(DatasetId(id), &shards, is_successor).await
+            {
+                return Ok(Err(FailureKind::Unavailable.because(format!("{why}; try again"))));
+            }
             let spread = Dataset::spread(DatasetId(id), &shards);
             let (created_at, made_on_children) = (self.log_time().await, children.clone());
             let dataset = Dataset { is_successor, created_at, made_on_children, ..spread };
@@ -214,19 +218,40 @@ impl Node {
         Ok(Ok(is_created))
     }
 
+    /// A recovery or a restore may have lost all trace of a namesake, but its floor is above that one too.
+    async fn begin_above_namesakes<D: Database>(
+        &self,
+        id: DatasetId,
+        shards: &[LogId],
+        is_successor: bool,
+    ) -> Result<(), String> {
+        let mut floor = self.map().token_floor.value;
+        if is_successor {
+            let dropped = self.read_record::<Dropped>(Key::Dropped).await;
+            floor = floor.max(dropped.map_err(|why| why.to_string())?.unwrap_or_default().floor);
+        }
+        if floor > 0 && self.format().has(Feature::VersionsOutliveDrops) {
+            let served = self.serve::<D>(self.host(), None);
+            let beginning = shards.iter().map(|&shard| served.begin_above(shard, id, floor));
+            try_join_all(Vec::from_iter(beginning)).await.map_err(|why| why.message)?;
+        }
+        Ok(())
+    }
+
     /// Frees a name, if the dataset with this ID still has it.
     pub(crate) async fn remove_dataset(
         &self,
         database: &str,
         name: &str,
         id: DatasetId,
+        floor: u64,
     ) -> Result<(), MetaError> {
         let key = Key::Dataset { database, name };
         let found = self.read_record::<Dataset>(key).await?;
         let Some(dataset) = found.filter(|it| it.id == id) else { return Ok(()) };
         // First, so that whoever misses it on the map finds it there.
         let dropped = DroppedDataset { database: database.into(), name: name.into(), dataset };
-        let list = |all: Option<Dropped>| all.unwrap_or_default().with(dropped.clone());
+        let list = |all: Option<Dropped>| all.unwrap_or_default().with(dropped.clone(), floor);
         self.update(Key::Dropped, list).await?;
         let erase = |record: Option<Option<Dataset>>| (record??.id == id).then_some(None);
         self.update(key, erase).await.map(drop)

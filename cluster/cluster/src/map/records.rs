@@ -17,7 +17,7 @@ pub(crate) const CHAINS: &str = "chain/";
 /// Comes before the name of a database, in a node's record.
 const DATABASE: &str = "database ";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
     /// What a dataset gets when its creator leaves the choice to the cluster.
     pub shards_per_dataset: u32,
@@ -25,6 +25,10 @@ pub(crate) struct ClusterRecord {
     /// Only earlier releases founded such clusters.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub apart_from_home: Vec<String>,
+    /// Clients know the cluster by its random ID, and not by its name alone. One that was founded before
+    /// format 8 keeps the identity that its clients have seen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shows_its_id: bool,
 }
 
 /// Written by the node itself.

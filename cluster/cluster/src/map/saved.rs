@@ -77,17 +77,24 @@ impl Node {
     }
 
     pub(crate) async fn keep_saving_map(&self) {
-        let mut changes = self.map_changes();
+        let (mut changes, mut failures) = (self.map_changes(), 0_u32);
         loop {
             self.host().sleep(SAVE_PAUSE).await;
             changes.mark_unchanged();
             match self.save_map().await {
                 Ok(bytes) => {
+                    failures = 0;
                     let rest = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MAX);
                     self.host().sleep(rest).await;
                     let _ = changes.changed().await;
                 }
-                Err(why) => tracing::debug!("{why}"),
+                // The first few are usual, while a new shard's chain is on its way.
+                Err(why) => {
+                    failures += 1;
+                    if failures >= 8 && failures.is_power_of_two() {
+                        tracing::warn!("{why}");
+                    }
+                }
             }
         }
     }

@@ -121,6 +121,10 @@ impl Database for Table {
         }
         Ok(())
     }
+
+    fn begin_above(table: DatasetId, floor: u64) -> Option<Command> {
+        Some(Command::BeginAbove { table, floor })
+    }
 }
 
 impl Configurable for Table {
@@ -132,6 +136,10 @@ impl Configurable for Table {
 
     fn discard(table: DatasetId) -> Command {
         Command::Discard { table }
+    }
+
+    fn highest_discarded(view: &View) -> Result<u64, Fault> {
+        features::highest_dropped(view)
     }
 }
 
@@ -148,6 +156,10 @@ fn apply<B: AsRef<[u8]>>(
         Command::Chore { table } => chores::run(txn, table)?,
         Command::Sweep { table } => chores::sweep(txn, table)?,
         Command::Build { table, index } => index::build(txn, table, index)?,
+        Command::BeginAbove { table, floor } if !txn.ownership().has_dropped(table) => {
+            features::skip_versions(txn, table, floor)?;
+        }
+        Command::BeginAbove { .. } => {}
     }
     Ok(Written::default())
 }

@@ -26,6 +26,8 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     Sweep { table: DatasetId },
     /// The step of the job that gives a new index the rows that were there first.
     Build { table: DatasetId, index: IndexId },
+    /// Has a new table give out only versions above `floor`. From format 8 on.
+    BeginAbove { table: DatasetId, floor: u64 },
 }
 
 /// A command whose bytes are still those of its entry.

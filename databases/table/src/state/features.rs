@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Fault, Read, Txn};
+use stratum_stack::{DatasetId, Fault, Feature, Read, Txn};
 
 use super::apply::{ROW_ALLOWANCE, Step};
 use super::chores::Chores;
@@ -96,11 +96,19 @@ pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Resul
 
 /// The stack refuses the table's writes and reads from here on, so its keys can go at leisure.
 pub(super) fn discard(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
+    if txn.has(Feature::VersionsOutliveDrops) {
+        let highest = highest_dropped(txn)?.max(Head::read(txn, table)?.last_version);
+        txn.put_value(keys::HIGHEST_DROPPED, &highest);
+    }
     let mut chores = Chores::read(txn, table)?;
     chores.sweep(&Space::Head.of(table), &Space::Features.end(table));
     chores.sweep(&Space::Index.of(table), &Space::Expiry.end(table));
     chores.run_by(txn, table, txn.now());
     Ok(())
+}
+
+pub(super) fn highest_dropped(state: &impl Read) -> Result<u64, Fault> {
+    Ok(state.get_value(keys::HIGHEST_DROPPED)?.unwrap_or(0))
 }
 
 /// To delete one entry of an index and write another, of some hundreds of bytes each.

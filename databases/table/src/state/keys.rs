@@ -9,6 +9,7 @@
 //! table 10 index 255 0 address           a reverse entry: a large row's value in that index
 //! table 11 time address                  a row that may expire then
 //! 0                                      the end of the last pause of expiry, in any table
+//! 1                                      the highest version of any table that was dropped
 //!
 //! address = hash length partition sort
 //! ```
@@ -27,8 +28,9 @@ pub type Hashes = RangeInclusive<u64>;
 /// The table's ID and the space's.
 pub const PREFIX_BYTES: usize = 5;
 
-/// It is too short to be any table's.
+/// These are too short to be any table's.
 pub const EXPIRY_PACE: &[u8] = &[0];
+pub const HIGHEST_DROPPED: &[u8] = &[1];
 
 #[derive(Clone, Copy)]
 #[repr(u8)]

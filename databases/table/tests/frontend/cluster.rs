@@ -114,7 +114,7 @@ impl Directory<Table> for StaleDirectory {
         Ok(table.map(|table| Arc::make_mut(table).notes = new.clone()).is_some())
     }
 
-    async fn remove(&self, _: &str, id: DatasetId) -> Result<(), Failure> {
+    async fn remove(&self, _: &str, id: DatasetId, _: u64) -> Result<(), Failure> {
         self.map.tables.lock().retain(|_, table| table.id != id);
         Ok(())
     }

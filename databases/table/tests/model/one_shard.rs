@@ -60,7 +60,7 @@ impl Directory<Table> for OneShard {
         Ok(true)
     }
 
-    async fn remove(&self, name: &str, _: DatasetId) -> Result<(), Failure> {
+    async fn remove(&self, name: &str, _: DatasetId, _: u64) -> Result<(), Failure> {
         self.tables.lock().remove(name);
         Ok(())
     }

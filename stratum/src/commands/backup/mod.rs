@@ -7,7 +7,7 @@ mod waiting;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use humantime_serde::re::humantime::{format_duration, parse_duration};
+use humantime_serde::re::humantime::format_duration;
 use stratum_cluster::backup::{BackupStatus, Plan};
 use stratum_services::backup::Schedule;
 use stratum_stack::WallTime;
@@ -16,6 +16,7 @@ use self::place::{Moment, Place, shown};
 use self::waiting::Waiting;
 use crate::admin_client::{AdminClient, Forbidden};
 use crate::cluster_file::Target;
+use crate::node::typed::parse_duration;
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 

@@ -9,6 +9,7 @@ use stratum_stack::WallTime;
 
 use crate::archive;
 use crate::commands::runtime;
+use crate::node::typed::parse_path;
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -38,7 +39,7 @@ impl Place {
     pub fn destination(&self) -> anyhow::Result<Destination> {
         let url = match self.url.contains("://") {
             true => self.url.clone(),
-            false => std::path::absolute(&self.url)?.display().to_string(),
+            false => std::path::absolute(parse_path(&self.url)?)?.display().to_string(),
         };
         let (endpoint, region) = (self.endpoint.clone(), self.region.clone());
         let destination = Destination { url, endpoint, region };

@@ -16,8 +16,12 @@ pub struct Args {
     moment: Moment,
     /// The HTTP address of one of --nodes empty nodes that you have started, as for `stratum init`.
     /// Without it, the cluster is made on this machine, as by `stratum up`
-    #[arg(long, value_name = "ADDRESS", requires = "nodes", conflicts_with = "dir")]
+    #[arg(long, value_name = "ADDRESS", requires = "nodes")]
+    #[arg(conflicts_with_all = ["dir", "shards", "zones", "base_port", "own_addresses"])]
     node: Option<String>,
+    /// Make a copy without TLS, even of a cluster that had it. Whoever reaches a port may then read it
+    #[arg(long)]
+    insecure: bool,
     #[command(flatten)]
     tokens: Tokens,
     #[command(flatten)]
@@ -28,10 +32,18 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let (source, time) = (self.moment.place.destination()?, self.moment.verify()?);
+        let (source, contents) = (self.moment.place.destination()?, self.moment.place.read()?);
+        let (time, has_certs) = (self.moment.verify_in(&contents)?, self.identity.certs.is_some());
+        // A backup from before format 8 does not tell, but the operator's certificates do.
+        let needs_tls = (contents.has_had_tls() || has_certs) && !self.insecure;
         let restoration =
             Restoration { source, time, nodes: self.local.node_count(), floor: self.tokens.floor };
-        let Some(node) = self.node else { return self.local.restore(restoration) };
+        let Some(node) = self.node else { return self.local.restore(restoration, needs_tls) };
+        ensure!(
+            has_certs || !needs_tls,
+            "this backup's cluster had TLS; restore it onto nodes that have it, with --certs, or \
+             give --insecure"
+        );
         let admin = AdminClient::new(vec![node], &self.identity.dialer()?);
         let restored: Restored = admin.post("/v1/restore", &restoration)?;
         ensure!(

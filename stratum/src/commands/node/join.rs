@@ -1,7 +1,7 @@
 //! `stratum node join`.
 
 use std::net::IpAddr;
-use std::path::{PathBuf, absolute};
+use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
 use stratum_client::Dialer;
@@ -13,6 +13,7 @@ use crate::Extension;
 use crate::admin_client::AdminClient;
 use crate::node::config::{Config, Secret};
 use crate::node::members::Welcome;
+use crate::node::typed::parse_path;
 use crate::node::{self, record};
 
 #[derive(clap::Args)]
@@ -22,14 +23,14 @@ pub struct Args {
     /// The name or address by which peers and clients reach this machine
     #[arg(long)]
     host: String,
-    /// The first of this node's ten ports
-    #[arg(long, default_value_t = 7000)]
-    port: u16,
+    /// The first of this node's ten ports [default: 7000]
+    #[arg(long)]
+    port: Option<u16>,
     /// The address to listen on, if not --host
     #[arg(long)]
     bind: Option<IpAddr>,
     /// Where its data goes
-    #[arg(long, value_name = "FOLDER")]
+    #[arg(long, value_name = "FOLDER", value_parser = parse_path)]
     data: PathBuf,
     /// Where its config goes [default: beside --data]. If that exists, the node just starts
     #[arg(long, value_name = "FILE")]
@@ -71,8 +72,34 @@ impl Args {
                 config.node,
                 path.display()
             );
+        } else {
+            self.check_agrees_with(&Config::read(&path)?, &data).with_context(|| {
+                format!(
+                    "{0} is there already; edit it, and use `stratum node --config {0}`",
+                    path.display()
+                )
+            })?;
         }
         node::Args { config: path, insecure: self.insecure }.run(extension)
+    }
+
+    /// The options would be ignored.
+    fn check_agrees_with(&self, config: &Config, data: &Path) -> anyhow::Result<()> {
+        let is_same =
+            |given: &Option<String>, has| given.as_ref().is_none_or(|it| it.trim() == has);
+        for (option, agrees) in [
+            ("host", self.host == config.host),
+            ("port", self.port.is_none_or(|it| it == config.port)),
+            ("bind", self.bind.is_none() || self.bind == config.bind),
+            ("data", data == absolute(&config.data)?),
+            ("zone", is_same(&self.zone, &config.zone)),
+            ("rack", is_same(&self.rack, &config.rack)),
+            ("id", self.id.is_none_or(|it| it == config.node)),
+            ("certs", self.certs.is_none() || config.tls.is_some()),
+        ] {
+            ensure!(agrees, "--{option} differs from the config");
+        }
+        Ok(())
     }
 
     fn apply(&self, data: PathBuf) -> anyhow::Result<Config> {
@@ -85,14 +112,19 @@ impl Args {
             data,
             host: self.host.clone(),
             bind: self.bind,
-            port: self.port,
-            zone: self.zone.clone().unwrap_or_default(),
-            rack: self.rack.clone().unwrap_or_default(),
+            port: self.port.unwrap_or(7000),
+            zone: self.zone.as_deref().unwrap_or_default().trim().into(),
+            rack: self.rack.as_deref().unwrap_or_default().trim().into(),
             members_file: None,
             seeds: Default::default(),
             tls: tls.clone(),
             tuning: Default::default(),
         };
+        ensure!(
+            !self.host.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified()),
+            "others cannot reach this node at {}; give that as --bind, and its address as --host",
+            self.host
+        );
         // A node that cannot start should not be on the map.
         node::check_can_listen(&own, self.insecure)?;
 

@@ -21,6 +21,7 @@ use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
 use crate::commands::runtime;
 use crate::node::config::{Config, Port};
 use crate::node::http::Status;
+use crate::node::typed::parse_path;
 use crate::node::{allow_all_open_files, huge_pages, until_told_to_stop};
 
 /// Made once the cluster is founded, and outside every data folder, so that a cluster whose disks
@@ -35,7 +36,7 @@ pub struct Args {
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     nodes: u32,
     /// Where the configs, logs and data go. A cluster that is already there is brought back
-    #[arg(long, default_value = ".stratum")]
+    #[arg(long, default_value = ".stratum", value_parser = parse_path)]
     dir: PathBuf,
     /// How many shards a table gets by default [default: one for every five nodes]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
@@ -65,10 +66,20 @@ impl Args {
     }
 
     /// Like `run`, but the cluster is founded on a backup.
-    pub fn restore(self, restoration: Restoration) -> anyhow::Result<()> {
+    pub fn restore(self, restoration: Restoration, needs_tls: bool) -> anyhow::Result<()> {
         let dir = self.dir.display();
         ensure!(!self.dir.join(FOUNDED).exists(), "{dir} holds a cluster; pass another --dir");
-        Self { restoration: Some(restoration), ..self }.run()
+        ensure!(
+            self.shards.is_none(),
+            "the backup says how many shards there are; leave out --shards"
+        );
+        let tls = self.tls || needs_tls;
+        if !tls {
+            eprintln!(
+                "The copy has no TLS, so every user of this machine can reach it. --tls prevents that."
+            );
+        }
+        Self { restoration: Some(restoration), tls, ..self }.run()
     }
 
     pub fn run(self) -> anyhow::Result<()> {
@@ -258,6 +269,9 @@ fn print_welcome(file: &ClusterFile, path: &Path) {
     println!("  alias stratum={program}");
     if path != Path::new(DEFAULT_PATH) {
         println!("  export STRATUM_CLUSTER={}", path.display());
+    }
+    if std::env::var_os("STRATUM_CERTS").is_some_and(|it| file.certs != Some(it.into())) {
+        println!("  unset STRATUM_CERTS");
     }
     println!("  stratum status");
 }

@@ -41,6 +41,7 @@ pub struct Finding {
 pub fn of(overview: &Overview) -> Vec<Finding> {
     let mut findings =
         [wait(overview), meta_store(overview), nodes::of(overview), shards::of(overview)].concat();
+    findings.extend(meta_store_stalls(overview));
     findings.extend(overview.unprotected.clone().map(|why| {
         let what = "This node is not protected against a wrong data folder";
         Severity::Warning.finding(what, "See docs/operations.md#growing-from-one-node.").with([why])
@@ -108,6 +109,16 @@ fn meta_store(overview: &Overview) -> Vec<Finding> {
         Severity::Warning.finding(what, "Stop no other member until it is whole again.")
     };
     vec![finding]
+}
+
+fn meta_store_stalls(overview: &Overview) -> Option<Finding> {
+    let stalls = &overview.meta_store_stalls;
+    (overview.meta_store_down.is_none() && !stalls.is_empty()).then(|| {
+        let what = "The MetaStore answers, but some of its members are held up";
+        let advice = "Stop no member until this has ended. The logs of these nodes say more.";
+        let details = stalls.iter().map(|(node, stall)| format!("{node} {stall}"));
+        Severity::Warning.finding(what, advice).with(details)
+    })
 }
 
 impl Severity {

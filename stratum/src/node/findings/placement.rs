@@ -15,7 +15,7 @@ const OVERSIZE: u64 = 2;
 
 pub(super) fn of(overview: &Overview) -> Vec<Finding> {
     let [shards, meta_store] = majorities(overview);
-    [oversized(overview), shards, meta_store, unknown_zone(overview)]
+    [oversized(overview), shards, meta_store, unknown_zone(overview), look_alikes(overview)]
         .into_iter()
         .flatten()
         .collect()
@@ -68,4 +68,22 @@ fn unknown_zone(Overview { nodes, leader_zone, .. }: &Overview) -> Option<Findin
     let what = format!("`leader_zone` is {zone:?}, and no node is in that zone");
     let is_unknown = nodes.iter().all(|it| it.member.location.zone != *zone);
     is_unknown.then(|| Warning.finding(what, "`stratum node list` shows the zones."))
+}
+
+/// Zones, or racks of one zone, that are spelled in several ways.
+fn look_alikes(Overview { nodes, .. }: &Overview) -> Option<Finding> {
+    let mut spellings = BTreeMap::<_, BTreeSet<&str>>::new();
+    for member in nodes.iter().map(|it| &it.member).filter(|it| it.state != MemberState::Drained) {
+        let (zone, rack) = (&member.location.zone, &member.location.rack);
+        for (within, name) in [(None, zone), (Some(zone), rack)] {
+            let plain = name.trim().to_lowercase().replace([' ', '_'], "-");
+            spellings.entry((within, plain)).or_default().insert(name);
+        }
+    }
+    spellings.retain(|_, names| names.len() > 1);
+    let what =
+        "A zone or a rack is spelled in several ways, so copies are placed as if it were several";
+    let advice = "Give its nodes the same `zone` and `rack`, and restart them one at a time.";
+    let details = spellings.values().map(|names| format!("{names:?}"));
+    (!spellings.is_empty()).then(|| Warning.finding(what, advice).with(details))
 }

@@ -45,6 +45,23 @@ fn a_sound_cluster_has_none() {
 }
 
 #[test]
+fn a_meta_store_that_cannot_change_its_members_is_not_sound() {
+    let mut cluster = healthy(5);
+    let stall = "cannot change the members: it awaits n2, to copy its log";
+    cluster.meta_store_stalls.insert(NodeId(1), stall.into());
+    let what = "Warning: The MetaStore answers, but some of its members are held up";
+    assert_eq!(said(&cluster), [format!("{what} [n1 {stall}]")]);
+}
+
+#[test]
+fn a_zone_with_two_spellings_is_named() {
+    let mut cluster = healthy(10);
+    cluster.nodes[1].member.location.zone = "Z1".into();
+    let [finding] = &said(&cluster)[..] else { panic!("{:?}", said(&cluster)) };
+    assert!(finding.contains("spelled in several ways") && finding.contains("Z1"), "{finding}");
+}
+
+#[test]
 fn a_lost_zone_and_a_lost_rack_of_a_thousand_nodes_take_a_few_lines() {
     let mut cluster = healthy(1000);
     (200..400).chain(420..440).for_each(|node| cluster.nodes[node].answers = false);

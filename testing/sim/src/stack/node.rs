@@ -115,6 +115,7 @@ impl StackSystem {
         Settings {
             cluster: "sim".into(),
             secret: b"secret".into(),
+            has_tls: false,
             id,
             record: if self.not_upgraded.lock().contains(&id) {
                 record

@@ -1548,7 +1548,7 @@ pub fn recover_revives_no_revoked_right_and_no_dropped_table(sim: &Sim) -> Resul
         let dropped = scene.system.stage.create::<Table>("dropped").await;
         scene.fill_shards_on(SECOND_FIVE).await;
         let revoking = async |node: &Node| {
-            Directory::<Table>::remove(node, "dropped", dropped.id).await.expect("most run");
+            Directory::<Table>::remove(node, "dropped", dropped.id, 0).await.expect("most run");
             sim.sleep(ms(3000)).await;
             let revoked = node.change_grants("app", Vec::clear).await;
             sim.sleep(ms(3000)).await;

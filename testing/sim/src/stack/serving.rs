@@ -106,8 +106,8 @@ impl<D: Database> Directory<D> for LaggingMap {
         self.map::<D>().annotate(name, id, old, new).await
     }
 
-    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure> {
-        self.map::<D>().remove(name, id).await
+    async fn remove(&self, name: &str, id: DatasetId, floor: u64) -> Result<(), Failure> {
+        self.map::<D>().remove(name, id, floor).await
     }
 
     async fn check_health(&self) -> Result<(), Failure> {

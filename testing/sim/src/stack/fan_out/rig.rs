@@ -43,6 +43,7 @@ impl Nodes {
         let (frontends, location) = Default::default();
         let machine = self.site.sim.machine(&id.to_string());
         let settings = Settings {
+            has_tls: false,
             cluster: "sim".into(),
             secret: b"secret".into(),
             id,

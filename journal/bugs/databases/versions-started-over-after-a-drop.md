@@ -1,0 +1,26 @@
+# A table's versions started over after a drop
+
+## How it showed
+A table was dropped, made again and imported. A client's `if_version` from the old table then held, and overwrote a row that it had never read.
+
+## Cause
+Each shard counts a table's versions from 0, under the table's ID.
+
+## Fix
+A drop leaves the table's last version in one row of each shard, and collects the highest into the map's record of drops. A table whose name was used before has each of its shards
+begin above that, before it is on the map. After a restore or a recovery the map may know nothing of a namesake, so every new table then begins above the token floor.
+It needs format 8, and knows nothing of tables that were dropped before it.
+
+## Options not taken
+- *Begin every table at the time in microseconds.* It takes three lines. But a shard whose time is behind reuses versions, and every row would carry a version of eight bytes.
+- *Begin at the table's ID times 10<sup>12</sup>, or raise the token floor.* Versions must stay below 2<sup>53</sup>, which some thousands of drops would pass.
+- *Tell the shards after the table is on the map.* A client that polls for the table would get version 1 meanwhile.
+
+## Cost
+Such a table can be made only while its shards serve.
+
+## What is left
+An instance that is dropped and made again starts its revisions or zxids over, as a new etcd or ZooKeeper does. etcd's clients can tell by `cluster_id`.
+
+## Test
+`stale_version_holds_after_drop`.

@@ -160,11 +160,15 @@ struct Client {
 
 type Call = (ResponseFuture, SendStream<Bytes>);
 
+fn grpc_request(path: &str) -> axum::http::request::Builder {
+    Request::post(format!("http://node{path}")).header("content-type", "application/grpc")
+}
+
 impl Client {
     /// Begins a message of `length` bytes, and sends `sent` of them.
     async fn call(&mut self, path: &str, length: usize, sent: usize) -> Option<Call> {
         poll_fn(|context| self.calls.poll_ready(context)).await.ok()?;
-        let request = Request::post(format!("http://node{path}")).body(()).unwrap();
+        let request = grpc_request(path).body(()).unwrap();
         let (response, mut body) = self.calls.send_request(request, false).ok()?;
         let message = [&[0], &(length as u32).to_be_bytes()[..], &vec![0; sent]].concat();
         body.send_data(message.into(), false).ok()?;
@@ -354,8 +358,8 @@ const END_HEADERS: u8 = 4;
 const ACK: u8 = 1;
 /// A header that HTTP/2 forbids, in HPACK.
 const MALFORMED: &[u8] = b"\x00\x0aconnection\x01x";
-/// A POST to `/deaf`, in HPACK.
-const DEAF: &[u8] = b"\x83\x86\x04\x05/deaf";
+/// A gRPC call of `/deaf`, in HPACK.
+const DEAF: &[u8] = b"\x83\x86\x04\x05/deaf\x0f\x10\x10application/grpc";
 
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
@@ -511,7 +515,7 @@ async fn calls_that_began_beside_a_refused_one_are_not_charged_for_what_they_hav
     let mut calls = Vec::new();
     for is_refused in [true, false, false, true, false, true] {
         let padding = "x".repeat(if is_refused { 17_000 } else { 1 });
-        let request = Request::post("http://node/echo").header("padding", padding).body(());
+        let request = grpc_request("/echo").header("padding", padding).body(());
         poll_fn(|context| client.calls.poll_ready(context)).await.unwrap();
         let call = client.calls.send_request(request.unwrap(), false).unwrap();
         calls.extend((!is_refused).then_some(call));
@@ -657,7 +661,8 @@ async fn messages_that_come_after_their_calls_have_ended_leave_the_connection_op
     let server = Server::grpc();
     let mut pipe = server.connect_raw("modest").await;
     for stream in (1..8000).step_by(2) {
-        let not_served = frame(HEADERS, END_HEADERS, stream, b"\x83\x86\x04\x02/x");
+        let head = b"\x83\x86\x04\x02/x\x0f\x10\x10application/grpc";
+        let not_served = frame(HEADERS, END_HEADERS, stream, head);
         assert!(survives(&mut pipe, &not_served).await);
         assert!(survives(&mut pipe, &frame(DATA, 0, stream, &[0; 15]).repeat(5)).await, "{stream}");
     }

@@ -5,6 +5,7 @@ table.proto says that a key's versions are never reused. So each table of that n
 table that was never written, and after a restore to a moment before any table had the name.
 """
 import json
+from itertools import pairwise
 
 from lib import Cluster, verdict
 
@@ -31,4 +32,4 @@ cluster.shut_down()
 restored = Cluster(nodes=3, second=True, command=("restore", folder, "--at", moment))
 restored.must("table", "create", "t")
 versions.append(put(restored))
-verdict([min(new) <= max(old) and f"versions {new} followed {old}" for old, new in zip(versions, versions[1:])], "versions only rose")
+verdict([min(new) <= max(old) and f"versions {new} followed {old}" for old, new in pairwise(versions)], "versions only rose")

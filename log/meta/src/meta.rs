@@ -28,7 +28,7 @@ use crate::stalls::{self, BehindSince, STALL_MIN};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
-use crate::{AdminError, Awaited, MEMBERS_MAX, Settings, history_file, refounding};
+use crate::{AdminError, Awaited, GrowthIntent, MEMBERS_MAX, Settings, history_file, refounding};
 
 const ENQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
 const SETTLE_TIME_MAX: Duration = Duration::from_secs(15);
@@ -46,7 +46,7 @@ pub struct Meta {
     _relaying: Handler,
     _proxying: [Handler; 2],
     _telling_stalls: Handler,
-    _tasks: [Task; 6],
+    _tasks: [Task; 7],
 }
 
 impl Meta {
@@ -74,6 +74,7 @@ impl Meta {
             host.spawn(behind_since.clone().follow(host.clone(), slots.current().standing())),
             host.spawn(history_file::keep_saving(client.peers.clone(), saved_history)),
             host.spawn(slots.clone().keep_healing()),
+            host.spawn(growth.intent.clone().mark_once_leading(slots.current().standing())),
             host.spawn(growth.clone().keep_file(client.directory.changes())),
             host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
@@ -238,6 +239,10 @@ impl Meta {
     /// Why this node does not trust its data folder yet, if that makes it the only member.
     pub fn doubt(&self) -> Option<&'static str> {
         self.growth().doubt()
+    }
+
+    pub fn growth_intent(&self) -> &GrowthIntent {
+        &self.growth().intent
     }
 
     /// Fails if the store has one member, which could not record that it has more.

@@ -108,6 +108,8 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
+        LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
         /// A new cluster's etcd stores take their IDs from its random ID, and not from its name alone.
@@ -116,6 +118,16 @@ features! {
         VersionsOutliveDrops,
         /// A backup's copies of the map say whether the cluster had TLS.
         BackupsNoteTls,
+        /// A node asks the only member of the MetaStore whether its cluster may grow.
+        GrowthIntent,
+        /// An import names the clients that may resume each session.
+        ImportNamesSessionOwners,
+        /// The namespace records each persistent watch, and the last deletion of its node.
+        PersistentWatchesAreRecorded,
+        /// The namespace stores only a hash of a new session's password.
+        SessionPasswordsAreHashed,
+        /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
+        BackupsSealLogins,
     }
 }
 

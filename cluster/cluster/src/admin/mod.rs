@@ -9,9 +9,11 @@ mod leaving;
 mod legacy;
 mod membership;
 mod moves;
+mod operator_clock;
 mod orders;
 mod resume;
 mod room;
+mod second_node;
 mod skipping;
 mod status;
 mod switching;
@@ -28,6 +30,7 @@ pub use self::inspection::{LevelFigures, ReplicaFigures};
 pub(crate) use self::membership::AreYouThere;
 pub(crate) use self::membership::members_of;
 pub use self::membership::{Admission, Applicant, Member, MemberState};
+pub use self::operator_clock::OperatorClock;
 pub(crate) use self::orders::{Done, Order, Task};
 pub use self::resume::Resumed;
 pub use self::skipping::SkipRequest;
@@ -61,6 +64,7 @@ impl Node {
             self.serve_build_checks(),
             self.speak_for_group(),
             self.serve_presence(),
+            self.serve_second_nodes(),
             self.serve_fitness(),
             self.peers().serve_wall_clock(),
             self.serve_inspections(),

@@ -59,11 +59,16 @@ fn every_command_in_the_guide_runs() {
     run("feed hosts");
     let nothing = run("watch hosts --once");
     let cursor = nothing.strip_prefix("cursor ").unwrap().trim();
-    run("put hosts rack web owner=ada");
+    let written = run("put hosts rack web owner=ada");
+    let first: u64 = written.trim().rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(first > 1, "the versions have started over");
     run("delete hosts rack web");
     let resumed = run(&format!("watch hosts --once --after {cursor}"));
-    let changes = "written rack web (version 1) owner=ada\ndeleted rack web (version 2)\n";
-    assert!(resumed.starts_with(changes), "{resumed}");
+    let changes = format!(
+        "written rack web (version {first}) owner=ada\ndeleted rack web (version {})\n",
+        first + 1
+    );
+    assert!(resumed.starts_with(&changes), "{resumed}");
 }
 
 fn bytes_under(folder: &Path) -> u64 {

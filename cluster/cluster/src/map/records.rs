@@ -31,6 +31,10 @@ pub(crate) struct ClusterRecord {
     /// number may have come from the cluster's size.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_uncapped: bool,
+    /// Clients know the cluster by its random ID, and not by its name alone. One that was founded before
+    /// format 8 keeps the identity that its clients have seen.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shows_its_id: bool,
 }
 
 /// Written by the node itself.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_log::MetaError;
 use stratum_meta::MEMBERS_MAX;
 use stratum_stack::Feature;
 
@@ -70,7 +71,28 @@ impl Node {
             _ => unavailable(error),
         })?;
         self.until_joined(nodes).await?;
-        self.retry_for(JOIN_WAIT, || self.raise_format()).await.map_err(unavailable)
+        self.retry_for(JOIN_WAIT, || self.raise_format()).await.map_err(unavailable)?;
+        self.show_id_if_new().await.map_err(unavailable)
+    }
+
+    /// What tells this cluster from an earlier one with the same name. It never changes once there is a shard.
+    pub fn cluster_identity(&self) -> String {
+        let name = self.peers().identity().cluster.clone();
+        let shows_its_id = self.map().cluster.as_ref().is_some_and(|it| it.shows_its_id);
+        match self.peers().owner().cluster().filter(|_| shows_its_id) {
+            Some(id) => format!("{name}#{id}"),
+            None => name,
+        }
+    }
+
+    async fn show_id_if_new(&self) -> Result<(), MetaError> {
+        self.refresh_map().await?;
+        if self.format().has(Feature::ClustersShowTheirIds) && self.map().shards.is_empty() {
+            let show =
+                |it: Option<ClusterRecord>| Some(ClusterRecord { shows_its_id: true, ..it? });
+            self.update(Key::Cluster, show).await?;
+        }
+        Ok(())
     }
 
     async fn until_joined(&self, nodes: usize) -> Result<(), AdminError> {

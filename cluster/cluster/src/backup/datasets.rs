@@ -155,6 +155,7 @@ mod tests {
                 grants,
                 users: None,
                 shards_dropped: None,
+                has_tls: false,
                 token_floor,
             };
             MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use stratum_types::Principal;
 use tokio::sync::{Notify, watch};
 
+use crate::audit::Denials;
 use crate::users::{PasswordChecks, RoleRights, Roles, Users};
 use crate::{Budget, ConnectionMemory, Grant, Keys, Permit, Resource, Right};
 
@@ -28,6 +29,7 @@ struct Shared {
     roles: Mutex<Roles>,
     users_changed: watch::Sender<()>,
     password_checks: PasswordChecks,
+    denials: Arc<Denials>,
 }
 
 pub(crate) struct Holder {
@@ -35,12 +37,13 @@ pub(crate) struct Holder {
     grants: ArcSwap<Vec<Grant>>,
     pub roles: ArcSwap<RoleRights>,
     pub losses: watch::Sender<u64>,
+    pub denials: Arc<Denials>,
 }
 
 impl Holder {
-    fn without_rights(name: Arc<str>) -> Arc<Self> {
+    fn without_rights(name: Arc<str>, gate: &Gate) -> Arc<Self> {
         let (grants, roles, losses) = Default::default();
-        Arc::new(Self { name, grants, roles, losses })
+        Arc::new(Self { name, grants, roles, losses, denials: gate.0.denials.clone() })
     }
 
     pub fn may(&self, right: Right, resource: Resource) -> bool {
@@ -71,7 +74,7 @@ impl Gate {
         match principal {
             Principal::Anyone | Principal::Node(_) => Permit::UNLIMITED,
             Principal::Unauthenticated => {
-                Permit::of(Holder::without_rights("(no certificate)".into()))
+                Permit::of(Holder::without_rights("(no certificate)".into(), self))
             }
             Principal::Client(name) => {
                 if &**name != Principal::ROOT {
@@ -108,6 +111,15 @@ impl Gate {
 
     pub(crate) fn password_checks(&self) -> &PasswordChecks {
         &self.0.password_checks
+    }
+
+    pub(crate) fn denials(&self) -> &Denials {
+        &self.0.denials
+    }
+
+    /// Only a few of each client's denials are logged between two calls of this, which counts the rest.
+    pub fn sum_up_denials(&self) {
+        self.0.denials.end_period();
     }
 
     pub async fn until_users(&self, is_met: impl Fn(&Users) -> bool) {
@@ -177,7 +189,7 @@ impl Gate {
         let mut holders = self.0.holders.lock();
         holders
             .entry(name.into())
-            .or_insert_with_key(|it| Holder::without_rights(it.clone()))
+            .or_insert_with_key(|it| Holder::without_rights(it.clone(), self))
             .clone()
     }
 }

@@ -6,6 +6,7 @@
 //! the frontend charges all that it holds for the caller, within the node's [`Budget`].
 //! [`users`] adds passwords and roles to the same names.
 
+mod audit;
 mod budget;
 mod connections;
 mod entrance;
@@ -14,6 +15,7 @@ mod grant;
 mod permit;
 pub mod users;
 
+pub use audit::AUDIT;
 pub use budget::{Account, Budget, Charge, MemoryLimits, OverBudget, SMALL_BYTES_MAX};
 pub use connections::{CONNECTIONS_BYTES, ConnectionMemory, ONE_CLIENT_CONNECTIONS};
 pub use entrance::{Admission, Entrance};

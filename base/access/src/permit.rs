@@ -18,6 +18,8 @@ pub struct Permit {
     connection: Option<Arc<Counted>>,
     /// As in [`Entrance`](crate::Entrance).
     instance: Option<Arc<str>>,
+    /// Who has logged in by a password.
+    user: Option<Arc<str>>,
 }
 
 #[derive(Clone)]
@@ -51,21 +53,26 @@ pub enum Need {
 pub type Needs = fn(path: &str) -> Option<Need>;
 
 impl Permit {
-    pub const UNLIMITED: Self =
-        Self { limits: None, account: Account::UNLIMITED, connection: None, instance: None };
+    pub const UNLIMITED: Self = Self {
+        limits: None,
+        account: Account::UNLIMITED,
+        connection: None,
+        instance: None,
+        user: None,
+    };
 
     pub(crate) fn of(holder: Arc<Holder>) -> Self {
         let losses = *holder.losses.borrow();
         Self { limits: Some(Limits { holder, losses }), ..Self::UNLIMITED }
     }
 
-    /// For a caller that has logged in as `other`.
-    pub(crate) fn with_rights_of(&self, other: Self) -> Self {
+    /// For a caller that has logged in as `user`.
+    pub(crate) fn for_user(&self, user: &str, rights: Self) -> Self {
         if *self.principal() == Principal::Unauthenticated {
             self.account.set_stranger(false);
             self.lasting_account().set_stranger(false);
         }
-        Self { limits: other.limits, ..self.clone() }
+        Self { limits: rights.limits, user: Some(user.into()), ..self.clone() }
     }
 
     pub(crate) fn within(self, instance: Option<Arc<str>>) -> Self {
@@ -116,6 +123,11 @@ impl Permit {
         self.limits.as_ref().map(|it| &*it.holder.name)
     }
 
+    /// A user, or else the name in a certificate, or else an address.
+    pub(crate) fn caller(&self) -> &str {
+        self.user.as_deref().unwrap_or_else(|| self.account.client_name())
+    }
+
     pub fn account(&self) -> &Account {
         &self.account
     }
@@ -136,12 +148,15 @@ impl Permit {
         })
     }
 
+    /// Like [`allows`](Self::allows), but a denial is logged.
     #[inline]
     pub fn check(&self, right: Right, resource: Resource) -> Result<(), Denied> {
         match &self.limits {
             Some(Limits { holder, .. }) if !self.allows(right, resource) => {
                 let database = self.qualified(resource.database);
-                Err(Denied::new(holder, right, Resource { database, ..resource }))
+                let denied = Denied::new(holder, right, Resource { database, ..resource });
+                holder.denials.note(self.caller(), format_args!("it lacks `{}`", denied.lacking));
+                Err(denied)
             }
             _ => Ok(()),
         }

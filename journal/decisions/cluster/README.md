@@ -29,3 +29,4 @@
 - [Histories that diverge are refused, not ranked](histories-that-diverge.md)
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
 - [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)
+- [The audit log is lines in each node's own log](audit-log.md)

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize};
-use stratum_access::Grant;
 use stratum_access::users::{Change, ChangeError, SealingKey};
+use stratum_access::{Grant, Permit};
 use stratum_cluster::{AdminError, Node};
 use stratum_types::Principal;
 
@@ -64,11 +64,16 @@ async fn list_users(State(node): State<Node>) -> Reply<BTreeMap<String, BTreeSet
     Ok(Json(users.into_iter().map(|(name, user)| (name, user.roles)).collect()))
 }
 
-async fn set_password(State(node): State<Node>, Json(new): Json<NewPassword>) -> Reply {
+async fn set_password(
+    State(node): State<Node>,
+    Extension(permit): Extension<Permit>,
+    Json(new): Json<NewPassword>,
+) -> Reply {
     let NewPassword { user, password } = new;
     let hashing = node.gate().hash_password(node.host(), &user, password, true);
     let password = hashing.await.map_err(|why| refusal(why.into()))?;
-    node.change_users(Change::SetPassword { user, password }).await.map(Json).map_err(refusal)
+    let change = Change::SetPassword { user, password };
+    permit.audited(change.to_string(), node.change_users(change)).await.map(Json).map_err(refusal)
 }
 
 /// Deletes the client's user, if it has one.

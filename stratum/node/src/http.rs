@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Path, Request, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -67,6 +67,7 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .merge(super::upgrade::routes())
         .route_layer(from_fn_with_state(node.clone(), super::tickets::with_ticket))
         .route_layer(from_fn_with_state(node.host().clone(), on_control_thread))
+        .route_layer(from_fn(super::audit::log_changes))
 }
 
 /// What changes the cluster runs where the protocols do, as it does in a simulation.

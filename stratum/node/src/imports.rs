@@ -3,12 +3,14 @@
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Query};
+use axum::http::Uri;
 use axum::http::request::Parts;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::Deserialize;
+use stratum_access::Permit;
 use stratum_cluster::{AdminError, Node};
-use stratum_import::{Importable, Importer, Page, Status};
+use stratum_import::{Importable, Importer, Page, Status, Step};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Failure, FailureKind};
@@ -67,11 +69,22 @@ async fn status<D: Importable>(Aimed(importer): Aimed<D>) -> Reply<Status> {
     reply(importer.status().await)
 }
 
-async fn step<D: Importable>(Aimed(importer): Aimed<D>, body: Bytes) -> Reply<Status> {
+async fn step<D: Importable>(
+    Aimed(importer): Aimed<D>,
+    Extension(permit): Extension<Permit>,
+    uri: Uri,
+    body: Bytes,
+) -> Reply<Status> {
     let step = wire::decode_message(&body).map_err(|_| {
         Refusal(AdminError::Invalid("that is no step of an import; use this node's build".into()))
     })?;
-    reply(importer.take(step).await)
+    let verb = match step {
+        Step::Begin(_) => "begin",
+        Step::Publish { .. } => "publish",
+        Step::Discard(_) => "discard",
+        Step::Stage { .. } | Step::Continue => return reply(importer.take(step).await),
+    };
+    reply(permit.audited(format!("{uri} {verb}"), importer.take(step)).await)
 }
 
 async fn read_back<D: Importable>(Aimed(importer): Aimed<D>, from: Bytes) -> Reply<Page> {

@@ -1,6 +1,7 @@
 //! `stratum node`: one server.
 
 pub mod archive;
+mod audit;
 mod backups;
 mod bare_logs;
 pub mod config;
@@ -39,7 +40,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stratum_access::{Budget, ConnectionMemory};
+use stratum_access::{AUDIT, Budget, ConnectionMemory};
 pub use stratum_cluster::Node;
 use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
@@ -97,7 +98,8 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
     let log = LogWriter::start(std::io::stderr())?;
     let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
-        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
+        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into())
+        .add_directive(format!("{AUDIT}=info").parse().expect("it is a target and a level"));
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
@@ -181,6 +183,7 @@ async fn run_node(
     let connections_bytes = config.tuning.connections_memory_mib.saturating_mul(1 << 20);
     node.gate().set_connection_memory(ConnectionMemory::new(connections_bytes));
     let (budget, store_bytes) = (node.gate().budget(), config.tuning.store_memory_mib << 20);
+    let _auditing = host.spawn(audit::keep_summing_up_denials(node.clone()));
     let _purging = host.spawn(free_memory::keep_purging(host.clone(), budget, store_bytes));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });

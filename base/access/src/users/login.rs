@@ -164,6 +164,9 @@ impl Gate {
         };
         if !is_right {
             host.metrics().counter("logins_refused", "Wrong passwords, and unknown users").inc();
+            // What is no user's name may be a password that was typed in its place.
+            let user = self.password_of(user).map_or("an unknown user", |_| user);
+            self.denials().note(caller.caller(), format_args!("a wrong password for {user}"));
         }
         is_right.then(|| self.login_of(caller, user.into(), password, times_disabled))
     }
@@ -200,7 +203,7 @@ impl Gate {
         times_disabled: u64,
     ) -> Login {
         Login {
-            permit: caller.with_rights_of(self.permit_by_name(&user)),
+            permit: caller.for_user(&user, self.permit_by_name(&user)),
             user,
             password,
             times_disabled,

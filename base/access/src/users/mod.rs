@@ -96,6 +96,30 @@ pub enum Change {
     },
 }
 
+/// It tells no password and no key.
+impl std::fmt::Display for Change {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Enable => write!(f, "enable authentication"),
+            Self::Disable => write!(f, "disable authentication"),
+            Self::AddUser { user, .. } => write!(f, "add user {user}"),
+            Self::DeleteUser { user } => write!(f, "delete user {user}"),
+            Self::ChangePassword { user, .. } | Self::SetPassword { user, .. } => {
+                write!(f, "set the password of {user}")
+            }
+            Self::Unseal(_) => write!(f, "unseal the passwords of a backup"),
+            Self::GrantRole { user, role } => write!(f, "grant role {role} to {user}"),
+            Self::RevokeRole { user, role } => write!(f, "revoke role {role} from {user}"),
+            Self::AddRole { role } => write!(f, "add role {role}"),
+            Self::DeleteRole { role } => write!(f, "delete role {role}"),
+            Self::GrantPermission { role, .. } => write!(f, "grant a permission to role {role}"),
+            Self::RevokePermission { role, .. } => {
+                write!(f, "revoke a permission from role {role}")
+            }
+        }
+    }
+}
+
 /// Nothing was changed. Where etcd has words for it, these are the same, since clients go by them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {

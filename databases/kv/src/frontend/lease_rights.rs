@@ -5,7 +5,7 @@
 //! that has no owner.
 
 use bytes::Bytes;
-use stratum_access::{Keys, Permit, Right};
+use stratum_access::{Keys, Permit, Resource, Right};
 use stratum_stack::{Database, Fault, View};
 use tonic::Status;
 
@@ -99,7 +99,7 @@ fn owns(permit: &Permit, lease: &Lease) -> bool {
 }
 
 fn writes_all(permit: &Permit) -> bool {
-    keys(permit, Right::Write, Keys::All).is_ok()
+    permit.allows(Right::Write, Resource::all_of(Kv::NAME))
 }
 
 fn writable(permit: &Permit) -> (Vec<String>, Vec<Span>) {

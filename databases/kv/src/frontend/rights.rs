@@ -25,8 +25,8 @@ pub(super) trait Guarded {
 }
 
 pub(super) fn keys(permit: &Permit, right: Right, keys: Keys) -> Checked {
-    let is_allowed = permit.allows(right, Resource { keys, ..Resource::all_of(Kv::NAME) });
-    is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(DENIED))
+    let checked = permit.check(right, Resource { keys, ..Resource::all_of(Kv::NAME) });
+    checked.map_err(|_| Status::permission_denied(DENIED))
 }
 
 pub(super) fn span(permit: &Permit, right: Right, key: &Bytes, range_end: &Bytes) -> Checked {

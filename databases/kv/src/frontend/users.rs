@@ -108,7 +108,7 @@ impl Call<'_> {
                 let (header, change) = (frontend.stale_header().await?, preparing.await?);
                 frontend.check_still_admitted(path, permit, login)?;
                 administrator(permit)?;
-                match change_users(change).await {
+                match permit.audited(change.to_string(), change_users(change)).await {
                     Ok(()) => Ok(pb::Done { header }),
                     Err(ChangeError::Rejected(why)) => Err(rejected(why)),
                     Err(ChangeError::Unavailable(why)) => Err(Status::unavailable(why)),

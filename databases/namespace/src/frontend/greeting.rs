@@ -381,7 +381,7 @@ impl Frontend {
 
 /// A stranger's rights are checked when it has logged in.
 fn may_say_hello(permit: &Permit) -> bool {
-    *permit.principal() == Principal::Unauthenticated || permit.allows(Right::Read, WHOLE)
+    *permit.principal() == Principal::Unauthenticated || permit.check(Right::Read, WHOLE).is_ok()
 }
 
 /// Ends if the client leaves. Requests that it sends early stay in the socket's buffer.

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use stratum_access::{Keys, Permit, Right};
+use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Calls, Owed, Replies, Served};
 use stratum_stack::Dataset;
@@ -90,9 +90,8 @@ impl Exchange {
     pub fn admit_plain(&mut self, get: &PlainGet, bytes: usize) -> bool {
         let PlainGet { tag, table, partition, sort } = *get;
         let Some(table) = self.known(table).map(|table| table.id) else { return false };
-        let may_read =
-            || rights::table(&self.permit, Right::Read, &self.last_name, Keys::One(partition));
-        if checks::key_parts(partition, sort).and_then(|()| may_read()).is_err() {
+        let may_read = rights::may_read(&self.permit, &self.last_name, Keys::One(partition));
+        if !may_read || checks::key_parts(partition, sort).is_err() {
             return false;
         }
         match self.calls.admit(tag, bytes, false).map(|owed| owed.arrived_at(self.arrived)) {

@@ -56,6 +56,12 @@ pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
     table(permit, right, request.table(), Keys::One(request.partition()))
 }
 
+/// For when the answer refuses no call, and so is not to be logged.
+#[inline]
+pub(super) fn may_read(permit: &Permit, name: &str, keys: Keys) -> bool {
+    permit.allows(Right::Read, Resource { database: Table::NAME, name, keys })
+}
+
 #[inline]
 pub(super) fn table(permit: &Permit, right: Right, name: &str, keys: Keys) -> Result<(), Failure> {
     let checked = permit.check(right, Resource { database: Table::NAME, name, keys });

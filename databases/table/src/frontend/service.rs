@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_frontend::{
@@ -109,7 +109,7 @@ impl TableStore for Service {
         request: Request<pb::ListTablesRequest>,
     ) -> Answer<pb::ListTablesResponse> {
         let mut tables = self.tables_for(&request)?.list_tables().await?;
-        tables.retain(|it| rights::table(permit_of(&request), Right::Read, it, Keys::Any).is_ok());
+        tables.retain(|it| rights::may_read(permit_of(&request), it, Keys::Any));
         Ok(Response::new(pb::ListTablesResponse { tables }))
     }
 
@@ -128,7 +128,9 @@ impl TableStore for Service {
     ) -> Answer<pb::DropTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropTableRequest { table, if_id } = request.get_ref();
-        let dropped = self.tables_for(&request)?.drop_table(table, *if_id).await?;
+        let (tables, action) = (self.tables_for(&request)?, format!("drop table {table}"));
+        let dropping = tables.drop_table(table, *if_id).map_err(Status::from);
+        let dropped = permit_of(&request).audited(action, dropping).await?;
         Ok(Response::new(pb::DropTableResponse { dropped }))
     }
 
@@ -152,7 +154,9 @@ impl TableStore for Service {
         let pb::DropIndexRequest { table, column, if_revision } = request.get_ref();
         let tables = self.tables_for(&request)?;
         let change = |tables: Tables| async move { tables.drop_index(table, column).await };
-        let (dropped, other_revision) = tables.change_at(table, *if_revision, change).await?;
+        let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
+        let action = format!("drop index {column} of table {table}");
+        let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }
 

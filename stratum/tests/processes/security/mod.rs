@@ -1,5 +1,6 @@
 //! A cluster with TLS, and those who should not get into it.
 
+mod audit;
 mod certificates;
 mod console;
 mod floods;

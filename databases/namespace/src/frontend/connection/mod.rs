@@ -195,7 +195,7 @@ impl<'a> Connection<'a> {
     fn begin_next(&mut self, kind: Kind, permit: &Permit) -> Result<Option<Box<Deferred>>, Hangup> {
         let frame = self.take_request();
         self.adopt_subject(permit);
-        let may_write = kind == Kind::Write && permit.allows(Right::Write, WHOLE);
+        let may_write = kind == Kind::Write && permit.check(Right::Write, WHOLE).is_ok();
         let Tagged { xid, request } = Tagged::decode(&frame, may_write)?;
         match request {
             Request::Write(steps, shape) => {

@@ -1,0 +1,61 @@
+//! Logs who calls the HTTP endpoints that change the cluster.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::to_bytes;
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::Response;
+use stratum_access::{Permit, SMALL_BYTES_MAX};
+use stratum_cluster::Node;
+
+const DENIALS_PERIOD: Duration = Duration::from_secs(10);
+
+pub(super) async fn log_changes(
+    Extension(permit): Extension<Permit>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (head, body) = request.into_parts();
+    // The server has read it all by now.
+    let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let action = action(&head, &body);
+    let answering = next.run(Request::from_parts(head, body.into()));
+    let Some(action) = action else { return answering.await };
+    let mut response = Response::default();
+    let answering = async {
+        response = answering.await;
+        response.status().is_success().then_some(()).ok_or(response.status())
+    };
+    let _ = permit.audited(action, answering).await;
+    response
+}
+
+/// A body is told only where it is known to hold no secret, as a backup's URL may.
+fn action(head: &Parts, body: &[u8]) -> Option<String> {
+    let path = head.uri.path();
+    match path.split('/').collect::<Vec<_>>()[2..] {
+        _ if head.method.is_safe() => None,
+        ["verify" | "losses"] | ["backup", "status"] => None,
+        // Its handler logs it, without the password.
+        ["users"] => None,
+        ["access" | "quotas" | "recover" | "resume" | "upgrade", ..]
+        | ["instances", "create" | "drop"]
+        | ["shards" | "layers" | "nodes", _, ..]
+            if body.len() <= SMALL_BYTES_MAX =>
+        {
+            let words = serde_json::from_slice::<serde_json::Value>(body).ok();
+            Some(words.map_or(path.into(), |words| format!("{path} {words}")))
+        }
+        _ => Some(path.into()),
+    }
+}
+
+pub(super) async fn keep_summing_up_denials(node: Node) {
+    loop {
+        node.host().tick(DENIALS_PERIOD).await;
+        node.gate().sum_up_denials();
+    }
+}

@@ -153,7 +153,7 @@ impl Gate {
     ) -> Option<Login> {
         let users = self.users().await;
         let password = users.password_of(user).cloned().unwrap_or_else(Password::of_nobody);
-        let times_disabled = users.times_disabled;
+        let (times_disabled, is_known) = (users.times_disabled, users.password_of(user).is_some());
         drop(users);
         let is_right = match proof {
             Proof::Password(text) => {
@@ -165,7 +165,7 @@ impl Gate {
         if !is_right {
             host.metrics().counter("logins_refused", "Wrong passwords, and unknown users").inc();
             // What is no user's name may be a password that was typed in its place.
-            let user = self.password_of(user).map_or("an unknown user", |_| user);
+            let user = if is_known { user } else { "an unknown user" };
             self.denials().note(caller.caller(), format_args!("a wrong password for {user}"));
         }
         is_right.then(|| self.login_of(caller, user.into(), password, times_disabled))

@@ -52,8 +52,11 @@ impl Edit<'_> {
     }
 
     fn sweep_after(&mut self, pause: Duration) {
-        let (at, command) = (self.txn.now() + pause, Addressed::to::<Kv>(&Command::Sweep));
-        self.txn.ask(Timer::Set { key: SWEEP, at, command });
+        let (key, command) = (SWEEP, Addressed::to::<Kv>(&Command::Sweep));
+        self.txn.ask(match self.txn.has(Feature::LifetimesAreDated) {
+            true => Timer::After { key, ttl: pause, command },
+            false => Timer::Set { key, at: self.txn.now() + pause, command },
+        });
     }
 
     /// The changes of the compacted revision itself stay, since a watch may begin with them. The

@@ -42,9 +42,21 @@ The weakening `PauseForgetsEntries` was not caught at first. It takes a replica 
 - A date can be nearer than a second to a row's own time. The simulation of tables holds a row that is cut back to that second, and failed. Rows keep it.
 - A node that restarted beside a slow clock began to count on only at its next poll, 125 ms later. The poll before each write had hidden that.
 - The sessions layer ordered its sessions by the log's time, and a new one by when it was issued. With stale stamps, a flood of new sessions pushed out one in use. A use now counts as no earlier than the last issue.
+- A compaction of the key-value store gave watchers a second from `txn.now()`, which could have been none. It now asks for `Timer::After`.
 
 ## What it gains, by itself
-GAIN
+One program ran with the poll before every write forced on, and without it, by turns. The referee sent puts of 600 B to five nodes for 8 s, with Zipf 0.99 and the data in memory, and checked every answer.
+The build was lightly optimised (`opt-level=1`) and shared eight cores of a crowded machine, so trust only the differences.
+
+| puts a second | | median write in ms | p99 in ms | servers' cores |
+| --- | --- | --- | --- | --- |
+| 500 | with the poll | 3.7, 4.4, 3.1, 3.0 | 8.6, 14.9, 7.6, 7.6 | 0.90, 0.79, 0.96, 1.02 |
+| | without | 2.7, 2.5, 1.3, 1.3 | 7.7, 8.6, 6.3, 6.7 | 0.88, 0.89, 1.16, 1.11 |
+| 4,000 | with the poll | 4.2, 4.3, 4.0, 4.2 | 11.3, 10.6, 10.0, 10.0 | 1.10, 1.03, 1.05, 1.01 |
+| | without | 3.8, 3.8, 3.7, 3.7 | 9.0, 9.8, 8.4, 9.1 | 0.98, 0.96, 0.97, 1.01 |
+
+The median fell in all eight pairs: by 1.0 to 1.9 ms at 500 a second, and by 0.3 to 0.5 ms at 4,000. On loopback a round trip is short, so servers in different zones should gain more. That was not measured.
+At 500 a second the servers took more CPU in three pairs of four, probably since quicker writes share fewer rounds.
 
 ## What is worse
 - `mtime` and the times in a feed may be a second behind.

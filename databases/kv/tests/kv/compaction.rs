@@ -23,7 +23,8 @@ fn compaction_frees_every_row_in_steps_and_keeps_what_is_still_needed() {
 
         assert!(rig.shard.log.tail().0 > tail.0 + 4, "it took too few steps");
         // The last change can still be watched, with the version that it ended, and its value.
-        assert_eq!(rig.shard.contents(1).await.len(), rows_at_first + 2);
+        // The third row is the time layer's, which has dated the watchers' grace.
+        assert_eq!(rig.shard.contents(1).await.len(), rows_at_first + 3);
         assert_eq!(rig.shard.contents(1).await, rig.shard.contents(3).await);
         assert_eq!(rig.frontend.status(pb::Empty {}).await.unwrap().db_size, 14);
         assert_eq!(rig.frontend.range(everything()).await.unwrap().kvs[0].value, "new");

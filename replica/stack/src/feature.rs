@@ -115,6 +115,12 @@ features! {
         LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
+        /// A new cluster's etcd stores take their IDs from its random ID, and not from its name alone.
+        ClustersShowTheirIds,
+        /// A table's versions begin above those of every earlier table of its name.
+        VersionsOutliveDrops,
+        /// A backup's copies of the map say whether the cluster had TLS.
+        BackupsNoteTls,
         /// A node asks the only member of the MetaStore whether its cluster may grow.
         GrowthIntent,
         /// An import names the clients that may resume each session.

@@ -34,7 +34,7 @@ def check_spreading(cause: str) -> list[object]:
     code = bench.wait()
     shards, nodes, status = table_shards(cluster), table_nodes(cluster), cluster.status()
     dedicated = {*status["meta_store"]["members"], *status["shards"][0]["log_servers"]}
-    say(f"by {cause}: from {first} shards to {len(shards)}, on {len(nodes)} nodes\n{cluster.output('bench')}")
+    say(f"by {cause}: from {first} shards to {len(shards)}, on {len(nodes)} nodes\n{cluster.output('bench', errors=False)}")
     problems = [
         first > 8 and f"the table began on {first} shards",
         len(nodes) < 0.9 * 5 * GROUPS and f"by {cause}, it reached only {len(nodes)} nodes",

@@ -37,3 +37,21 @@ A call of the mix cost 1.1 ms on 80 quiet shards, and 0.15 ms on eight busy ones
   still lost, with no effect: ZooKeeper's protocol has no way to announce one.
 - **A thousand nodes that start at once on a few cores never join.** In 90 s, 17 had with 97c10ed1, and 96 with this build. `stratum up` now starts a new cluster's nodes in
   waves of 32, and they were up in 30 s on the same cores.
+
+## A thousand nodes
+This change with [the work on outages](outages-of-a-large-cluster.md), on a quiet machine of 32 cores, with default settings. Every run met its limits, and no answer was wrong.
+97c10ed1 was not run beside it, and the parts were not timed apart. The tables above are the only measure of each.
+
+| workload | nodes | data | p99 of reads; of writes, ms | longest stall, ms | server cores | the host withheld, CPU-seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| `kestrel-small` | 1,000 | disk | 3.9; 11.2 | 20 | 9.3 | 6 |
+| | 1,000 | memory | 3.2; 6.1 | 13 | 8.4 | 18 |
+| | 50 | disk | 2.9; 7.8 | 12 | 8.0 | 2 |
+| `failover` | 1,000 | disk | 5.4; 13.6 | 80 | 12.8 | 19 |
+| | 1,000 | disk | 22; 42 | 125 | 13.4 | 108 |
+| | 1,000 | memory | 7.4; 11.1 | 94 | 12.5 | 36 |
+
+- The referee killed the namespace's sequencer each time, since that log grew most. Up to four ZooKeeper writes failed with their connections.
+- The cluster was up in 8 s. Under `kestrel-small`, the tables' 40 nodes took 6.3 cores, the namespace's 1.2, the MetaStore's 0.2, and the other 950 together 1.5.
+- So the idle nodes cost about 1 ms of the reads' p99, whose limit is 5. The census wakes them all at one instant each second, which may be why. We did not test that.
+- **Eight cores are not enough.** On eight that a compiler shared, `failover.json` had not ended 160 s after its leader came back. That was before the work on outages.

@@ -34,7 +34,8 @@ A call of the mix cost 1.1 ms on 80 quiet shards, and 0.15 ms on eight busy ones
 ## What we found on the way
 - **A replica that was moved away closed its connections at once.** Six of eight writers had a write that took effect and was never answered
   (`testing/defects/mended/moved_replica_drops_answers.py`). It now leaves as a stopping node does, and then drains what is left. A call that crosses the hang-up is
-  still lost, with no effect: ZooKeeper's protocol has no way to announce one.
+  still lost, with no effect: ZooKeeper's protocol has no way to announce one. We first mended only the instances' shards. The upgrade's check then
+  met a table write whose outcome was unknown, for the same reason, so every replica now finishes its commands.
 - **A thousand nodes that start at once on a few cores never join.** In 90 s, 17 had with 97c10ed1, and 96 with this build. `stratum up` now starts a new cluster's nodes in
   waves of 32, and they were up in 30 s on the same cores.
 

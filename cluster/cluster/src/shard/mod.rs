@@ -30,6 +30,8 @@ use crate::map::CHAINS;
 use crate::{Node, Purpose};
 
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+/// As long as a caller waits for an answer.
+const LAST_COMMANDS_WAIT: Duration = stratum_serving::PATIENCE;
 
 /// What this node runs of one shard.
 #[derive(Clone)]
@@ -232,7 +234,7 @@ impl Node {
     }
 
     /// A replica that is moved away takes no new clients from then on. It sends an instance's clients
-    /// elsewhere, and finishes its transfers.
+    /// elsewhere, finishes its transfers, and answers the commands that it has taken.
     async fn show_until_moved_away(
         &self,
         replica: &Replica,
@@ -255,15 +257,16 @@ impl Node {
             if has_clients {
                 self.host().sleep(CLIENTS_LEAVE_TIME).await;
             }
-            let Some(snapshots) = replica.service::<Snapshot>() else { return };
+            let Some(snapshots) = replica.service::<Snapshot>() else { break };
             let return_of_replica = replicas.wait_for(|replicas| replicas.contains(&self.id()));
             tokio::select! {
                 biased;
-                () = snapshots.finish_transfers() => return,
+                () = snapshots.finish_transfers() => break,
                 // One that has begun to leave cannot serve again, so it starts over.
-                Ok(_) = return_of_replica => if has_clients { return },
+                Ok(_) = return_of_replica => if has_clients { break },
             }
         }
+        let _ = self.host().timeout(LAST_COMMANDS_WAIT, replica.finish_commands()).await;
     }
 
     /// Tries until it can. If the shard has only just left this node, a reader or a transfer may

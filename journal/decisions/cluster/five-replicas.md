@@ -39,6 +39,15 @@ A call of the mix cost 1.1 ms on 80 quiet shards, and 0.15 ms on eight busy ones
 - **A thousand nodes that start at once on a few cores never join.** In 90 s, 17 had with 97c10ed1, and 96 with this build. `stratum up` now starts a new cluster's nodes in
   waves of 32, and they were up in 30 s on the same cores.
 
+## On real processes
+These ran on eight cores of a crowded machine, with data in memory.
+
+- **An upgrade from 97c10ed1** (`testing/promises/five_replicas_in_upgrade.py`). 100 nodes went from ten replicas to five in 22 s, with `balance_after` at 6 s. A variant with 400 nodes and 18 s
+  went from forty to five in 162 s. None of its 400 sessions expired, no table write failed, and no write took effect unanswered. We did not try 60,000 sessions.
+- **Those 400 nodes were healthy 26 s after a restart of all**, with the MetaStore off their seeds. We did not compare that with the MetaStore on them.
+- **Spreading** (`testing/promises/spreading.py`). On 100 nodes a table went from 8 shards to 18, on all 90 nodes that are not dedicated, both by size and by load, and no read failed.
+  Eighteen tables of two shards lay two to a shard.
+
 ## A thousand nodes
 This change with [the work on outages](outages-of-a-large-cluster.md), on a quiet machine of 32 cores, with default settings. Every run met its limits, and no answer was wrong.
 97c10ed1 was not run beside it, and the parts were not timed apart. The tables above are the only measure of each.

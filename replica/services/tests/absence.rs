@@ -7,12 +7,12 @@ use stratum_host::sim::Sim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{Settings, Trim};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Abort, Database, Parts, Stack, Txn};
+use stratum_stack::{Abort, Database, Parts, Read, Stack, Txn};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MIB: u64 = 1 << 20;
 
-/// Keeps the length of its last command.
+/// Adds up the lengths of its commands.
 struct Sink;
 
 impl Database for Sink {
@@ -23,7 +23,8 @@ impl Database for Sink {
     type Event = ();
 
     fn apply(&self, txn: &mut Txn, command: Bytes, _: &mut Vec<()>) -> Result<(), Abort<()>> {
-        txn.put_value(b"length", &command.len());
+        let before: usize = txn.get_value(b"length")?.unwrap_or(0);
+        txn.put_value(b"length", &(before + command.len()));
         Ok(())
     }
 }
@@ -62,11 +63,11 @@ fn entries_kept(shard: &TestShard) -> u64 {
 #[test]
 fn a_replica_that_was_away_for_minutes_needs_no_snapshot() {
     without_n5(None, async |sim, mut shard| {
-        write_for(sim, &shard, 900, 100).await;
+        write_for(sim, &shard, 900, 100_000).await;
         shard.restart(5).await;
         write_for(sim, &shard, 30, 100).await;
         shard.assert_same_contents(1, 5).await;
-        assert_eq!(sim.marked("snapshot.installed"), 0);
+        assert_eq!((sim.marked("snapshot.installed"), sim.marked("stack.read_ahead")), (0, 1));
         assert!(entries_kept(&shard) < 20, "{}", entries_kept(&shard));
     });
 }

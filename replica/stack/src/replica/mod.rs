@@ -20,6 +20,7 @@ mod new_databases;
 mod player;
 mod progress;
 mod proposer;
+mod read_ahead;
 mod rebuild;
 mod recovery;
 mod salvage;

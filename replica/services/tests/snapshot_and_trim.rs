@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -244,6 +245,41 @@ fn a_replica_that_is_slower_than_the_log_skips_ahead_and_does_not_hold_it_all() 
         }
         assert!(installs(&sim) > 1);
     });
+}
+
+/// Takes 20 s over a donor's state, and then passes it or not.
+struct SlowAudit(Context<Self>, bool);
+
+impl Layer for SlowAudit {
+    const NAME: &'static str = "slow_audit";
+    type Header = ();
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.examines(async |audit: Arc<Self>| {
+            audit.0.host().sleep(20 * SECOND).await;
+            audit.1.then_some(()).ok_or_else(|| "a test says so".to_owned())
+        });
+    }
+}
+
+#[test]
+fn rounds_go_on_during_the_audit_and_nothing_is_installed_unless_it_passes() {
+    for passes in [true, false] {
+        let stack = move |parts: Parts| {
+            let stack = Stack::over(parts).service(Snapshot::with(Default::default()));
+            let stack = stack.service(Trim::with(eager_trim()));
+            stack.layer(move |it| SlowAudit(it, passes)).serve(Counters)
+        };
+        let sim = Sim::new(0);
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, 5, stack).await;
+            strand_n5(&sim, &mut shard).await;
+            write_for(&sim, &shard, 15).await;
+            assert_eq!((sim.marked("snapshot.increment_absorbed"), installs(&sim)), (1, 0));
+            write_for(&sim, &shard, 60).await;
+            assert_eq!(installs(&sim), u64::from(passes));
+        });
+    }
 }
 
 #[test]

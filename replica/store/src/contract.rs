@@ -297,6 +297,11 @@ pub trait Incoming: Send + Sync {
     /// must be dropped. *Slow.*
     fn absorb(&mut self) -> Result<(), StoreError>;
 
+    /// Whether writes would soon wait for compaction, if this were installed now. *Slow.*
+    fn is_merging(&self) -> bool {
+        false
+    }
+
     /// What has been absorbed, if anything. *Slow.*
     fn absorbed(&self) -> Option<Arc<dyn Snapshot>>;
 

@@ -33,6 +33,10 @@ where
         self.files.absorb()
     }
 
+    fn is_merging(&self) -> bool {
+        self.files.is_merging()
+    }
+
     fn absorbed(&self) -> Option<Arc<dyn Snapshot>> {
         self.files.absorbed()
     }

@@ -161,6 +161,42 @@ fn a_spoilt_increment_is_refused() {
     });
 }
 
+/// They are checked side by side, and each has rows that no other has.
+#[test]
+fn a_flipped_bit_is_found_in_whichever_of_many_files_it_is() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let open = |name| RocksStore::open(&engine, &folder.path().join(name)).unwrap();
+    let (donor, receiver) = (open("donor"), open("receiver"));
+    let write_file = |number: u8| {
+        let keys = Vec::from_iter((0..100).map(|row| [number, row]));
+        donor.write(&mut keys.iter().map(|key| (&key[..], Some(&[7; 1000][..])))).unwrap();
+    };
+    donor.enable_row_checksums();
+    (0..4).for_each(write_file);
+    let checkpoint = donor.checkpoint().unwrap();
+    (4..10).for_each(write_file);
+    let rounds = [checkpoint.increment().unwrap(), checkpoint];
+    let receive = |spoilt: &str, byte: usize| {
+        let mut incoming = receiver.receive()?;
+        rounds.iter().rev().try_for_each(|round| {
+            for file in round.files() {
+                let mut bytes = round.read(&file.name, 0, file.size as usize)?.to_vec();
+                bytes.get_mut(byte).filter(|_| file.name == spoilt).into_iter().for_each(|it| *it ^= 1);
+                incoming.append(&file.name, &bytes)?;
+            }
+            incoming.absorb()
+        })
+    };
+    assert_eq!(receive("", 0), Ok(()));
+    let files = rounds.iter().flat_map(|round| round.files());
+    let with_rows = Vec::from_iter(files.filter(|file| file.size > 100_000));
+    assert_eq!(with_rows.len(), 10);
+    for (file, byte) in with_rows.iter().flat_map(|it| [500, 50_000, 99_000].map(|at| (it, at))) {
+        let refused = receive(&file.name, byte);
+        assert!(matches!(refused, Err(StoreError::Damaged(_))), "{}: {refused:?}", file.name);
+    }
+}
+
 #[test]
 fn a_rocks_store_that_has_had_other_contents_gives_no_increment() {
     let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));

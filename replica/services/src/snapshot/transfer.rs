@@ -2,6 +2,7 @@
 //!
 //! A round is quicker than the time that it covers, so the rounds shrink, and little of the log is
 //! left to play. The store is whole after each, so the loss of the donor then wastes nothing.
+//! The donor's audit and the new store's compaction go on beside them. Only the last rounds wait for those.
 
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use super::receiver::RETRY_PAUSE;
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
 const FINDING_PAUSE: Duration = Duration::from_millis(20);
+/// Until the store may be installed, rounds are this far apart. Each has the donor flush.
+const WAITING_ROUND: Duration = Duration::from_secs(2);
 /// After a round that took no longer, the replica is near enough to serve.
 const LAST_ROUND_MAX: Duration = Duration::from_millis(300);
 /// A replica that has not proved too slow for its log plays so many entries sooner than a round ends.
@@ -64,6 +67,9 @@ struct Received {
     files: Option<Box<dyn Incoming>>,
     /// Keeps the log from where the files end.
     pin: TrimPin,
+    /// About when the donor cut the last of them.
+    cut: Instant,
+    increments: u32,
     bytes: u64,
     fetching_time: Duration,
 }
@@ -82,6 +88,7 @@ impl Snapshot {
         let mut received = tokio::select! {
             biased;
             received = transfer.receive(manifest) => received?,
+            Err(why) = transfer.until_sound() => return Err(why),
             never = self.keep_probing(donor, &transfer.pace) => match never {},
         };
         drop(transfer);
@@ -107,51 +114,79 @@ impl Transfer<'_> {
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         host.mark("snapshot.transfer_begun");
         let files = Some(host.unblock(move || store.receive()).await.map_err(text)?);
-        let mut received = Received { files, pin, bytes: 0, fetching_time: Duration::ZERO };
+        let (increments, bytes, fetching_time) = Default::default();
+        let mut received = Received { files, pin, cut: began, increments, bytes, fetching_time };
         self.fetch_round(manifest, &mut received, &mut room).await?;
-        if let Err(why) = self.fetch_increments(&mut received, began).await {
+        if let Err(why) = self.fetch_increments(&mut received).await {
             tracing::info!("the rest comes from the log, and not from {donor}: {why}");
             host.mark("snapshot.increments_ended_early");
         }
+        self.until_sound().await?;
         Ok(received)
     }
 
-    /// `cut` is about when the donor made its checkpoint.
-    async fn fetch_increments(
-        &self,
-        received: &mut Received,
-        mut cut: Instant,
-    ) -> Result<(), String> {
-        let (context, checkpoint_handle) = (&self.service.context, self.handle);
+    async fn fetch_increments(&self, received: &mut Received) -> Result<(), String> {
+        self.keep_up_until_ready(received).await?;
         let (mut shortest, mut setbacks) = (Duration::MAX, 0);
-        for absorbed in 0.. {
-            let now = context.host().now();
-            let covered = now - std::mem::replace(&mut cut, now);
+        loop {
+            let covered = self.service.context.host().now() - received.cut;
             setbacks += u32::from(covered > shortest - shortest / 10);
             shortest = shortest.min(covered);
-            let is_near = self.reason == Reason::NoStore
-                && context.log().committed() <= received.pin.position() + ENTRIES_LEFT_MAX;
-            // A pin does not hold while a move has dropped its replica.
-            let can_play_on = context.log().trimmed() <= received.pin.position();
-            if can_play_on && (is_near || covered <= LAST_ROUND_MAX) || setbacks == SETBACKS_MAX {
-                break;
+            let is_short = covered <= LAST_ROUND_MAX && self.can_play_on(received);
+            if is_short || self.is_near(received) || setbacks == SETBACKS_MAX {
+                return Ok(());
             }
-            let borrow = BorrowIncrement { checkpoint_handle, absorbed };
-            let asking =
-                context.peers().call(self.donor, &borrow, self.service.settings.patience / 2);
-            let manifest = asking.await.map_err(text)??;
-            let (bytes, position) = (manifest.bytes(), manifest.position);
-            let expected =
-                received.fetching_time.mul_f64(bytes as f64 / received.bytes.max(1) as f64);
-            if can_play_on && expected > covered.mul_f64(self.reason.round_share_max()) {
-                return Err("its files come too slowly".into());
-            }
-            tracing::info!("fetching {bytes} bytes more, which were written in {covered:.1?}");
-            let mut room = context.quota().budget().claim_store(bytes).await.map_err(text)?;
-            self.fetch_round(manifest, received, &mut room).await?;
-            received.pin = context.pin(position);
-            context.host().mark("snapshot.increment_absorbed");
+            self.fetch_increment(received).await?;
         }
+    }
+
+    /// Ends once the donor is found sound, and the new store has merged its files or has had its time.
+    async fn keep_up_until_ready(&self, received: &mut Received) -> Result<(), String> {
+        let (host, patience) = (self.service.context.host(), self.service.settings.patience);
+        let mut sound_since = None;
+        loop {
+            if self.found_sound.initialized() {
+                let waited = host.now() - *sound_since.get_or_insert(host.now());
+                if waited > patience || !self.use_files(received, |it| Ok(it.is_merging())).await? {
+                    return Ok(());
+                }
+            }
+            match host.now() - received.cut < WAITING_ROUND || self.is_near(received) {
+                true => host.sleep(FINDING_PAUSE).await,
+                false => self.fetch_increment(received).await?,
+            }
+        }
+    }
+
+    /// A pin does not hold while a move has dropped its replica.
+    fn can_play_on(&self, received: &Received) -> bool {
+        self.service.context.log().trimmed() <= received.pin.position()
+    }
+
+    fn is_near(&self, received: &Received) -> bool {
+        let left_max = received.pin.position() + ENTRIES_LEFT_MAX;
+        self.reason == Reason::NoStore
+            && self.service.context.log().committed() <= left_max
+            && self.can_play_on(received)
+    }
+
+    async fn fetch_increment(&self, received: &mut Received) -> Result<(), String> {
+        let (context, now) = (&self.service.context, self.service.context.host().now());
+        let covered = now - std::mem::replace(&mut received.cut, now);
+        let borrow =
+            BorrowIncrement { checkpoint_handle: self.handle, absorbed: received.increments };
+        let asking = context.peers().call(self.donor, &borrow, self.service.settings.patience / 2);
+        let manifest = asking.await.map_err(text)??;
+        let (bytes, position) = (manifest.bytes(), manifest.position);
+        let expected = received.fetching_time.mul_f64(bytes as f64 / received.bytes.max(1) as f64);
+        if self.can_play_on(received) && expected > covered.mul_f64(self.reason.round_share_max()) {
+            return Err("its files come too slowly".into());
+        }
+        tracing::info!("fetching {bytes} bytes more, which were written in {covered:.1?}");
+        let mut room = context.quota().budget().claim_store(bytes).await.map_err(text)?;
+        self.fetch_round(manifest, received, &mut room).await?;
+        (received.pin, received.increments) = (context.pin(position), received.increments + 1);
+        context.host().mark("snapshot.increment_absorbed");
         Ok(())
     }
 
@@ -167,15 +202,14 @@ impl Transfer<'_> {
             why = self.keep_handle() => return Err(why),
         }
         self.service.checkpoint_arrived.notify_waiters();
-        // Nothing more is needed of a donor that has been found sound.
+        // The files may be of use, though the donor is lost meanwhile.
         let keeping_handle = async {
             self.keep_handle().await;
             std::future::pending().await
         };
-        let absorbing = self.use_files(received, |files| files.absorb());
         tokio::select! {
             biased;
-            both = futures::future::try_join(self.until_sound(), absorbing) => both.map(drop),
+            absorbed = self.use_files(received, |files| files.absorb()) => absorbed,
             never = keeping_handle => never,
         }
     }

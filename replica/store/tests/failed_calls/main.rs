@@ -155,8 +155,10 @@ fn a_fork() {
 fn a_snapshot() {
     fail_each_call(|trial| {
         let (store, donor) = (trial.used_store(), trial.store_with("s2", "b"));
-        let checkpoint = donor.checkpoint().unwrap();
+        // Each has several files, which are checked side by side.
         put(&donor, "c").unwrap();
+        let checkpoint = donor.checkpoint().unwrap();
+        ["d", "e"].iter().for_each(|key| put(&donor, key).unwrap());
         let increment = checkpoint.increment().unwrap();
         trial.fault.arm(&trial.folder.path().join("s1"));
         let installed = store.receive().and_then(|mut incoming| {
@@ -164,8 +166,8 @@ fn a_snapshot() {
             copy(&*increment, &mut *incoming)?;
             incoming.install()
         });
-        trial.note(installed, vec!["bc".into()]);
-        trial.put(&store, "d");
+        trial.note(installed, vec!["bcde".into()]);
+        trial.put(&store, "f");
     });
 }
 
@@ -174,7 +176,11 @@ fn a_donors_checkpoint() {
     fail_each_call(|trial| {
         let store = trial.used_store();
         trial.fault.arm(trial.folder.path());
-        let _checkpoint = store.checkpoint();
+        let checkpoint = store.checkpoint();
         trial.put(&store, "b");
+        // An increment that lacked a file would give its receiver a store with a hole.
+        if let Ok(increment) = checkpoint.and_then(|it| it.increment()) {
+            assert!(increment.files().len() == 1 || trial.allowed.contains(&"a".into()));
+        }
     });
 }

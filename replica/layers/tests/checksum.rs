@@ -283,8 +283,37 @@ fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
             let verdict = shard.replica(1).layer::<Checksum>().unwrap().verify().await;
             let digests = Vec::from_iter(verdict.digests.into_values().flatten());
             assert!(digests[0] == digests[1] && digests[1] != digests[2]);
-            assert_ne!(sim.marked("checksum.rested"), 0);
         });
+    }
+}
+
+#[test]
+fn a_digest_rests_only_while_its_replica_has_calls_to_serve() {
+    let sim = Sim::new(0);
+    let stack = |parts| Stack::over(parts).layer(Checksum::new).serve(Counters);
+    sim.run(async {
+        let (shard, value) = (TestShard::start(&sim, 3, stack).await, vec![0; 1 << 20]);
+        for (node, row) in (1..=3).flat_map(|node| (0..10).map(move |row| (node, row))) {
+            let change = (&[b'x', row][..], Some(&value[..]));
+            shard.store(node).write(&mut [change].into_iter()).unwrap();
+            shard.machine(node).set_disk_latency(SECOND / 10..SECOND / 9);
+        }
+        let checksum = shard.replica(1).layer::<Checksum>().unwrap();
+        assert!(checksum.verify().await.ok());
+        assert_eq!(sim.marked("checksum.rested"), 0);
+        tokio::select! {
+        biased;
+                   verdict = checksum.verify() => assert!(verdict.ok()),
+                   () = keep_writing(&sim, &shard) => {}
+               }
+        assert!(sim.marked("checksum.rested") >= 3);
+    });
+}
+
+async fn keep_writing(sim: &Sim, shard: &TestShard) {
+    for counter in 0.. {
+        shard.database::<Counters>(1).propose(&Add { counter, amount: 1 }).await.unwrap().unwrap();
+        sim.sleep(SECOND / 50).await;
     }
 }
 
@@ -305,9 +334,16 @@ fn the_digests_that_a_snapshot_waits_for_are_made_without_rests() {
             shard.machine(node).set_disk_latency(SECOND / 10..SECOND / 9);
         }
         shard.database::<Counters>(3).report(Fault::Damaged("a test says so".into()));
-        while sim.marked("snapshot.installed") == 0 {
-            sim.sleep(SECOND / 100).await;
-        }
+        let until_installed = async {
+            while sim.marked("snapshot.installed") == 0 {
+                sim.sleep(SECOND / 100).await;
+            }
+        };
+        tokio::select! {
+        biased;
+                   () = until_installed => {}
+                   () = keep_writing(&sim, &shard) => {}
+               }
         assert_eq!(sim.marked("checksum.rested"), 0);
     });
 }

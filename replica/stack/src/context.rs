@@ -83,6 +83,11 @@ impl<T> Context<T> {
         self.shared.report(fault);
     }
 
+    /// How many reads and commands this replica has served since it started.
+    pub fn calls_served(&self) -> u64 {
+        self.shared.counts.reads.load(Relaxed) + self.shared.counts.writes.load(Relaxed)
+    }
+
     pub fn host(&self) -> &Host {
         self.shared.peers.host()
     }

@@ -181,7 +181,11 @@ fn a_flipped_bit_is_found_in_whichever_of_many_files_it_is() {
         rounds.iter().rev().try_for_each(|round| {
             for file in round.files() {
                 let mut bytes = round.read(&file.name, 0, file.size as usize)?.to_vec();
-                bytes.get_mut(byte).filter(|_| file.name == spoilt).into_iter().for_each(|it| *it ^= 1);
+                bytes
+                    .get_mut(byte)
+                    .filter(|_| file.name == spoilt)
+                    .into_iter()
+                    .for_each(|it| *it ^= 1);
                 incoming.append(&file.name, &bytes)?;
             }
             incoming.absorb()

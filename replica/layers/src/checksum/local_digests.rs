@@ -140,8 +140,12 @@ impl LocalDigests {
             let position = view.position();
             let host = self.context.host();
             let note_progress = || self.state.lock().part_began = Some(host.now());
-            let is_urgent = || position <= self.state.lock().urgent_until;
-            let digest = whole::digest(host, view, note_progress, is_urgent).await;
+            let mut served = self.context.calls_served();
+            let should_rest = || {
+                let before = std::mem::replace(&mut served, self.context.calls_served());
+                served > before && position > self.state.lock().urgent_until
+            };
+            let digest = whole::digest(host, view, note_progress, should_rest).await;
             self.state.lock().part_began = None;
             let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);

@@ -7,14 +7,14 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 /// A few milliseconds' work.
 const PART_BYTES_MAX: usize = 2 << 20;
-/// So it takes a third of a core or of the disk's time, unless it is urgent.
+/// So it takes a third of a core or of the disk's time, unless it is urgent or the replica is idle.
 const REST_PER_WORK: u32 = 2;
 
 pub(super) async fn digest(
     host: &Host,
     view: View,
     note_progress: impl Fn(),
-    is_urgent: impl Fn() -> bool,
+    mut should_rest: impl FnMut() -> bool,
 ) -> Result<u128, Fault> {
     let (mut hasher, mut from) = (Xxh3Default::new(), Bytes::new());
     loop {
@@ -25,7 +25,7 @@ pub(super) async fn digest(
             (hashed, Some(next)) => (hasher, from) = (hashed, next),
             (hashed, None) => return Ok(hashed.digest128()),
         }
-        if !is_urgent() {
+        if should_rest() {
             host.mark("checksum.rested");
             host.sleep((host.now() - began) * REST_PER_WORK).await;
         }

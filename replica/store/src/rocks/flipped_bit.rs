@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rocksdb::{BottommostLevelCompaction, CompactOptions, CompactionDecision};
 
 use super::trailer::TRAILER_BYTES;
-use super::{Generation, RocksEngine, RocksStore};
+use super::{Generation, RocksEngine, RocksStore, verify};
 use crate::row_sum::{changed_in_memory, sum_rows};
 use crate::{Change, Direction, END_OF_KEYS, Store};
 
@@ -138,7 +138,7 @@ fn a_row_that_changes_between_two_checks_of_a_compaction_is_neither_served_nor_c
             flip_at(value.as_ptr().expose_provenance() as u64);
         }
     });
-    assert_eq!(Generation::verify(merged.db().path()), Err(changed_in_memory()));
+    assert_eq!(verify::checkpoint(merged.db().path()), Err(changed_in_memory()));
     let snapshot = merged.snapshot();
     assert_eq!(snapshot.get(b"a"), Err(changed_in_memory()));
     let rows = Vec::from_iter(snapshot.range(&[], END_OF_KEYS, Direction::Forward));

@@ -255,7 +255,7 @@ impl Layer for SlowAudit {
     type Header = ();
 
     fn roles(roles: &mut Roles<Self>) {
-        roles.examines(async |audit: Arc<Self>| {
+        roles.examines(|audit: Arc<Self>| async move {
             audit.0.host().sleep(20 * SECOND).await;
             audit.1.then_some(()).ok_or_else(|| "a test says so".to_owned())
         });

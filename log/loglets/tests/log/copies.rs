@@ -3,7 +3,7 @@
 use stratum_log::{Change, Offset, Trimmed};
 use stratum_types::Position;
 
-use crate::cluster::{Cluster, FIVE, LOG, ms, nodes, segment, simulate, simulate_seeds};
+use crate::cluster::{Cluster, FIVE, LOG, ms, nodes, records, segment, simulate, simulate_seeds};
 
 async fn move_to(cluster: &Cluster, servers: &[u32]) {
     let change = Change { servers: Some(nodes(servers)), ..Change::because("a move") };
@@ -113,6 +113,32 @@ fn a_trim_stops_at_what_is_committed_and_frees_every_server() {
         assert_eq!((log.trimmed(), log.chain().segments().len()), (Position(30), 1));
         assert_eq!(cluster.append(3, 5).await, Position(35));
         cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_long_read_from_peers_comes_in_parts_that_leave_out_no_record() {
+    simulate_seeds(5, &["copies.fetched_in_parts"], async |cluster| {
+        cluster.found_five().await;
+        cluster.boot(&[6]).await;
+        cluster.use_a_quick_network();
+        let config = cluster.log(1).chain().live().config.clone();
+        let (sequencer, reader) = (cluster.loglet(1, &config), cluster.loglet(6, &config));
+        let mut written = records(9, 0..400);
+        for (record, number) in written.iter_mut().zip(1..) {
+            record.payload = vec![0; cluster.sim.below(100_000) as usize].into();
+            sequencer.append(vec![record.clone()]);
+            cluster
+                .eventually("it commits", || cluster.log(1).committed() == Position(number))
+                .await;
+        }
+        let mut read = Vec::new();
+        while read.len() < written.len() {
+            let run = reader.read(Offset(read.len() as u64)..Offset(400), 4 << 20).await.unwrap();
+            assert!(run.iter().map(|it| it.payload.len()).sum::<usize>() <= 4 << 20);
+            read.extend(run);
+        }
+        assert!(read == written);
     });
 }
 

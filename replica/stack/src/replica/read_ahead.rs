@@ -8,7 +8,9 @@ use super::Replica;
 use crate::Trimmed;
 
 const READ_BYTES_MAX: usize = 1 << 20;
-const READS_AHEAD_MAX: usize = 4;
+/// Larger reads come from a peer in several parts at once, and make for fewer hand-offs to apply.
+const READ_AHEAD_BYTES_MAX: usize = 4 << 20;
+const READS_AHEAD_MAX: usize = 2;
 
 pub(super) struct ReadAhead {
     replica: Replica,
@@ -54,7 +56,7 @@ impl Replica {
         let mut next = Some(from);
         while let Some(from) = next
             && let Ok(room) = reads.reserve().await
-            && let Ok(entries) = self.shared.log.read_marked(from, READ_BYTES_MAX).await
+            && let Ok(entries) = self.shared.log.read_marked(from, READ_AHEAD_BYTES_MAX).await
         {
             next = self.backlog_after(&entries);
             room.send(entries);

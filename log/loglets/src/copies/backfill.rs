@@ -13,9 +13,11 @@ use tokio::sync::{Notify, oneshot};
 
 use super::Copies;
 use super::trims::Trims;
+use super::wide_fetch::weight_of;
 use crate::storage::Write;
 
-const CHUNK_BYTES_MAX: usize = 1 << 20;
+const FETCH_BYTES_MAX: usize = 4 << 20;
+const STEP_BYTES: usize = 1 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The state of the task that looks after this node's copies of one log.
@@ -186,25 +188,42 @@ impl Copies {
         mut range: Range<Offset>,
         keeper: &Keeper,
     ) -> Result<(), Unavailable> {
+        let mut fetched = (range.start, Vec::new());
         while let Some(hole) = self.storage.first_missing(loglet, range.clone()) {
             let lacking = format!("segment {} from record {}", segment.number, hole.start);
             *keeper.stock.lock() = Stock::Lacking(lacking);
             let holders = self.holders(loglet, &segment.config.servers);
-            let records =
-                self.fetch::<true>(loglet, holders, hole.clone(), CHUNK_BYTES_MAX).await?;
-            let bytes = records.iter().map(Record::weight).sum();
-            range.start = hole.start + records.len() as u64;
-            if !self.of(loglet).copy_in(hole.start, range.end, records).await {
+            let fetching =
+                self.fetch_in_parts::<true>(loglet, holders, hole.clone(), FETCH_BYTES_MAX);
+            let (stored, records) = futures::join!(self.store(loglet, fetched), fetching);
+            fetched = (hole.start, stored.and(records)?);
+            range.start = hole.start + fetched.1.len() as u64;
+        }
+        self.store(loglet, fetched).await
+    }
+
+    /// In steps, so that no append waits behind much of it.
+    async fn store(
+        &self,
+        loglet: LogletId,
+        (mut first, records): (Offset, Vec<Record>),
+    ) -> Result<(), Unavailable> {
+        let steps = weight_of(&records).div_ceil(STEP_BYTES).max(1);
+        for step in records.chunks(records.len().div_ceil(steps).max(1)) {
+            let (began, end) = (self.host().now(), first + step.len() as u64);
+            if !self.of(loglet).copy_in(first, end, step.to_vec()).await {
                 return Err(Unavailable("the disk has failed".into()));
             }
             self.host().mark("copies.backfilled");
-            self.throttle.pay_for(self.host(), bytes).await;
+            self.throttle.pay_for(self.host(), weight_of(step), began).await;
+            first = end;
         }
         Ok(())
     }
 }
 
-/// Keeps backfill from crowding out appends.
+/// Keeps backfill from crowding out appends. It leaves them half of the disk's time, unless that would
+/// slow it to under a quarter of its limit.
 pub(super) struct Throttle {
     bytes_per_second: u64,
     paid_until: Mutex<Instant>,
@@ -220,13 +239,15 @@ impl Throttle {
         Self { bytes_per_second: bytes_per_second.max(1), paid_until: Mutex::default(), bytes }
     }
 
-    async fn pay_for(&self, host: &Host, bytes: usize) {
+    /// For a write that `began` then, and has just ended.
+    async fn pay_for(&self, host: &Host, bytes: usize, began: Instant) {
         self.bytes.inc_by(bytes as u64);
-        let price = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        let least = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
         let now = host.now();
+        let price = (2 * (now - began)).clamp(least, 4 * least);
         let debt = {
             let mut paid_until = self.paid_until.lock();
-            *paid_until = now.max(*paid_until) + price;
+            *paid_until = began.max(*paid_until) + price;
             *paid_until - now
         };
         if debt > Self::CREDIT_MAX {

@@ -16,7 +16,7 @@ const PARTS_MAX: usize = 4;
 
 impl Copies {
     /// The first part shows how many records make one. The run ends with a part that is cut short.
-    pub(super) async fn fetch_in_parts(
+    pub(super) async fn fetch_in_parts<const BULK: bool>(
         &self,
         loglet: LogletId,
         holders: Vec<NodeId>,
@@ -24,7 +24,7 @@ impl Copies {
         bytes_max: usize,
     ) -> Result<Vec<Record>, Unavailable> {
         let part_bytes = bytes_max.min(PART_BYTES_MAX);
-        let fetch = |part| self.fetch::<false>(loglet, holders.clone(), part, part_bytes);
+        let fetch = |part| self.fetch::<BULK>(loglet, holders.clone(), part, part_bytes);
         let mut records = fetch(range.clone()).await?;
         let mut bytes = weight_of(&records);
         if bytes < PART_BYTES_MAX / 2 {
@@ -55,6 +55,6 @@ impl Copies {
     }
 }
 
-fn weight_of(records: &[Record]) -> usize {
+pub(super) fn weight_of(records: &[Record]) -> usize {
     records.iter().map(Record::weight).sum()
 }

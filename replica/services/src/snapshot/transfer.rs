@@ -26,7 +26,7 @@ const FINDING_PAUSE: Duration = Duration::from_millis(20);
 /// Until the store may be installed, rounds are this far apart. Each has the donor flush.
 const WAITING_ROUND: Duration = Duration::from_secs(2);
 /// After a round that took no longer, the replica is near enough to serve.
-const LAST_ROUND_MAX: Duration = Duration::from_millis(300);
+const LAST_ROUND_MAX: Duration = Duration::from_millis(150);
 /// A replica that has not proved too slow for its log plays so many entries sooner than a round ends.
 const ENTRIES_LEFT_MAX: u64 = 100;
 /// Rounds also end once so many have not been shorter, by a tenth, than all before them. One may have

@@ -24,3 +24,4 @@
 - [Catching up in rounds](catching-up-in-rounds.md)
 - [Keeping the log by bytes](keeping-the-log-by-bytes.md)
 - [Time as the clocks showed it](time-as-the-clocks-showed-it.md)
+- [Lifetimes with no poll before a write](lifetimes.md)

@@ -10,10 +10,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_cluster::{
-    AdminError, Consent, Event, Founding, Node, NodeStatus, Overview, Purpose, Recovered,
-    ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
+    AdminError, Consent, Event, Founding, Node, NodeStatus, OperatorClock, Overview, Purpose,
+    Recovered, ReplicaFigures, Resumed, ShardStatus, SkipRequest, Verification,
 };
-use stratum_host::Host;
+use stratum_host::{Host, WallTime};
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
@@ -48,6 +48,7 @@ pub(super) fn metrics_route(node: &Node, threads: &Host) -> Router {
 fn administration(node: &Node, config: &Config) -> Router<Node> {
     Router::new()
         .route("/v1/init", post(init))
+        .route("/v1/allow-growth", post(allow_growth))
         .route("/v1/resume", post(resume))
         .route("/v1/recover", post(recover))
         .route("/v1/losses", post(assess_losses))
@@ -140,6 +141,9 @@ pub struct Recover {
     /// New tokens are above this too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<u64>,
+    /// What the caller's wall clock shows. It is needed unless there is a `floor`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub now: Option<WallTime>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -226,15 +230,25 @@ async fn assess_losses(State(node): State<Node>) -> Json<Overview> {
 }
 
 async fn recover(State(node): State<Node>, Json(request): Json<Recover>) -> Reply<Recovered> {
-    let Recover { accept_loss, from, floor } = request;
+    let Recover { accept_loss, from, floor, now } = request;
     if !accept_loss {
         return Err(Refusal(AdminError::Invalid("`accept_loss` must be true".into())));
     }
-    reply(node.recover_with(Consent { from, floor: floor.unwrap_or(0) }).await)
+    if floor.is_none() && now.is_none() {
+        let why = "the request has neither `floor` nor `now`, its sender's time in milliseconds \
+                   since 1970; upgrade the program that gives this command";
+        return Err(Refusal(AdminError::Invalid(why.into())));
+    }
+    let witness = now.filter(|_| floor.is_none()).map(|it| OperatorClock::showing(it, node.host()));
+    reply(node.recover_with(Consent { from, floor: floor.unwrap_or(0), witness }).await)
 }
 
 async fn init(State(node): State<Node>, Json(founding): Json<Founding>) -> Reply {
     reply(node.found(founding).await)
+}
+
+async fn allow_growth(State(node): State<Node>) -> Reply {
+    reply(node.allow_growth().await)
 }
 
 async fn verify(State(node): State<Node>) -> Json<Verified> {

@@ -11,6 +11,7 @@ mod messages;
 mod pace;
 mod receiver;
 mod room;
+mod throttle;
 mod transfer;
 
 use std::sync::Arc;
@@ -46,13 +47,15 @@ pub struct Snapshot {
     donor: Arc<Donor>,
     /// Held while this replica receives a transfer.
     fetching: tokio::sync::Mutex<()>,
+    checkpoint_arrived: tokio::sync::Notify,
 }
 
 impl Snapshot {
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
         move |context| {
             let donor = Donor::new(context.clone(), settings);
-            Self { context, settings, donor, fetching: Default::default() }
+            let (fetching, checkpoint_arrived) = Default::default();
+            Self { context, settings, donor, fetching, checkpoint_arrived }
         }
     }
 
@@ -73,6 +76,11 @@ impl Service for Snapshot {
     const NAME: &'static str = Condition::SNAPSHOT_SERVICE;
 
     async fn run(self: Arc<Self>) {
-        futures::join!(self.donor.clone().serve(), self.fetch_whenever_needed());
+        let _heeding = self.heed_throttles();
+        futures::join!(
+            self.donor.clone().serve(),
+            self.fetch_whenever_needed(),
+            self.throttle_after_checkpoints()
+        );
     }
 }

@@ -5,6 +5,7 @@
 - [A budget for disks](disk-budget.md)
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [Five replicas, dedicated nodes, and tables that begin on few shards](five-replicas.md)
 - [What quiet costs, and a saturated machine](what-quiet-costs.md)
 - [The wake-ups of a thousand nodes](wake-ups-of-a-thousand-nodes.md)
 - [Outages of a large cluster](outages-of-a-large-cluster.md)
@@ -27,3 +28,4 @@
 - [Importing CSV and plain JSON lines](importing-csv.md)
 - [Histories that diverge are refused, not ranked](histories-that-diverge.md)
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
+- [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)

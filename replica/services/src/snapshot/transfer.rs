@@ -18,7 +18,7 @@ use tokio::sync::OnceCell;
 use super::Snapshot;
 use super::messages::{BorrowIncrement, CheckpointHandleId, IsSound, Manifest, ReadChunk, Release};
 use super::pace::Pace;
-use super::receiver::RETRY_PAUSE;
+use super::receiver::{BORROW_WAIT, RETRY_PAUSE};
 
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
@@ -175,8 +175,11 @@ impl Transfer<'_> {
         let covered = now - std::mem::replace(&mut received.cut, now);
         let borrow =
             BorrowIncrement { checkpoint_handle: self.handle, absorbed: received.increments };
-        let asking = context.peers().call(self.donor, &borrow, self.service.settings.patience / 2);
-        let manifest = asking.await.map_err(text)??;
+        let manifest = tokio::select! {
+            biased;
+            lent = context.peers().call(self.donor, &borrow, BORROW_WAIT) => lent.map_err(text)??,
+            why = self.keep_handle() => return Err(why),
+        };
         let (bytes, position) = (manifest.bytes(), manifest.position);
         let expected = received.fetching_time.mul_f64(bytes as f64 / received.bytes.max(1) as f64);
         if self.can_play_on(received) && expected > covered.mul_f64(self.reason.round_share_max()) {

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use stratum_cluster::Founding;
 use stratum_cluster::backup::{Restoration, Restored};
+use stratum_cluster::{Founding, Member};
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -21,11 +21,15 @@ use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
 use crate::commands::runtime;
 use crate::node::config::{Config, Port};
 use crate::node::http::Status;
+use crate::node::typed::parse_path;
 use crate::node::{allow_all_open_files, huge_pages, until_told_to_stop};
 
 /// Made once the cluster is founded, and outside every data folder, so that a cluster whose disks
 /// are lost is never founded again by mistake.
 const FOUNDED: &str = "founded";
+/// A new cluster has at most two such waves of nodes that have not joined yet. A thousand at once would
+/// take the cores from the MetaStore that they are waiting for.
+const NODES_PER_WAVE: usize = 32;
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 const REMIND_EVERY: Duration = Duration::from_secs(5);
 
@@ -35,9 +39,9 @@ pub struct Args {
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     nodes: u32,
     /// Where the configs, logs and data go. A cluster that is already there is brought back
-    #[arg(long, default_value = ".stratum")]
+    #[arg(long, default_value = ".stratum", value_parser = parse_path)]
     dir: PathBuf,
-    /// How many shards a table gets by default [default: one for every five nodes]
+    /// How many shards a table begins on by default [default: one for every five nodes, up to 8]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     shards: Option<u32>,
     /// Let a new cluster of one take more nodes later. Until it has, it waits for `stratum resume`
@@ -69,10 +73,20 @@ impl Args {
     }
 
     /// Like `run`, but the cluster is founded on a backup.
-    pub fn restore(self, restoration: Restoration) -> anyhow::Result<()> {
+    pub fn restore(self, restoration: Restoration, needs_tls: bool) -> anyhow::Result<()> {
         let dir = self.dir.display();
         ensure!(!self.dir.join(FOUNDED).exists(), "{dir} holds a cluster; pass another --dir");
-        Self { restoration: Some(restoration), ..self }.run()
+        ensure!(
+            self.shards.is_none(),
+            "the backup says how many shards there are; leave out --shards"
+        );
+        let tls = self.tls || needs_tls;
+        if !tls {
+            eprintln!(
+                "The copy has no TLS, so every user of this machine can reach it. --tls prevents that."
+            );
+        }
+        Self { restoration: Some(restoration), tls, ..self }.run()
     }
 
     pub fn run(self) -> anyhow::Result<()> {
@@ -123,9 +137,17 @@ impl Args {
             let restoration = self.restoration.clone();
             founded = Some(spawn_blocking(move || found(&founder, founding, restoration, &marker)));
             // Or else all the others would go round and round the seeds, which have work to do.
-            unless_one_ends(processes, spawn_blocking(move || await_meta_store(&first))).await?;
+            let asked = first.clone();
+            unless_one_ends(processes, spawn_blocking(move || await_meta_store(&asked))).await?;
         }
-        processes::start_all(dir, others, processes).await?;
+        for wave in others.chunks(NODES_PER_WAVE) {
+            if founded.is_some() && processes.len() > NODES_PER_WAVE + seeds.len() {
+                let (asked, earlier) = (first.clone(), processes.len() - NODES_PER_WAVE);
+                let joining = spawn_blocking(move || await_members(&asked, earlier));
+                unless_one_ends(processes, joining).await?;
+            }
+            processes::start_all(dir, wave, processes).await?;
+        }
         if let Some(founded) = founded {
             unless_one_ends(processes, founded).await??;
         }
@@ -212,6 +234,14 @@ fn await_meta_store(first: &AdminClient) {
     });
 }
 
+fn await_members(first: &AdminClient, count: usize) {
+    keep_trying("nodes to join", || {
+        let joined = first.get::<Vec<Member>>("/v1/nodes")?.len();
+        ensure!(joined >= count, "only {joined} of the first {count} have");
+        Ok(())
+    });
+}
+
 /// Waits for every node, and for the namespace and the key-value store.
 fn until_ready(file: &ClusterFile) -> anyhow::Result<()> {
     let dialer = file.dialer()?;
@@ -267,6 +297,9 @@ fn print_welcome(file: &ClusterFile, path: &Path) {
     println!("  alias stratum={program}");
     if path != Path::new(DEFAULT_PATH) {
         println!("  export STRATUM_CLUSTER={}", path.display());
+    }
+    if std::env::var_os("STRATUM_CERTS").is_some_and(|it| file.certs != Some(it.into())) {
+        println!("  unset STRATUM_CERTS");
     }
     println!("  stratum status");
 }

@@ -1,5 +1,7 @@
 # Catching up in rounds
 
+[A later entry](catching-up-as-a-pipeline.md) changes when rounds run and end.
+
 Code: `replica/services/src/snapshot`, `replica/store/src/rocks/increments.rs` and `replica/stack/src/replica/shortcut.rs`.
 
 ## The problem

@@ -282,6 +282,41 @@ fn rounds_go_on_during_the_audit_and_nothing_is_installed_unless_it_passes() {
     }
 }
 
+/// Holds each increment up for 7 s, as a flush that waits for a compaction does.
+struct SlowIncrements(Context<Self>);
+
+impl Layer for SlowIncrements {
+    const NAME: &'static str = "slow_increments";
+    type Header = ();
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.examines_writes(|layer: Arc<Self>| async move {
+            layer.0.host().sleep(7 * SECOND).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn rounds_go_on_though_the_donor_takes_seconds_to_cut_one() {
+    let stack = |parts: Parts| {
+        let slow = snapshot::Settings { bytes_per_second_max: 500, ..Default::default() };
+        let stack = Stack::over(parts).service(Snapshot::with(slow));
+        stack.service(Trim::with(eager_trim())).layer(SlowIncrements).serve(Counters)
+    };
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 5, stack).await;
+        strand_n5(&sim, &mut shard).await;
+        for _ in 0..3000 {
+            let add = Add { counter: 0, amount: 1 };
+            shard.database::<Counters>(1).propose(&add).await.unwrap().unwrap();
+            sim.sleep(SECOND / 100).await;
+        }
+        assert!(sim.marked("snapshot.increment_absorbed") > 0);
+    });
+}
+
 #[test]
 fn a_transfer_that_outlasts_the_time_for_catching_up_still_ends() {
     is_fetched_once_at(200, 5 * SECOND);

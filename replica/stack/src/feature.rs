@@ -115,6 +115,10 @@ features! {
         LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
+        /// In a large cluster, whoever seals a log sends the new chain straight to its servers.
+        ChainsGoToServers,
+        /// In a large cluster, a follower that misses its leader has the others ping that at once.
+        FollowersShareSuspicions,
         /// A new cluster's etcd stores take their IDs from its random ID, and not from its name alone.
         ClustersShowTheirIds,
         /// A table's versions begin above those of every earlier table of its name.

@@ -14,7 +14,7 @@ pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Every replica of a split's new shard needs a snapshot for a moment, which is no cause for alarm.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
-const BORROW_WAIT: Duration = Duration::from_secs(60);
+pub(super) const BORROW_WAIT: Duration = Duration::from_secs(60);
 /// How long a replica that has met damage looks for a donor before each new try of its own store.
 pub(super) const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
 

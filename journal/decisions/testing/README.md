@@ -9,3 +9,4 @@
 - [Tools for the tests on a fresh machine](a-fresh-machine.md)
 - [Checking real processes under faults](chaos-on-real-processes.md)
 - [The independent audit](independent-audit.md)
+- [The loop, three tiers of checks, and upgrades in CI](the-loop-and-three-tiers.md)

@@ -6,6 +6,7 @@ Once all five have been stopped and started with this build, they must serve wha
 """
 import os
 import signal
+from pathlib import Path
 
 from lib import STRATUM, Cluster, need, verdict, wait_for
 from lib import cluster as clusters
@@ -28,7 +29,7 @@ clusters.STRATUM = STRATUM
 cluster.ok("PUT", "/v1/tables/t")
 first, *others = cluster.nodes
 start_with(STRATUM, first)
-is_logged = wait_for(lambda: STEP in first.last_words(), 20)
+is_logged = wait_for(lambda: STEP in Path(first.log).read_text(errors="replace"), 20)
 problems = [not is_logged and f"its log ends with: {first.last_words()}"]
 problems.append(STEP not in str(said := cluster.http("GET", "/healthz", node=first)) and f"/healthz says {said}")
 problems.append(STEP not in (said := cluster.cli("resume", "--node", first.entry["http"])[1]) and f"`resume` says {said}")

@@ -51,6 +51,13 @@ In both, the shard took under 30,000 a second for some seconds, when 80 of the 9
 
 The case of two million rows was to run beside these, but its driver had a wrong path. **It has not been run at its full size.**
 
+At a small size the builds ran in turn, twice each: three nodes on eight busy cores, a million rows, and 50,000 puts a second, which all four runs kept. That is too few to show a gain in the first column.
+
+| build | healthy after, with a snapshot of 1.3 to 1.4 GiB | comparing the replicas afterwards |
+| --- | --- | --- |
+| 97c10ed1 | 15.7 and 26.0 s | 9.2 and 12.7 s |
+| this one, without the throttle | 16.6 and 9.7 s | 4.2 and 3.2 s |
+
 ## A digest on an idle shard
 It rested for two thirds of its time, though there were no clients to leave that to. It now rests only after a part during which its replica served a call.
 A million rows are compared in 3.2 to 5.2 s. That is still one core's speed, and not the disk's. An idle shard's audit now takes a whole core, for a third as long.

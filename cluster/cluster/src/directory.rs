@@ -63,6 +63,9 @@ impl<D: Database> Directory<D> for Node {
         old: &Notes,
         new: &Notes,
     ) -> Result<bool, Failure> {
+        if new.configuration.is_dropped && !old.configuration.is_dropped {
+            self.take_point_before_drop().await;
+        }
         let swap = |dataset: Option<Dataset>| {
             let dataset = dataset.filter(|it| it.id == id && it.notes == *old)?;
             Some(Dataset { notes: new.clone(), ..dataset })

@@ -8,6 +8,7 @@ pub mod jobs;
 pub mod lease;
 pub mod liveness;
 pub mod observe;
+pub mod points;
 pub mod quota;
 pub mod sessions;
 pub mod split;

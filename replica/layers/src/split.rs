@@ -12,8 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Applied, Context, DatasetId, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
-    Position, Read, Roles, Rule, Slice, Status, Sweep, View,
+    Applied, Context, DatasetId, Entry, Failure, FailureKind, Fault, Feature, Freed, Layer,
+    LayerTxn, Position, Read, Roles, Rule, Slice, Status, Sweep, View,
 };
 use stratum_types::{LogId, Mark, SegmentId};
 use tokio::sync::watch;
@@ -22,6 +22,8 @@ use crate::time::Time;
 
 /// The last fork, and the position of the state that it copies.
 const FORK: &[u8] = b"fork";
+/// Followed by a child shard's ID: where its log begins, and the position of the state that it copied.
+const FORKED: &[u8] = b"child";
 /// How far the sweep has come, while there is one.
 const SWEEP: &[u8] = b"sweep";
 
@@ -130,6 +132,23 @@ impl Split {
         self.due.borrow().as_ref().map(|(fork, _)| fork.child)
     }
 
+    /// Where the log of `child` begins, and its parent's position just after the fork. Both halves know
+    /// that of a fork which was committed before this call, unless it was before format 8.
+    pub async fn find_fork(&self, child: LogId) -> Result<Option<(Mark, Position)>, Failure> {
+        let view = self.context.barrier().await?;
+        let finding = move || {
+            let last =
+                view.get_value::<(Fork, Position)>(FORK)?.filter(|(fork, _)| fork.child == child);
+            let found = view.get_value(&forked_key(child))?;
+            match found.or(last.map(|(fork, after)| (fork.starting_mark(), after))) {
+                None if view.ownership().has_child(child) => Err(FailureKind::Unavailable
+                    .because(format!("it is not known where {child} forked"))),
+                found => Ok(found),
+            }
+        };
+        self.context.host().unblock(finding).await
+    }
+
     pub fn go_on(&self, from: Position) {
         let _ = self.held_at.compare_exchange(from.0, NOWHERE, SeqCst, SeqCst);
         self.due.send_if_modified(|due| due.take_if(|(_, position)| *position == from).is_some());
@@ -183,6 +202,9 @@ impl Split {
             return Ok(());
         }
         Self::record_fork(txn, &fork, after)?;
+        if txn.has(Feature::RestorePoints) {
+            txn.put_value(&forked_key(fork.child), &(fork.starting_mark(), after));
+        }
         txn.end_batch();
         self.is_sweeping.send_replace(true);
         self.stop_at(Some((fork, after)));
@@ -242,6 +264,10 @@ impl Split {
             host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;
         }
     }
+}
+
+fn forked_key(child: LogId) -> Vec<u8> {
+    [FORKED, &child.0.to_be_bytes()].concat()
 }
 
 impl Layer for Split {

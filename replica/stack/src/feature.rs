@@ -106,6 +106,8 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// Backups are restored to points. Entries are stamped while one is taken, and each fork leaves a row.
+        RestorePoints,
     }
 }
 

@@ -13,6 +13,7 @@
 //! never. A reply is credited to its receiver at once, and the receiver may act on it however late,
 //! which is the same as the reply being in flight for that long.
 
+pub mod archive;
 mod check;
 pub mod growth;
 pub mod histories;
@@ -20,6 +21,7 @@ pub mod lease;
 pub mod lives;
 pub mod log;
 pub mod losses;
+pub mod points;
 mod quorum;
 mod set;
 

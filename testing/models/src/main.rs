@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stratum_models::{check, growth, histories, lease, lives, log, losses};
+use stratum_models::{archive, check, growth, histories, lease, lives, log, losses, points};
 
 /// Searches a protocol model for a run that breaks a promise.
 #[derive(Parser)]
@@ -43,6 +43,20 @@ enum Command {
         #[arg(long)]
         weaken: Option<log::Weakening>,
     },
+    /// Taking a restore point.
+    Points {
+        #[command(flatten)]
+        bounds: points::Bounds,
+        #[arg(long)]
+        weaken: Option<points::Weakening>,
+    },
+    /// Restore points in the archive: labels, a split, a drop, and pruning.
+    Archive {
+        #[command(flatten)]
+        bounds: archive::Bounds,
+        #[arg(long)]
+        weaken: Option<archive::Weakening>,
+    },
     /// Reads at the leaseholder.
     Lease {
         #[command(flatten)]
@@ -59,6 +73,10 @@ fn main() -> ExitCode {
         Command::Losses { bounds, weaken } => check(losses::Losses { bounds, weakening: weaken }),
         Command::Histories { bounds, weaken } => {
             check(histories::Histories { bounds, weakening: weaken })
+        }
+        Command::Points { bounds, weaken } => check(points::Points { bounds, weakening: weaken }),
+        Command::Archive { bounds, weaken } => {
+            check(archive::Archive { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),

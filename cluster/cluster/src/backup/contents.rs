@@ -1,248 +1,194 @@
-//! To which moments a backup can be restored. It needs no cluster, only the archive.
+//! What a backup can be restored to. It needs no cluster, only the archive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_access::users::Users;
-use stratum_services::backup::{Archive, BackupError, Catalog, Recipe, Vault};
-use stratum_stack::{Format, WallTime};
+use stratum_services::backup::{Archive, BackupError, Recipe, Vault};
+use stratum_stack::{DatasetId, Feature, Format, Mark, WallTime};
 use stratum_types::LogId;
 
-use super::datasets::Candidates;
-use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory, SavedMap};
-use super::promises;
+use super::legacy::{Candidates, Moments};
+use super::point_index::PointIndex;
+use super::points::SavedPoint;
+use super::saved_map::SavedMap;
+use super::unless_lost;
 
-const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
-/// A shard that has been on the map for longer, and has nothing in the archive, may have lost it.
-const FIRST_SNAPSHOT_WAIT: Duration = Duration::from_secs(60);
 const SHARDS_AT_ONCE: usize = 4;
 
-type Span = RangeInclusive<WallTime>;
+pub type Span = RangeInclusive<WallTime>;
 
 pub struct Contents {
     vault: Vault,
-    epochs: Vec<Epoch>,
-    newest_map_loss: Option<BackupError>,
-    shards: BTreeMap<LogId, Catalog>,
-    promised: Vec<WallTime>,
+    points: PointIndex,
+    /// From before the backup took points.
+    moments: Moments,
 }
 
-/// All that it takes to restore one moment.
-pub struct RestorePoint {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    Latest,
+    /// The point with this label, or else the last one before it. Before the first point, that very moment.
+    At(WallTime),
+    Point(u64),
+}
+
+/// All that it takes to restore one point or moment.
+pub struct Restorable {
+    /// A point's label.
+    pub time: WallTime,
+    pub point: Option<u64>,
+    /// The shards that may lack writes which others' writes came after.
+    pub behind: Vec<LogId>,
     pub(super) vault: Vault,
-    /// Its datasets are not those of the moment, which are among the `candidates`.
     pub(super) map: SavedMap,
-    pub(super) candidates: Candidates,
     pub(super) recipes: BTreeMap<LogId, Recipe>,
+    /// Only a point has these.
+    pub(super) marks: BTreeMap<LogId, Mark>,
+    /// Only a moment has these. Its datasets are among them, and are not the map's.
+    pub(super) candidates: Option<Candidates>,
 }
 
 impl Contents {
     pub async fn read(archive: Arc<dyn Archive>) -> Result<Self, BackupError> {
         let vault = Vault::find(archive).await?;
-        let MapHistory { epochs, loss: newest_map_loss } = MapCopy::history(&vault).await?;
-        let ids =
-            BTreeSet::from_iter(epochs.iter().flat_map(|it| it.last_map().shards.keys().copied()));
-        let read = |id: LogId| {
-            let vault = vault.clone();
-            async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
+        let (points, moments) = (PointIndex::read(&vault).await?, Moments::read(&vault).await?);
+        Ok(Self { vault, points, moments })
+    }
+
+    /// Keeps only the shard of the named instance, for as long as there was one.
+    pub async fn of_instance(mut self, name: &str) -> Result<Self, BackupError> {
+        let is_known = self.points.keep_instance(name).await? | self.moments.keep_instance(name);
+        is_known
+            .then_some(self)
+            .ok_or_else(|| BackupError::Refused(format!("it has no named instance {name:?}")))
+    }
+
+    /// Lets it offer points in which some shard is behind, or is not shipped up to its mark.
+    #[must_use]
+    pub fn allowing_behind(mut self, allows_behind: bool) -> Self {
+        self.points.allows_behind = allows_behind;
+        self
+    }
+
+    /// The times that can be asked for, in the order in which they came.
+    pub async fn windows(&self) -> Result<Vec<Span>, BackupError> {
+        let (mut windows, mut of_points) =
+            (self.moments.windows(), self.points.windows().await?.into_iter());
+        for span in &mut of_points {
+            let first = windows.pop_if(|last| last.contains(span.start()));
+            windows.push(first.map_or(span.clone(), |it| *it.start()..=*it.end().max(span.end())));
+        }
+        Ok(windows)
+    }
+
+    /// Every point, whether or not it is whole.
+    pub async fn points(&self) -> Result<Vec<SavedPoint>, BackupError> {
+        let reading =
+            Vec::from_iter(self.points.batches.iter().map(|&batch| self.points.points_of(batch)));
+        stream::iter(reading).buffered(SHARDS_AT_ONCE).try_concat().await
+    }
+
+    /// For a moment: fails if `time` may have been read from a wall clock, and a shard's time was another then.
+    pub fn check_unambiguous(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
+        self.moments.check_unambiguous(time, now)
+    }
+
+    pub async fn choose(&self, wanted: Wanted) -> Result<Restorable, BackupError> {
+        let mut chosen = match wanted {
+            Wanted::Point(number) => self.of_point(self.points.numbered(number).await?).await?,
+            Wanted::At(time) => self.at(time).await?,
+            Wanted::Latest => match self.points.latest().await? {
+                Some(point) => self.of_point(point).await?,
+                None if self.moments.is_empty() => {
+                    return Err(BackupError::Incomplete("a whole point".into()));
+                }
+                None => self.moments.at(self.moments.latest()?).await?,
+            },
         };
-        let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        let promised = promises::list(&vault).await?;
-        Ok(Self { vault, epochs, newest_map_loss, shards, promised })
+        match self.points.newest_map().await {
+            Some(newest) => chosen.map.take_rights_of(unless_lost(newest)?.as_ref()),
+            None => chosen.map.take_rights_of(self.moments.newest_map()),
+        }
+        Ok(chosen)
     }
 
-    /// Keeps only the shard of the named instance, at the moments when there was one.
-    pub fn of_instance(mut self, name: &str) -> Result<Self, BackupError> {
-        let mut own = BTreeSet::new();
-        self.epochs.retain_mut(|epoch| {
-            let Some((shard, _)) = epoch.last_map().instance(name) else { return false };
-            epoch.copies.iter_mut().for_each(|copy| copy.map.shards.retain(|&id, _| id == shard));
-            own.insert(shard);
-            true
-        });
-        self.shards.retain(|id, _| own.contains(id));
-        let unknown = || BackupError::Refused(format!("it has no named instance {name:?}"));
-        (!own.is_empty()).then_some(self).ok_or_else(unknown)
+    async fn at(&self, time: WallTime) -> Result<Restorable, BackupError> {
+        if self.moments.was_printed(time) || self.points.batches.is_empty() {
+            return self.moments.at(time).await;
+        }
+        if let Some(point) = self.points.labelled(time).await? {
+            return self.of_point(point).await;
+        }
+        match self.points.before(time).await {
+            Ok(point) => self.of_point(point).await,
+            Err(why @ BackupError::Refused(_)) if !self.moments.is_empty() => {
+                let is_earlier = time < self.points.batches[0].from;
+                self.moments.at(time).await.map_err(|other| if is_earlier { other } else { why })
+            }
+            Err(why) => Err(why),
+        }
     }
 
-    /// The moments for which the map and every shard in it are there, in order.
-    pub fn windows(&self) -> Vec<Span> {
-        let of_shards =
-            BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (id, joined(it.windows()))));
-        let of_epoch = |epoch: &Epoch| {
-            let shards = epoch.last_map().shards.keys();
-            shards.fold(self.spans_of(epoch), |spans, id| common(&spans, &of_shards[id]))
-        };
-        joined(self.epochs.iter().flat_map(of_epoch).collect())
-    }
-
-    /// It leaves out when any of its shards had split, also by that shard's own clock. Or else the
-    /// shard would refuse rows that the map has no other place for.
-    fn spans_of(&self, epoch: &Epoch) -> Vec<Span> {
-        let shards = &epoch.last_map().shards;
-        shards.keys().fold(vec![epoch.span.clone()], |spans, id| {
-            clear_of_splits(spans, &self.shards[id], |child| shards.contains_key(&child))
+    async fn of_point(&self, point: SavedPoint) -> Result<Restorable, BackupError> {
+        let parts = self.points.parts(&point).await?;
+        let mut map = SavedMap::read(&self.vault, point.map).await?;
+        map.shards.retain(|shard, _| parts.contains_key(shard));
+        Ok(Restorable {
+            time: point.label,
+            point: Some(point.number),
+            behind: parts
+                .iter()
+                .filter(|(_, part)| part.is_behind)
+                .map(|(&shard, _)| shard)
+                .collect(),
+            vault: self.vault.clone(),
+            map,
+            marks: parts.iter().map(|(&shard, part)| (shard, part.mark)).collect(),
+            recipes: parts.into_iter().map(|(shard, part)| (shard, part.recipe)).collect(),
+            candidates: None,
         })
     }
 
-    /// The last moment that can be restored. It fails, and does not settle for an earlier one, if
-    /// something that was shipped has gone.
-    pub fn latest(&self) -> Result<WallTime, BackupError> {
-        self.newest_map_loss.clone().map_or(Ok(()), Err)?;
-        let latest = self.windows().pop().map(|window| *window.end());
-        // A shard that only earlier maps have was lost, perhaps half-way through a shipment.
-        let first = self.epochs.iter().rposition(|epoch| Some(*epoch.span.start()) <= latest);
-        let maps = self.epochs[first.unwrap_or(0)..].iter().map(Epoch::last_map);
-        let shards = BTreeSet::from_iter(maps.flat_map(|map| map.shards.keys()));
-        for &id in shards {
-            self.shards[&id].check_end()?;
-            self.check_is_saved_or_new(id)?;
-        }
-        let none = || BackupError::Incomplete("a moment with the map and all of its shards".into());
-        latest.ok_or_else(none)
-    }
-
-    /// A shard whose whole folder is lost looks like one that has yet to ship.
-    fn check_is_saved_or_new(&self, shard: LogId) -> Result<(), BackupError> {
-        let own = self.epochs.iter().filter(|it| it.last_map().shards.contains_key(&shard));
-        let known = own.map(|it| it.span.clone()).reduce(|a, b| *a.start()..=*b.end());
-        let is_old = |known: Span| {
-            *known.start() + FIRST_SNAPSHOT_WAIT < *known.end()
-                || self.promised.iter().any(|time| known.contains(time))
+    /// For a node, which takes no earlier point than it was asked for: only the command asks first.
+    pub(super) async fn exactly(
+        &self,
+        time: WallTime,
+        point: Option<u64>,
+    ) -> Result<Restorable, BackupError> {
+        let chosen = self.choose(point.map_or(Wanted::At(time), Wanted::Point)).await?;
+        let other = || {
+            BackupError::Refused(
+                "no point has that label; use this release's `stratum restore`".into(),
+            )
         };
-        if self.shards[&shard].has_snapshot() || !known.is_some_and(is_old) {
-            return Ok(());
-        }
-        Err(BackupError::Incomplete(format!("every snapshot of {shard}")))
-    }
-
-    /// Fails if `time` may have been read from a wall clock, and a shard's time was another then.
-    pub fn check_unambiguous(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
-        if self.promised.contains(&time) {
-            return Ok(());
-        }
-        self.check_not_jumped_over(time, now)?;
-        if let Some((shard, _)) = self.shards.iter().find(|(_, it)| it.is_in_doubt(time)) {
-            return Err(BackupError::Refused(format!(
-                "the wall clocks of {shard} disagreed about then, so it may have writes from after \
-                 that moment. Give --shard-time to take it all the same; see \"A wrong wall clock\" \
-                 in docs/runbook.md"
-            )));
-        }
-        let leads = self.shards.iter().filter_map(|(id, it)| Some((it.lead_at(time)?, id)));
-        let Some((lead, shard)) = leads.max() else { return Ok(()) };
-        Err(BackupError::Refused(format!(
-            "the time of {shard} was {lead:.1?} ahead of the wall clocks then, so its last writes \
-             would be missing. Add that to a true time, and give --shard-time; see \"A wrong wall \
-             clock\" in docs/runbook.md"
-        )))
-    }
-
-    /// Fails if `time` is a true time, and a shard's clock has jumped over it into what is still
-    /// the future. It would find the state from before the jump, which may be far older.
-    fn check_not_jumped_over(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
-        let next = self.shards.values().filter_map(|catalog| catalog.next_reach(time)).max();
-        match next.map(|next| next - now).filter(|&ahead| time <= now && ahead > CLOCK_ERROR_MAX) {
-            None => Ok(()),
-            Some(ahead) => Err(BackupError::Refused(format!(
-                "a shard's clock jumped over that moment, to {} s ahead of this machine's; see \"A \
-                 wrong wall clock\" in docs/runbook.md",
-                ahead.as_secs()
-            ))),
-        }
-    }
-
-    pub async fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {
-        let epoch = self
-            .epochs
-            .iter()
-            .find(|epoch| self.spans_of(epoch).iter().any(|span| span.contains(&time)))
-            .ok_or_else(|| {
-                BackupError::Refused("the map of shards and tables was not saved for then".into())
-            })?;
-        let (map, candidates) = (epoch.last_map(), Candidates::at(time, &epoch.copies));
-        let ends = promises::ends(&self.vault, time).await?;
-        let recipe = |id: LogId| promises::recipe(&self.shards[&id], time, ends.get(&id));
-        let recipes = map.shards.keys().map(|&id| Ok((id, recipe(id)?)));
-        let recipes = recipes.collect::<Result<_, BackupError>>()?;
-        // No ID may be given out twice, and no right that was taken away may come back.
-        let newest = self.epochs.last().map_or(map, Epoch::last_map);
-        let grants = self.newest_map_loss.is_none().then(|| newest.grants.clone());
-        let (last_dataset_id, mut grants) = (newest.last_dataset_id, grants.unwrap_or_default());
-        // A grant on an instance must not pass to an earlier or a later one of that name.
-        let is_same_instance = |name: &str| {
-            let [restored, granted] = [map, newest].map(|it| it.instance(name).map(|it| it.0));
-            restored.is_some() && restored == granted
-        };
-        for held in grants.values_mut() {
-            held.retain(|it| it.on.split_once('/').is_none_or(|(_, name)| is_same_instance(name)));
-        }
-        let users = match self.newest_map_loss {
-            None => newest.users.clone(),
-            Some(_) => newest.users.as_ref().map(|_| Users::unknown()),
-        };
-        // The newest copy may lack the highest floor, if the MetaStore has gone back.
-        let copies = self.epochs.iter().flat_map(|epoch| &epoch.copies);
-        let token_floor = copies.filter_map(|copy| copy.map.token_floor).max();
-        let map = SavedMap { last_dataset_id, grants, users, token_floor, ..map.clone() };
-        Ok(RestorePoint { vault: self.vault.clone(), map, candidates, recipes })
+        (chosen.time == time).then_some(chosen).ok_or_else(other)
     }
 }
 
-impl RestorePoint {
+impl Restorable {
     /// Reads and checks every object that a restore would.
     pub async fn verify(&self) -> Result<(), BackupError> {
         let verifying = self.recipes.values().map(|recipe| recipe.verify(&self.vault));
         stream::iter(verifying).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
     }
 
-    /// The newest that any of its shards may be in.
+    /// The newest that any of its shards may be in, or that it takes to restore them.
     pub(super) async fn format(&self) -> Result<Format, BackupError> {
-        let mut newest = Format::First;
+        let mut newest = self.point.map_or(Format::First, |_| Feature::RestorePoints.since());
         for recipe in self.recipes.values() {
             newest = newest.max(recipe.format(&self.vault).await?);
         }
         Ok(newest)
     }
 
+    /// Those that may have a part on the shard, by database.
+    pub(super) fn datasets_on(&self, shard: LogId) -> BTreeMap<String, Vec<DatasetId>> {
+        self.candidates.as_ref().map_or_else(|| self.map.datasets_on(shard), |it| it.on(shard))
+    }
+
     pub fn shard_count(&self) -> usize {
         self.recipes.len()
     }
-}
-
-/// What is left of `spans` without the moments at which the shard may have had an unknown child.
-pub(super) fn clear_of_splits(
-    spans: Vec<Span>,
-    catalog: &Catalog,
-    is_known: impl Fn(LogId) -> bool,
-) -> Vec<Span> {
-    let unknown = catalog.splits().filter(|&(child, ..)| !is_known(child));
-    unknown.fold(spans, |spans, (_, after, until)| {
-        // An entry is stamped a little before it is committed.
-        let before = WallTime(0)..=WallTime(after.0.saturating_sub(MARGIN.as_millis() as u64));
-        let since = until.map(|until| WallTime(until.0 + 1)..=WallTime(u64::MAX));
-        common(&spans, &Vec::from_iter([before].into_iter().chain(since)))
-    })
-}
-
-/// In order, and with those that overlap made one.
-fn joined(mut spans: Vec<Span>) -> Vec<Span> {
-    spans.retain(|span| !span.is_empty());
-    spans.sort_by_key(|span| *span.start());
-    spans.dedup_by(|later, earlier| {
-        let overlaps = later.start() <= earlier.end();
-        if overlaps {
-            *earlier = *earlier.start()..=*earlier.end().max(later.end());
-        }
-        overlaps
-    });
-    spans
-}
-
-fn common(these: &[Span], those: &[Span]) -> Vec<Span> {
-    let pairs = these.iter().flat_map(|this| those.iter().map(move |that| (this, that)));
-    joined(pairs.map(|(a, b)| *a.start().max(b.start())..=*a.end().min(b.end())).collect())
 }

@@ -12,7 +12,12 @@ use crate::{AdminError, InstanceChange, NewInstance};
 #[serde(deny_unknown_fields)]
 pub struct InstanceRestoration {
     pub source: Destination,
+    /// A point's label, or a moment from before the first point.
     pub time: WallTime,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub point: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_behind: bool,
     /// Its name in the backup.
     pub saved_name: String,
     pub name: String,
@@ -29,12 +34,27 @@ impl Backups {
         &self,
         restoration: InstanceRestoration,
     ) -> Result<InstanceChange, AdminError> {
-        let InstanceRestoration { source, time, saved_name, name, port, floor } = restoration;
+        let InstanceRestoration {
+            source,
+            time,
+            point,
+            allow_behind,
+            saved_name,
+            name,
+            port,
+            floor,
+        } = restoration;
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
         let contents = Contents::read(self.archive(&source)?).await?;
-        let point = contents.of_instance(&saved_name)?.at(time).await?;
-        let (saved_shard, saved) = point.map.instance(&saved_name).expect("each epoch has it");
+        let point = contents
+            .allowing_behind(allow_behind)
+            .of_instance(&saved_name)
+            .await?
+            .exactly(time, point)
+            .await?;
+        let (saved_shard, saved) =
+            point.map.instance(&saved_name).expect("only its shard was kept");
         let new = NewInstance { database: saved.database.clone(), name, port };
         let instance = self.node.check_new_instance(new).await?;
         let format = point.format().await?;
@@ -49,9 +69,11 @@ impl Backups {
         self.node.check_has_tokens_to_spare(last_floor)?;
         let floor = self.node.raise_token_floor(last_floor, requested_floor).await?;
         let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
+        let mark = point.marks.get(&saved_shard).copied();
         let fill = |shard| async move {
             let (datasets, saved_shard) = (Default::default(), Some(saved_shard));
-            let rebuild = Rebuild { source, time, shard, start, floor, datasets, saved_shard };
+            let rebuild =
+                Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark };
             tokio::select! {
                 biased;
                 filled = self.fill(rebuild) => filled,

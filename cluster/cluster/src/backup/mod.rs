@@ -1,35 +1,55 @@
-//! Backups of the whole cluster. Each shard's layer ships the shard. This tells them where to
-//! (`plan`), saves the map beside them (`map_copies`), works out to which moments all of that can
-//! be restored together (`contents`), and founds a cluster on it (`restore`, `datasets`).
-//! One of its `instances` can also be restored by itself.
+//! Backups of the whole cluster. Each shard's service ships the shard, and this ties them together.
+//!
+//! ```text
+//! plan         where the backup goes, and how far it has come
+//! taking       takes restore points: a mark in each log, and the map, all of one instant
+//! points       those as the archive has them, beside each `saved_map`
+//! clocks       gives each its label
+//! waiting      has one taken on request
+//! pruning      deletes what has expired
+//! contents     what an archive can be restored to, by its `point_index`
+//! restore      founds a cluster on that, and `instances` restores one by itself
+//! legacy       the same for archives of formats 1 to 7
+//! ```
 
+mod clocks;
 mod contents;
-mod datasets;
 mod instances;
-mod looks;
-mod map_copies;
+mod legacy;
 mod plan;
-mod promises;
+mod point_index;
+mod points;
+mod pruning;
 mod restore;
+mod saved_map;
+mod taking;
 mod unusable;
+mod waiting;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use stratum_layers::time::Time;
+use stratum_layers::points::{Points, Stamper};
+use stratum_layers::split::Split;
 use stratum_log::MetaStore;
 use stratum_services::backup::{
-    Archive, Backup, BackupError, BackupId, Clock, Doubts, Job, Schedule, Vault,
+    Archive, Backup, BackupError, BackupId, FindOrigin, Job, Origin, Schedule, Vault,
 };
-use stratum_stack::Replica;
+use stratum_stack::{Mark, Replica};
 
-pub use self::contents::{Contents, RestorePoint};
+pub use self::contents::{Contents, Restorable, Span, Wanted};
 pub use self::instances::InstanceRestoration;
-pub use self::map_copies::MARGIN;
+pub use self::legacy::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};
+pub use self::points::SavedPoint;
 pub use self::restore::{Restoration, Restored};
+use self::taking::{Alerts, Unstored};
 use self::unusable::{UNUSABLE_SCHEDULE, Unusable};
+pub use self::waiting::Waited;
 use crate::{AdminError, Node};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// How the keys of the plan and of a restore's progress begin, in the MetaStore.
 pub(crate) const BACKUP: &str = "backup/";
@@ -53,19 +73,34 @@ impl Backups {
     pub async fn run(&self) {
         let _restoring = self.serve_restores();
         let mut register = self.node.meta().watch(PLAN);
+        let (mut place, mut unstored) = (None, Unstored::default());
         loop {
             let seen = register.borrow().clone();
             let record = PlanRecord::decode(&seen);
+            let has_points =
+                record.as_ref().is_ok_and(|it| it.as_ref().is_some_and(|it| it.has_points));
+            let running = record.and_then(|record| self.vault_of(record.as_ref()));
+            let new_place =
+                running.iter().flatten().map(|(_, plan)| plan.destination.clone()).next();
+            if std::mem::replace(&mut place, new_place) != place {
+                unstored = Unstored::default();
+            }
             let changing = async { register.wait_for(|it| it.value != seen.value).await.map(drop) };
             let working = async {
-                match record.and_then(|record| self.vault_of(record)) {
-                    Ok(Some((vault, plan))) => self.carry_out(&vault, plan.schedule).await,
-                    Ok(None) => self.assign(|_| None),
+                match running {
+                    Ok(Some((vault, plan))) => {
+                        let tending = self.tend_archive(&vault, &plan, has_points);
+                        futures::join!(
+                            self.carry_out(&vault, plan.schedule, has_points, &unstored),
+                            tending
+                        );
+                    }
+                    Ok(None) => self.assign(|_| None, None),
                     Err(why) => {
                         let why = format!("this node cannot take part in backups: {why}");
                         tracing::error!("{why}");
                         let vault = Vault::new(Arc::new(Unusable(why)), BackupId::default());
-                        self.carry_out(&vault, UNUSABLE_SCHEDULE).await;
+                        self.carry_out(&vault, UNUSABLE_SCHEDULE, has_points, &unstored).await;
                     }
                 }
                 std::future::pending().await
@@ -78,41 +113,84 @@ impl Backups {
         }
     }
 
-    async fn carry_out(&self, vault: &Vault, schedule: Schedule) {
+    async fn carry_out(
+        &self,
+        vault: &Vault,
+        schedule: Schedule,
+        has_points: bool,
+        unstored: &Unstored,
+    ) {
+        let alerts = Alerts::new(self.node.clone());
+        let _serving =
+            (alerts.serve(has_points.then_some(schedule.ship_every)), self.serve_drops(vault));
         let job = |replica: &Replica| {
-            let (shard, vault) = (replica.shard(), vault.clone());
-            let time = replica.layer::<Time>()?;
-            let latest_before = Arc::new(move |position| time.latest_before(position));
-            let time = replica.layer::<Time>()?;
-            let lead = Arc::new(move || time.lead());
-            let time = replica.layer::<Time>()?;
-            let doubts: Doubts = Arc::new(move || Box::pin(time.clone().doubts()));
+            let dates = if has_points { None } else { Some(legacy::dates_of(replica)?) };
             Some(Job {
-                shard,
-                vault,
+                shard: replica.shard(),
+                vault: vault.clone(),
                 schedule,
-                clock: clock_of(replica)?,
-                lead,
-                doubts,
-                latest_before,
+                origin: self.origin_of(replica),
+                dates,
             })
         };
         let assigning = async {
             let mut hosted = self.node.hosted().subscribe();
             loop {
-                self.assign(job);
+                self.assign(job, Some(alerts.stamper()));
                 let _ = hosted.changed().await;
             }
         };
-        futures::future::join(assigning, self.keep_copying_map(vault, schedule)).await;
+        let copying = async {
+            if !has_points {
+                self.keep_copying_map(vault, schedule).await;
+            }
+        };
+        futures::join!(assigning, copying, self.take_points(vault, schedule, &alerts, unstored));
     }
 
-    fn assign(&self, job: impl Fn(&Replica) -> Option<Job>) {
-        let hosted = self.node.hosted().borrow();
-        for replica in hosted.values().filter_map(|hosted| hosted.replica.as_ref().ok()?.as_ref()) {
+    /// What the taker does beside taking points.
+    async fn tend_archive(&self, vault: &Vault, plan: &Plan, has_points: bool) {
+        if !has_points {
+            return self.hand_over_to_points(vault, plan).await;
+        }
+        self.until_taker(true).await;
+        while legacy::close(vault).await.is_err() {
+            self.node.host().sleep(RETRY_PAUSE).await;
+        }
+        self.keep_pruning(vault, plan.schedule).await;
+    }
+
+    fn assign(&self, job: impl Fn(&Replica) -> Option<Job>, stamper: Option<Stamper>) {
+        for replica in self.node.replicas() {
             if let Some(service) = replica.service::<Backup>() {
-                service.assign(job(replica));
+                service.assign(job(&replica));
             }
+            if let Some(layer) = replica.layer::<Points>() {
+                layer.set_stamper(stamper.clone());
+            }
+        }
+    }
+
+    /// A shard that was not born of a split began empty, if its log goes back to the first position.
+    fn origin_of(&self, replica: &Replica) -> FindOrigin {
+        let shard = replica.shard();
+        let (parent, split) = (self.node.map().ancestors(shard).next(), replica.layer::<Split>());
+        Arc::new(move || {
+            let split = split.clone();
+            Box::pin(async move {
+                let Some((parent, split)) = parent.zip(split) else {
+                    return Ok(Some(Origin { start: Mark::default(), fork: None }));
+                };
+                let fork = split.find_fork(shard).await?;
+                Ok(fork.map(|(start, after)| Origin { start, fork: Some((parent, after)) }))
+            })
+        })
+    }
+
+    /// Failures are counted by shard, so those of the whole backup go to any that is here.
+    fn count_failure(&self) {
+        if let Some(service) = self.node.replicas().iter().find_map(Replica::service::<Backup>) {
+            service.failures().inc();
         }
     }
 
@@ -121,10 +199,18 @@ impl Backups {
     }
 }
 
-/// Backups tell time as the log does, which one wrong wall clock cannot move.
-fn clock_of(replica: &Replica) -> Option<Clock> {
-    let time = replica.layer::<Time>()?;
-    Some(Arc::new(move || Box::pin(time.clone().stamp())))
+impl Node {
+    fn replicas(&self) -> Vec<Replica> {
+        self.hosted().borrow().values().filter_map(|hosted| hosted.replica.clone().ok()?).collect()
+    }
+}
+
+/// Tells an object that is lost or damaged from an archive that cannot be asked.
+fn unless_lost<T>(read: Result<T, BackupError>) -> Result<Option<T>, BackupError> {
+    match read {
+        Err(BackupError::Damaged(_) | BackupError::Incomplete(_)) => Ok(None),
+        other => other.map(Some),
+    }
 }
 
 impl From<BackupError> for AdminError {

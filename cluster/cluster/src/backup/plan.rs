@@ -3,22 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
-use stratum_services::backup::{BackupError, BackupId, Catalog, Reach, Schedule, Vault};
-use stratum_stack::WallTime;
+use stratum_services::backup::{BackupError, BackupId, Schedule, Vault};
+use stratum_stack::{Feature, WallTime};
 use stratum_types::LogId;
 
-use super::contents::clear_of_splits;
-use super::map_copies::MapCopy;
-use super::{Backups, promises};
+use super::point_index::PointIndex;
+use super::points::{Ends, Head};
+use super::{Backups, unless_lost};
 use crate::AdminError;
 use crate::admin::unavailable;
 use crate::map::{from_json, to_json};
 
 pub(super) const PLAN: &str = "backup/plan";
-const READS_AT_ONCE: usize = 32;
 const INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// Well within the time for which trimming waits.
 const SHIP_EVERY_MAX: Duration = Duration::from_secs(60);
@@ -42,7 +40,10 @@ pub struct Plan {
 #[derive(Serialize, Deserialize)]
 pub(super) struct PlanRecord {
     id: BackupId,
-    plan: Option<Plan>,
+    pub plan: Option<Plan>,
+    /// It has a whole restore point, or began with points. So it saves no [moments](super::legacy).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_points: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +53,18 @@ pub struct BackupStatus {
     pub map: Option<WallTime>,
     /// Up to when each shard is.
     pub shards: BTreeMap<LogId, Option<WallTime>>,
-    /// By a shard of the node that answered, or else by its wall clock, before it looked.
+    /// By the clocks that gave those times, before the node looked.
     pub now: WallTime,
+    /// Whether [`Backups::wait`] works, which is so from format 8 on.
+    #[serde(default)]
+    pub takes_points: bool,
+}
+
+/// Up to when the map is saved, and each shard.
+#[derive(Default)]
+pub(super) struct Saved {
+    pub map: Option<WallTime>,
+    pub shards: BTreeMap<LogId, Option<WallTime>>,
 }
 
 impl PlanRecord {
@@ -76,10 +87,16 @@ impl Backups {
         let archive = self.archive(&plan.destination)?;
         let id = self.change_plan(|_| {}).await?;
         Vault::new(archive, id).claim().await?;
-        self.change_plan(|known| *known = Some(plan.clone())).await.map(drop)
+        let takes_points = self.node.format().has(Feature::RestorePoints);
+        let change = |record: &mut PlanRecord| {
+            let goes_on = record.plan.as_ref().is_some_and(|it| it.destination == plan.destination);
+            record.has_points |= takes_points && !goes_on;
+            record.plan = Some(plan.clone());
+        };
+        self.change_plan(change).await.map(drop)
     }
 
-    /// How far back the running plan keeps moments, if there is one.
+    /// How far back the running plan keeps points, if there is one.
     pub async fn keep(&self) -> Result<Option<Duration>, AdminError> {
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
         Ok(PlanRecord::decode(&register)?.and_then(|it| it.plan).map(|it| it.schedule.keep))
@@ -87,60 +104,87 @@ impl Backups {
 
     /// What was shipped stays where it is, for good.
     pub async fn stop(&self) -> Result<(), AdminError> {
-        self.change_plan(|known| *known = None).await.map(drop)
+        self.change_plan(|record| record.plan = None).await.map(drop)
     }
 
-    /// As the archive shows it, so that it is no node's mere belief. Given a `restorable` moment,
-    /// it also lists the archive, fails unless all that the moment needs is there, and notes it.
+    /// As the archive shows it, so that it is no node's mere belief. Given a `restorable` time, it
+    /// also fails unless all that a restore to that needs is listed.
     pub async fn status(&self, restorable: Option<WallTime>) -> Result<BackupStatus, AdminError> {
-        let now = self.node.log_time().await;
         self.node.refresh_own_map().await?;
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
-        let Some((vault, plan)) = self.vault_of(PlanRecord::decode(&register)?)? else {
-            return Ok(BackupStatus { plan: None, map: None, shards: BTreeMap::new(), now });
+        let (record, takes_points) =
+            (PlanRecord::decode(&register)?, self.node.format().has(Feature::RestorePoints));
+        let Some((vault, plan)) = self.vault_of(record.as_ref())? else {
+            let (Saved { map, shards }, now) = (Saved::default(), self.node.host().wall_time());
+            return Ok(BackupStatus { plan: None, map, shards, now, takes_points });
         };
         vault.check().await?;
-        // Read first, so that the shards below include all that this copy has.
-        let map = MapCopy::latest(&vault).await?;
-        self.node.refresh_map().await.map_err(unavailable)?;
-        let mut shards = self.node.map().shards.clone();
-        shards.retain(|_, record| record.holds_rows());
-        if let Some(time) = restorable {
-            let checking = check_listed(vault.clone(), shards.keys().copied().collect(), time);
-            let ends = self.node.host().for_clients().run(checking).await?;
-            promises::add(&vault, time, &ends, plan.schedule.keep).await?;
-        }
-        let reach = |shard: LogId| {
-            let vault = vault.clone();
-            async move {
-                let latest = Reach::latest(&vault, shard).await?;
-                Ok::<_, BackupError>((shard, latest.map(|reach| reach.time)))
+        let (now, Saved { map, shards }) = if record.is_some_and(|it| it.has_points) {
+            if let Some(time) = restorable {
+                self.node.host().for_clients().run(check_listed(vault.clone(), time)).await?;
             }
+            (
+                self.node.poll_members_clocks().await.map_err(unavailable)?.latest,
+                self.points_saved(&vault).await?,
+            )
+        } else {
+            if let Some(time) = restorable {
+                self.promise_moment(&vault, &plan, time).await?;
+            }
+            (self.node.log_time().await, self.moments_saved(&vault).await?)
         };
-        let reaches = stream::iter(Vec::from_iter(shards.into_keys())).map(reach);
-        let shards = reaches.buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(BackupStatus { plan: Some(plan), map: map.map(|copy| copy.until), shards, now })
+        Ok(BackupStatus { plan: Some(plan), map, shards, now, takes_points })
+    }
+
+    async fn points_saved(&self, vault: &Vault) -> Result<Saved, AdminError> {
+        let mut points = Vec::new();
+        for batch in Head::read(vault).await?.batches {
+            points.extend(unless_lost(batch.read(vault).await)?.into_iter().flatten());
+        }
+        let ends = Ends::read(vault, self.shards_with_rows().await?).await?;
+        let saved = |shard: LogId| {
+            let point = points.iter().rfind(|point| ends.has(shard, point));
+            point.map(|point| point.label).or(ends.0[&shard].map(|end| end.time()))
+        };
+        let shards = ends.0.keys().map(|&shard| (shard, saved(shard))).collect();
+        Ok(Saved { map: points.last().map(|point| point.label), shards })
+    }
+
+    pub(super) async fn shards_with_rows(&self) -> Result<Vec<LogId>, AdminError> {
+        self.node.refresh_map().await.map_err(unavailable)?;
+        Ok(self
+            .node
+            .map()
+            .shards
+            .iter()
+            .filter(|(_, it)| it.holds_rows())
+            .map(|(&id, _)| id)
+            .collect())
     }
 
     pub(super) fn vault_of(
         &self,
-        record: Option<PlanRecord>,
+        record: Option<&PlanRecord>,
     ) -> Result<Option<(Vault, Plan)>, AdminError> {
-        let Some(PlanRecord { id, plan: Some(plan) }) = record else { return Ok(None) };
-        Ok(Some((Vault::new(self.archive(&plan.destination)?, id), plan)))
+        let Some(PlanRecord { id, plan: Some(plan), .. }) = record else { return Ok(None) };
+        Ok(Some((Vault::new(self.archive(&plan.destination)?, *id), plan.clone())))
     }
 
-    async fn change_plan(
+    pub(super) async fn change_plan(
         &self,
-        change: impl Fn(&mut Option<Plan>),
+        change: impl Fn(&mut PlanRecord),
     ) -> Result<BackupId, AdminError> {
         self.node.refresh_own_map().await?;
         let meta = self.node.meta();
         let mut register = meta.read(PLAN).await.map_err(unavailable)?;
         loop {
-            let first = || PlanRecord { id: BackupId(self.node.host().random()), plan: None };
+            let first = || PlanRecord {
+                id: BackupId(self.node.host().random()),
+                plan: None,
+                has_points: false,
+            };
             let mut record = PlanRecord::decode(&register)?.unwrap_or_else(first);
-            change(&mut record.plan);
+            change(&mut record);
             let value = to_json(&record);
             self.node.check_ticket().await.map_err(unavailable)?;
             match meta.swap(PLAN, register.version, value).await.map_err(unavailable)? {
@@ -151,24 +195,10 @@ impl Backups {
     }
 }
 
-/// One shard at a time, since a listing may be long.
-async fn check_listed(
-    vault: Vault,
-    shards: Vec<LogId>,
-    time: WallTime,
-) -> Result<promises::Ends, BackupError> {
-    if !MapCopy::is_saved_for(&vault, time).await? {
-        return Err(BackupError::Incomplete("the map of that moment".into()));
+async fn check_listed(vault: Vault, time: WallTime) -> Result<(), BackupError> {
+    let index = PointIndex::read(&vault).await?;
+    match index.labelled(time).await? {
+        Some(point) => point.check_listed(vault).await,
+        None => index.before(time).await?.check_listed(vault).await,
     }
-    let mut ends = BTreeMap::new();
-    for &shard in &shards {
-        let catalog = Catalog::read(&vault, shard).await?;
-        if clear_of_splits(vec![time..=time], &catalog, |it| shards.contains(&it)).is_empty() {
-            return Err(BackupError::Refused(format!("{shard} was splitting then")));
-        }
-        let recipe = catalog.recipe(time)?;
-        recipe.check_listed(&vault).await?;
-        ends.insert(shard, recipe.reach());
-    }
-    Ok(ends)
 }

@@ -7,15 +7,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
-use stratum_services::backup::{Catalog, Vault};
-use stratum_stack::{Condition, DatasetId, Format, Replica, TokenFloor, WallTime};
-use stratum_types::{LogId, NodeId, Position};
+use stratum_services::backup::{Catalogs, Vault};
+use stratum_stack::{Condition, Dataset, DatasetId, Format, Mark, Replica, TokenFloor, WallTime};
+use stratum_types::{LogId, NodeId, Position, wire};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::map_copies::SavedShard;
-use super::{Backups, Contents, Destination, RestorePoint, promises};
+use super::saved_map::{SavedMap, SavedShard};
+use super::{Backups, Contents, Destination, Restorable, legacy};
 use crate::access::GRANTS;
 use crate::admin::{check_requested_floor, unavailable};
 use crate::map::{DATASET_IDS_SKIPPED, Key, RestoreRecord, RestoreRequest, ShardRecord, to_json};
@@ -27,13 +29,19 @@ pub(super) const POSITIONS_SKIPPED: u64 = 1_000_000;
 /// A node that dies is given up on much sooner.
 const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+const SWAPS_AT_ONCE: usize = 32;
 const OPEN_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Restoration {
     pub source: Destination,
+    /// A point's label, or a moment from before the first point.
     pub time: WallTime,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub point: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_behind: bool,
     /// How many nodes to wait for before shards are placed.
     pub nodes: usize,
     /// New tokens are above this too.
@@ -60,6 +68,8 @@ pub(super) struct Rebuild {
     pub datasets: BTreeMap<String, Vec<DatasetId>>,
     /// The shard's ID in the backup, if that was another.
     pub saved_shard: Option<LogId>,
+    /// Where a point ends its log. With none, that goes by `time`.
+    pub mark: Option<Mark>,
 }
 
 impl Message for Rebuild {
@@ -73,12 +83,16 @@ impl Request for Rebuild {
 impl Backups {
     /// In place of founding. Returns once each shard is durable on a majority.
     pub async fn restore(&self, restoration: Restoration) -> Result<Restored, AdminError> {
-        let Restoration { source, time, nodes, floor } = restoration;
+        let Restoration { source, time, point, allow_behind, nodes, floor } = restoration;
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
-        let point = Contents::read(self.archive(&source)?).await?.at(time).await?;
+        let contents = Contents::read(self.archive(&source)?).await?.allowing_behind(allow_behind);
+        let point = contents.exactly(time, point).await?;
+        drop(contents);
         let map = &point.map;
-        let request = RestoreRequest { backup: point.vault.id(), time, floor: requested_floor };
+        let marks = point.point.map(|_| xxh3_64(&wire::encode(&point.marks)));
+        let request =
+            RestoreRequest { backup: point.vault.id(), time, floor: requested_floor, marks };
         if !self.is_founded_for(request) {
             // These must be the same at each attempt, though the backup may have gone on.
             let record = RestoreRecord { request, floor: None, has_ended: false };
@@ -109,13 +123,17 @@ impl Backups {
         for (&shard, record) in &map.shards {
             let start = point.recipes[&shard].end() + POSITIONS_SKIPPED;
             let start = self.make_shard(shard, record, start).await?;
-            let (source, datasets) = (source.clone(), point.candidates.on(shard));
+            let (source, datasets) = (source.clone(), point.datasets_on(shard));
+            let mark = point.marks.get(&shard).copied();
             let rebuild =
-                Rebuild { source, time, shard, start, floor, datasets, saved_shard: None };
+                Rebuild { source, time, shard, start, floor, datasets, saved_shard: None, mark };
             rebuilds.push(self.fill(rebuild));
         }
         join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
-        self.restore_datasets(&point.candidates, time).await?;
+        match &point.candidates {
+            Some(candidates) => self.restore_candidates(candidates, time).await?,
+            None => self.restore_datasets(map).await?,
+        }
         self.node.make_default_instances().await?;
         self.node.await_lease_default().await;
 
@@ -131,7 +149,20 @@ impl Backups {
         Ok(Restored::Now)
     }
 
-    async fn check_nodes_can_take(&self, point: &RestorePoint) -> Result<(), AdminError> {
+    /// A change that had reached only some shards is marked as unsettled, and so is finished.
+    async fn restore_datasets(&self, map: &SavedMap) -> Result<(), AdminError> {
+        for (database, by_name) in &map.datasets {
+            let list = async |(name, dataset): (&String, &Dataset)| {
+                let claim = |taken: Option<Dataset>| taken.is_none().then(|| dataset.clone());
+                self.node.update(Key::Dataset { database, name }, claim).await.map(drop)
+            };
+            let listing = stream::iter(Vec::from_iter(by_name.iter().map(list)));
+            listing.buffered(SWAPS_AT_ONCE).try_collect::<()>().await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+
+    async fn check_nodes_can_take(&self, point: &Restorable) -> Result<(), AdminError> {
         let instances = point.map.shards.values().filter_map(|it| match &it.purpose {
             Purpose::Instance(instance) if !instance.is_default() => Some(instance),
             _ => None,
@@ -246,14 +277,15 @@ impl Backups {
     }
 
     async fn rebuild(&self, rebuild: Rebuild) -> Result<(), AdminError> {
-        let Rebuild { source, time, shard, start, floor, datasets, saved_shard } = rebuild;
+        let Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark } = rebuild;
         let opening = self.node.until_replica(shard);
         let late = |_| unavailable(format!("{} has not opened {shard}", self.node.id()));
         let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
         let vault = Vault::find(self.archive(&source)?).await?;
-        let (saved, ends) = (saved_shard.unwrap_or(shard), promises::ends(&vault, time).await?);
-        let recipe =
-            promises::recipe(&Catalog::read(&vault, saved).await?, time, ends.get(&saved))?;
+        let recipe = match (saved_shard.unwrap_or(shard), mark) {
+            (saved, Some(mark)) => Catalogs::new(vault.clone()).recipe(saved, mark).await?,
+            (saved, None) => legacy::recipe(&vault, saved, time).await?,
+        };
         tokio::select! {
             biased;
             () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {
@@ -261,17 +293,25 @@ impl Backups {
             }
             restored = recipe.restore(&vault, &replica, start, floor, datasets) => restored?,
         }
-        self.check_children(&replica).await
+        self.check_children(&replica, mark.is_some()).await
     }
 
-    /// The first release's backups do not say when a shard split by its own clock.
-    async fn check_children(&self, replica: &Replica) -> Result<(), AdminError> {
+    /// The first release's backups do not say when a shard split by its own clock. In a point, a shard
+    /// that is behind may be from before a split.
+    async fn check_children(&self, replica: &Replica, is_point: bool) -> Result<(), AdminError> {
         let (shard, mut status) = (replica.shard(), replica.status());
         let record = self.node.read_shard(shard).await.map_err(unavailable)?;
         let known = record.map_or(Vec::new(), |record| record.lineage.children);
         let loaded =
             status.wait_for(|now| !matches!(now.condition(), Condition::Loading)).await.ok();
         let children = loaded.and_then(|now| Some(now.view().ok()?.ownership().children()));
+        let lacked = children.as_ref().and_then(|own| known.iter().find(|it| !own.contains(it)));
+        if let Some(child) = lacked.filter(|_| is_point) {
+            return Err(AdminError::Invalid(format!(
+                "{shard} is so far behind that it has not given rows to {child}; empty the nodes, and \
+                 restore another point"
+            )));
+        }
         match children.into_iter().flatten().find(|child| !known.contains(child)) {
             None => Ok(()),
             Some(child) => Err(AdminError::Invalid(format!(

@@ -41,6 +41,7 @@ impl Node {
             Ok(ShardRecord { stage: Stage::Dropped, ..record })
         };
         drop(self.map().shards.get(&shard).cloned())?;
+        self.save_before_drop(shard).await;
         // The grants go first, since nothing is left to repeat once the instance has gone.
         self.revoke_grants_on(&instance.qualified_name).await?;
         self.amend(Key::Shard(shard), |_, record| drop(record)).await?;

@@ -22,6 +22,9 @@ pub(crate) struct RestoreRequest {
     pub backup: BackupId,
     pub time: WallTime,
     pub floor: u64,
+    /// A digest of a point's marks. Those of shards that are behind may move on with the backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub marks: Option<u64>,
 }
 
 impl Map {

@@ -7,6 +7,7 @@ use stratum_layers::jobs::Jobs;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
+use stratum_layers::points::Points;
 use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::Split;
@@ -31,7 +32,8 @@ pub struct LayerSettings {
 pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings) -> Stack {
     let sessions = sessions::Settings { is_for_one_sender: settings.has_tls, ..Default::default() };
     Stack::over(parts)
-        .layer(Observe::new) // lowest, so that it sees every entry
+        .layer(Points::new) // these two are lowest, so that they see every entry
+        .layer(Observe::new)
         .layer(Lease::with(settings.lease))
         .layer(Checksum::new)
         .layer(DiskPressure::new)

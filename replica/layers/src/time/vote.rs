@@ -25,7 +25,7 @@ pub(super) enum Polled {
 
 /// The true time had reached the first when the poll ended, and had not passed the second when it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Bounds {
+pub struct Bounds {
     pub earliest: WallTime,
     pub latest: WallTime,
 }
@@ -37,7 +37,7 @@ impl Bounds {
 }
 
 /// It takes the wall clocks of most of the `voters`.
-pub(super) fn count(walls: impl IntoIterator<Item = WallTime>, voters: usize) -> Bounds {
+pub fn count(walls: impl IntoIterator<Item = WallTime>, voters: usize) -> Bounds {
     let mut walls = Vec::from_iter(walls);
     walls.sort();
     let majority = voters / 2 + 1;

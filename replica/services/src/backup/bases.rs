@@ -1,4 +1,4 @@
-//! Ships bases, and deletes what has expired.
+//! Ships bases.
 //!
 //! A base is rows, and not the store's files, so it is at an exact position and outlives any
 //! change of engine.
@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_host::Instant;
-use stratum_stack::{Fault, View};
+use stratum_stack::{Fault, View, WallTime};
 
-use super::heads::HeadCopy;
+use super::catalog::Catalog;
 use super::objects::{Base, Point};
 use super::shipper::Progress;
 use super::vault::is_there;
-use super::{Backup, BackupError, Catalog, Job, RETRY_PAUSE};
+use super::{Backup, BackupError, Job, RETRY_PAUSE};
 
 const PART_BYTES_MAX: usize = 8 << 20;
 /// So a base takes 64 MB a second at most from the shard's own work.
@@ -132,9 +132,9 @@ impl Backup {
         let mut pause = RETRY_PAUSE;
         loop {
             let view = self.context.barrier().await?;
-            let (time, finding) = futures::join!(self.now(job), self.context.examine());
+            let (time, finding) = futures::join!(self.time_for_base(job), self.context.examine());
             let Err(why) = finding else {
-                return Ok((Base { time, point: Point { span, mark: view.mark() } }, view));
+                return Ok((Base { time: time?, point: Point { span, mark: view.mark() } }, view));
             };
             drop(view);
             self.failures().inc();
@@ -143,6 +143,15 @@ impl Backup {
             self.context.host().sleep(pause).await;
             pause = (pause * 2).min(AUDIT_PAUSE_MAX);
         }
+    }
+
+    /// Bases are ordered by their times, so a new one is after all others, whatever this node's clock says.
+    async fn time_for_base(&self, job: &Job) -> Result<WallTime, BackupError> {
+        if job.dates.is_some() {
+            return Ok(self.now(job).await);
+        }
+        let last = Base::list(&job.vault, job.shard).await?.pop().map_or(0, |base| base.time.0);
+        Ok(self.now(job).await.max(WallTime(last + 1)))
     }
 
     /// Returns how many parts they make.
@@ -192,34 +201,6 @@ impl Backup {
             vault.delete(&base.part_name(job.shard, part)).await?;
         }
         Ok(())
-    }
-
-    /// A bucket may refuse deletes on purpose, and that harms no restore.
-    async fn try_to_delete_expired(&self, job: &Job) {
-        if let Err(why) = self.delete_expired(job).await {
-            self.failures().inc();
-            tracing::warn!("the backup of {} cannot delete what has expired: {why}", job.shard);
-        }
-    }
-
-    /// Keeps the last base from before the time to be kept, and all that follows it.
-    async fn delete_expired(&self, job: &Job) -> Result<(), BackupError> {
-        let (vault, shard, now) = (&job.vault, job.shard, self.now(job).await);
-        let catalog = Catalog::list(vault, shard).await?;
-        let is_old = |base: &&Base| base.time + job.schedule.keep <= now;
-        let Some(kept) = catalog.bases.iter().rfind(is_old) else { return Ok(()) };
-        for base in catalog.bases.iter().filter(|base| base.time < kept.time) {
-            vault.delete(&base.name(shard)).await?;
-        }
-        for (base, part) in Base::list_parts(vault, shard).await? {
-            if base.time < kept.time {
-                vault.delete(&base.part_name(shard, part)).await?;
-            }
-        }
-        for shipment in catalog.shipments.iter().filter(|it| it.end() < kept.point) {
-            vault.delete(&shipment.name(shard)).await?;
-        }
-        HeadCopy::delete_earlier(vault, shard).await
     }
 }
 

@@ -1,19 +1,17 @@
-//! Keeps a copy of the shard outside the cluster, from which it can be rebuilt as of any moment.
+//! Keeps a copy of the shard outside the cluster, from which it can be rebuilt as of any mark.
 //!
 //! The leader ships the log as it grows (`shipper`), and now and then a *base*: all rows at one
 //! position (`bases`). The archive is the only record of progress, so a new leader goes on from
 //! what it finds there (`catalog`). It keeps looking that the present can be restored from that.
 //! Every object names its marks, and only equal marks join (`run`), so no restore mixes two histories.
-//! Two leaders at once do no harm, since an object's name decides its contents. `restore`
-//! loads a base, and plays the log on top.
+//! Two leaders at once do no harm, since an object's name decides its contents. `catalogs` finds what
+//! a mark needs, and `restore` loads that base, and plays the log on top.
 
 mod archive;
 mod bases;
 mod catalog;
-mod doubts;
-mod forks;
-mod heads;
-mod leads;
+mod catalogs;
+pub mod legacy;
 mod objects;
 mod restore;
 mod resuming;
@@ -22,8 +20,8 @@ mod shipper;
 mod vault;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -33,11 +31,11 @@ use stratum_host::{Counter, Instant};
 use stratum_net::Message;
 use stratum_stack::{Context, Failure, Mark, Position, Rule, Service, WallTime};
 use stratum_types::LogId;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 pub use self::archive::{Archive, MemoryArchive};
-pub use self::catalog::Catalog;
-pub use self::objects::Reach;
+pub use self::catalogs::{Catalogs, delete_all, prune};
+pub use self::objects::{End, Origin};
 pub use self::restore::Recipe;
 use self::resuming::just_before;
 pub use self::vault::{BackupError, BackupId, Vault};
@@ -52,23 +50,13 @@ pub struct Schedule {
     pub ship_every: Duration,
     /// A restore replays up to this much of the log.
     pub snapshot_every: Duration,
-    /// Any moment this far back stays restorable.
+    /// Any point this far back stays restorable.
     pub keep: Duration,
 }
 
-/// The time that an entry would be given now, once that is known.
-pub type Clock = Arc<dyn Fn() -> BoxFuture<'static, Option<WallTime>> + Send + Sync>;
-
-/// How far that time is ahead of the wall clocks, if they agree.
-pub type Lead = Arc<dyn Fn() -> Option<Duration> + Send + Sync>;
-
-/// The last few spells in which applied entries had no sure time, and the last entry of each.
-pub type Doubts = Arc<
-    dyn Fn() -> BoxFuture<'static, Result<Vec<(Range<WallTime>, Position)>, Failure>> + Send + Sync,
->;
-
-/// A time that no entry before that position is later than.
-pub type LatestBefore = Arc<dyn Fn(Position) -> WallTime + Send + Sync>;
+/// What the shard's log began with, if that is known. It is asked once the replica plays.
+pub type FindOrigin =
+    Arc<dyn Fn() -> BoxFuture<'static, Result<Option<Origin>, Failure>> + Send + Sync>;
 
 /// What to back up to. Every replica of the shard should be given the same.
 #[derive(Clone)]
@@ -76,10 +64,9 @@ pub struct Job {
     pub shard: LogId,
     pub vault: Vault,
     pub schedule: Schedule,
-    pub clock: Clock,
-    pub lead: Lead,
-    pub doubts: Doubts,
-    pub latest_before: LatestBefore,
+    pub origin: FindOrigin,
+    /// For as long as the backup is also to be restorable to any moment.
+    pub dates: Option<legacy::Dates>,
 }
 
 /// The archive needs nothing before this position.
@@ -88,6 +75,17 @@ struct Shipped(Position);
 
 impl Message for Shipped {
     const NAME: &'static str = "backup.shipped";
+}
+
+/// Asks the leader for a round of shipping at once.
+#[derive(Serialize, Deserialize)]
+struct ShipNow {
+    /// Somebody waits for its [`End`], so that is written even if the shard is idle.
+    is_awaited: bool,
+}
+
+impl Message for ShipNow {
+    const NAME: &'static str = "backup.ship_now";
 }
 
 pub struct Backup {
@@ -104,11 +102,16 @@ pub struct Backup {
     unfinished: Mutex<BTreeMap<objects::Base, Instant>>,
     /// From where the next try goes on, if this one fails.
     upload: Mutex<Option<bases::Upload>>,
+    /// When the next restore point should be in the archive, if the backup takes them.
+    points_due: Mutex<Option<Instant>>,
+    hurried: Arc<Notify>,
+    is_awaited: Arc<AtomicBool>,
 }
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, held_up, unfinished, upload) = Default::default();
+        let (due, held_up, unfinished, upload, points_due, hurried, is_awaited) =
+            Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
         Self {
             context,
@@ -118,6 +121,9 @@ impl Backup {
             held_up,
             unfinished,
             upload,
+            points_due,
+            hurried,
+            is_awaited,
         }
     }
 
@@ -125,6 +131,7 @@ impl Backup {
     pub fn delay(&self) -> Duration {
         let now = self.context.host().now();
         let Some(due) = *self.due.lock() else { return Duration::ZERO };
+        let due = self.points_due.lock().map_or(due, |points| points.min(due));
         now - self.held_up.lock().values().copied().fold(due.min(now), Ord::min)
     }
 
@@ -137,19 +144,33 @@ impl Backup {
         }
     }
 
+    /// A restore point is being taken. The last whole one is `late` by this much, and no word of the
+    /// next `within` that time would be late too. Both count as [delay](Self::delay).
+    pub fn note_point(&self, late: Duration, within: Duration) {
+        let now = self.context.host().now();
+        *self.points_due.lock() = Some(if late.is_zero() { now + within } else { now - late });
+    }
+
+    /// Has the leader ship all that is committed, without waiting for its next round.
+    pub fn ship_now(&self, is_awaited: bool) {
+        self.context.peers().send(self.context.log().members().leader, &ShipNow { is_awaited });
+    }
+
     fn stand_down(&self) {
         *self.due.lock() = None;
         self.held_up.lock().clear();
         *self.upload.lock() = None;
     }
 
-    fn failures(&self) -> Counter {
+    pub fn failures(&self) -> Counter {
         self.context.metrics().counter("backup_failures", "Backup steps that failed")
     }
 
     /// Replaces the job. Without one, the service does nothing at all.
     pub fn assign(&self, job: Option<Job>) {
-        let gist = |job: &Option<Job>| job.as_ref().map(|it| (it.vault.clone(), it.schedule));
+        let gist = |job: &Option<Job>| {
+            job.as_ref().map(|it| (it.vault.clone(), it.schedule, it.dates.is_some()))
+        };
         self.job.send_if_modified(|known| gist(&std::mem::replace(known, job)) != gist(known));
     }
 
@@ -174,13 +195,20 @@ impl Backup {
     async fn ship_while_leading(&self, job: &Job) {
         let (host, mut complaint) = (self.context.host(), None);
         let failures = self.failures();
+        let (hurried, awaited) = (self.hurried.clone(), self.is_awaited.clone());
+        let _hearing = self.context.peers().on(move |_, ShipNow { is_awaited }| {
+            awaited.fetch_or(is_awaited, Relaxed);
+            hurried.notify_one();
+        });
         loop {
             if self.context.log().members().leader != self.context.me() {
                 self.stand_down();
                 // Should the clocks come to disagree, the next leader counts on from a recent time.
                 while host.timeout(job.schedule.ship_every, self.until_leading(true)).await.is_err()
                 {
-                    (job.clock)().await;
+                    if let Some(dates) = &job.dates {
+                        (dates.clock)().await;
+                    }
                 }
             }
             self.due.lock().get_or_insert(host.now() + job.schedule.ship_every);
@@ -205,11 +233,9 @@ impl Backup {
     }
 
     async fn now(&self, job: &Job) -> WallTime {
-        loop {
-            match (job.clock)().await {
-                Some(now) => return now,
-                None => self.context.host().sleep(TICK).await,
-            }
+        match &job.dates {
+            Some(dates) => dates.now(self).await,
+            None => self.context.host().wall_time(),
         }
     }
 }
@@ -217,7 +243,7 @@ impl Backup {
 impl Service for Backup {
     const NAME: &'static str = "backup";
     const RULES: &'static [Rule] =
-        &[Rule::Needs("time", "a restore stops at the first entry whose time is after its moment")];
+        &[Rule::Needs("time", "an older backup is restored to a moment, by its entries' times")];
 
     async fn run(self: Arc<Self>) {
         let mut jobs = self.job.subscribe();
@@ -225,6 +251,8 @@ impl Service for Backup {
             let job = jobs.borrow_and_update().clone();
             self.stand_down();
             self.heard_shipped.send_replace(Position::ZERO);
+            let first_due = |job: &Job| self.context.host().now() + job.schedule.ship_every;
+            *self.points_due.lock() = job.as_ref().filter(|job| job.dates.is_none()).map(first_due);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
                 futures::join!(self.keep_pinning(), self.ship_while_leading(job));

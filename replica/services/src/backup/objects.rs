@@ -3,18 +3,15 @@
 //! ```text
 //! s1/rows/TIME-POSITION-PART     some of a base's rows
 //! s1/base/TIME-POSITION          how many parts it has; written last
-//! s1/log/FROM-UNTIL-TIME         those entries, and a Reach; with none, what the head was before a hole
-//! s1/forks/CHILD-TIME            it gave rows to that shard, and had not yet at that time
-//! s1/forks/CHILD-TIME-UNTIL      the same, but the shard has lost that split, and had it no later than this
-//! s1/head                        the latest Reach, which moves on while the shard is idle too
-//! s1/heads/NUMBER-UNTIL-TIME     the same, as of the last round in which it was idle
-//! s1/doubts/FROM-UNTIL-POSITION  its clocks disagreed, so its time may have been behind
-//! s1/leads/TIME-WALL-FROM        its time was ahead of the wall clocks, since they said FROM
+//! s1/log/FROM-UNTIL-TIME         those entries
+//! s1/origin                      the log is there from its start, so no base is needed
+//! s1/end                         how far it has been shipped, so that a loss shows
 //! ```
 //!
 //! A name with a position ends with the rest of that [`Point`], as `-SPAN-SEGMENT-SALT`. In `log/` that
 //! is the last point, and the `-SEGMENT-SALT` of the first follows. An ending of zeros is left out, so
-//! an unsalted log has the names that it had before format 3.
+//! an unsalted log has the names that it had before format 3. A base's TIME only orders the bases, and a
+//! shipment's is zero, except in a [`legacy`](super::legacy) backup.
 
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Mark, Position, WallTime};
@@ -31,7 +28,7 @@ pub(super) struct Point {
     pub mark: Mark,
 }
 
-/// Says that all that was committed before `time` lies before `until`.
+/// Where a shipment ends. All that was committed before `time` lies before `until`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     pub until: Position,
@@ -40,7 +37,7 @@ pub struct Reach {
     segment: SegmentId,
 }
 
-/// Every row at `point`. None of it is from after `time`.
+/// Every row at `point`. In a legacy backup, none of it is from after `time`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Base {
     pub time: WallTime,
@@ -54,13 +51,49 @@ pub(super) struct Shipment {
     pub reach: Reach,
 }
 
-/// The map's copies tell of a split too, but by another shard's clock.
-#[derive(Clone, Copy)]
-pub(super) struct Fork {
-    pub child: LogId,
-    pub after: WallTime,
-    /// Set once the shard has gone back to before it. No later moment in the archive has it.
-    pub until: Option<WallTime>,
+/// What a log began with, if the archive has it from there on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub start: Mark,
+    /// The parent shard, and its position just after the fork. With none, the store began empty.
+    pub fork: Option<(LogId, Position)>,
+}
+
+/// How far a shard could be restored after its last shipment. A late write may set it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct End(pub(super) Reach);
+
+impl Origin {
+    pub(super) async fn read(vault: &Vault, shard: LogId) -> Result<Option<Self>, BackupError> {
+        vault.try_get(&Self::name(shard)).await
+    }
+
+    pub(super) fn name(shard: LogId) -> String {
+        format!("{shard}/origin")
+    }
+
+    pub(super) fn point(self) -> Point {
+        Point { span: 0, mark: self.start }
+    }
+}
+
+impl End {
+    pub async fn read(vault: &Vault, shard: LogId) -> Result<Option<Self>, BackupError> {
+        vault.try_get(&Self::name(shard)).await
+    }
+
+    pub(super) fn name(shard: LogId) -> String {
+        format!("{shard}/end")
+    }
+
+    pub fn mark(self) -> Mark {
+        self.0.point().mark
+    }
+
+    /// By the wall clock of the node that shipped. It is only for people to read.
+    pub fn time(self) -> WallTime {
+        self.0.time
+    }
 }
 
 impl Point {
@@ -179,13 +212,5 @@ impl Shipment {
         (point.span, point.mark.segment) == (end.span, end.mark.segment)
             && self.from.position() < point.position()
             && point.position() <= end.position()
-    }
-}
-
-impl Fork {
-    pub fn name(self, shard: LogId) -> String {
-        let numbers = [self.child.0.into(), self.after.0].into_iter();
-        let numbers = Vec::from_iter(numbers.chain(self.until.map(|time| time.0)));
-        Vault::name(&format!("{shard}/forks"), &numbers)
     }
 }

@@ -5,48 +5,71 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use stratum_stack::{DatasetId, Format, Position, Replica, TokenFloor, WallTime};
+use stratum_stack::{DatasetId, Format, Position, Rebuild, Replica, TokenFloor, WallTime};
 use stratum_types::LogId;
 
 use super::bases::Rows;
+use super::objects::Base;
 use super::run::Run;
-use super::{BackupError, Reach, Vault};
+use super::{BackupError, Vault};
 
 const READS_AT_ONCE: usize = 8;
 
-/// A base, and the log from there to a chosen time.
+/// A store to start from, and the log to play on it.
 pub struct Recipe {
     pub(super) shard: LogId,
-    pub(super) time: WallTime,
+    pub(super) start: Start,
     pub(super) run: Run,
+    pub(super) limit: Limit,
+}
+
+pub(super) enum Start {
+    Base(Base),
+    /// The log is there from its first entry.
+    Empty,
+    /// The same for a child shard. This gives its parent as that was just after the fork.
+    Fork(Box<Recipe>),
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Limit {
+    Position(Position),
+    /// For a legacy backup: the replay stops at the first entry that bears a later time.
+    Time(WallTime),
 }
 
 impl Recipe {
     /// Past every entry that may be restored.
     pub fn end(&self) -> Position {
-        self.run.end().position()
-    }
-
-    /// Its time, and its [end](Self::end).
-    pub fn reach(&self) -> Reach {
-        Reach::new(self.run.end(), self.time)
+        match self.limit {
+            Limit::Position(position) => position,
+            Limit::Time(_) => self.run.end().position(),
+        }
     }
 
     /// That of its last object, since a shard's format only rises.
     pub async fn format(&self, vault: &Vault) -> Result<Format, BackupError> {
-        let last = self.run.shipments.last().map(|it| it.name(self.shard));
-        vault.shard_format(&last.unwrap_or_else(|| self.run.base.part_name(self.shard, 0))).await
+        let last_name = |it: &Self| match it.run.shipments.last() {
+            Some(shipment) => Some(shipment.name(it.shard)),
+            None => it.base().map(|base| base.part_name(it.shard, 0)),
+        };
+        let Some(name) = self.lineage().find_map(last_name) else { return Ok(Format::First) };
+        vault.shard_format(&name).await
     }
 
     /// Like [`verify`](Self::verify), but it only looks that the objects are there.
     pub async fn check_listed(&self, vault: &Vault) -> Result<(), BackupError> {
-        self.run.base.check_parts(vault, self.shard).await
+        let Some((shard, base)) = self.first_base() else { return Ok(()) };
+        base.check_parts(vault, shard).await
     }
 
     /// Reads and checks every object that a restore would.
     pub async fn verify(&self, vault: &Vault) -> Result<(), BackupError> {
         self.rows(vault).await?.try_for_each(async |_| Ok(())).await?;
-        self.entries(vault).try_for_each(async |_| Ok(())).await
+        for recipe in self.lineage() {
+            recipe.entries(vault).try_for_each(async |_| Ok(())).await?;
+        }
+        Ok(())
     }
 
     /// Fills a replica whose log begins at `start`, past [`end`](Self::end), and which therefore
@@ -68,24 +91,60 @@ impl Recipe {
         while let Some(rows) = parts.try_next().await? {
             rebuild.put_rows(rows).await?;
         }
+        for recipe in Vec::from_iter(self.lineage()).into_iter().rev() {
+            if let Start::Fork(_) = recipe.start {
+                rebuild.fork(recipe.shard, recipe.run.start.mark).await?;
+            }
+            recipe.replay(vault, &mut rebuild).await?;
+        }
+        Ok(rebuild.finish(floor, datasets).await?)
+    }
+
+    async fn replay(&self, vault: &Vault, rebuild: &mut Rebuild<'_>) -> Result<(), BackupError> {
+        let until = match self.limit {
+            Limit::Position(_) => WallTime(u64::MAX),
+            Limit::Time(time) => time,
+        };
         let mut shipments = self.entries(vault).zip(stream::iter(&self.run.shipments));
         while let Some((entries, shipment)) = shipments.next().await {
-            if !rebuild.replay(shipment.from.position(), entries?, self.time).await? {
+            let (mut entries, from) = (entries?, shipment.from.position());
+            entries.truncate((self.end() - from) as usize);
+            if !rebuild.replay(from, entries, until).await? {
                 break;
             }
         }
-        Ok(rebuild.finish(floor, datasets).await?)
+        Ok(())
+    }
+
+    /// This one, then its parent's if it is built from that, and so on.
+    fn lineage(&self) -> impl Iterator<Item = &Self> + Send {
+        let mut all = vec![self];
+        while let Start::Fork(parent) = &all[all.len() - 1].start {
+            all.push(parent);
+        }
+        all.into_iter()
+    }
+
+    fn base(&self) -> Option<Base> {
+        if let Start::Base(base) = self.start { Some(base) } else { None }
+    }
+
+    /// The rows that it all starts from, if any, and whose they are.
+    fn first_base(&self) -> Option<(LogId, Base)> {
+        self.lineage().find_map(|it| Some((it.shard, it.base()?)))
     }
 
     async fn rows(
         &self,
         vault: &Vault,
     ) -> Result<impl Stream<Item = Result<Rows, BackupError>> + Unpin, BackupError> {
-        let parts = self.run.base.part_count(vault, self.shard).await?;
-        Ok(read_all(
-            vault,
-            (0..parts).map(|part| self.run.base.part_name(self.shard, part)).collect(),
-        ))
+        let mut names = Vec::new();
+        if let Some((shard, base)) = self.first_base() {
+            names.extend(
+                (0..base.part_count(vault, shard).await?).map(|part| base.part_name(shard, part)),
+            );
+        }
+        Ok(read_all(vault, names))
     }
 
     fn entries(

@@ -4,26 +4,38 @@
 //! shard has left. The shard's entries must never follow on from that one.
 
 use bytes::Bytes;
-use stratum_stack::{Mark, Position};
+use stratum_stack::{Feature, Mark, Position};
 
-use super::objects::Point;
+use super::catalog::Catalog;
+use super::legacy::Timeline;
+use super::objects::{Origin, Point};
 use super::vault::is_there;
-use super::{Backup, BackupError, Catalog, Job};
+use super::{Backup, BackupError, Job};
 
 impl Backup {
+    /// `timeline` is there for a legacy backup.
     pub(super) async fn starting_point(
         &self,
         job: &Job,
         catalog: &Catalog,
+        timeline: Option<&Timeline>,
     ) -> Result<Point, BackupError> {
         let mut own = self.context.barrier().await?.mark();
-        let Some(end) = catalog.end() else { return Ok(self.first_point(0, own)) };
-        let last_span = catalog.head.iter().map(|it| it.point().span).fold(end.span, Ord::max);
+        let Some(end) = catalog.end() else {
+            return Ok(self
+                .note_origin(job)
+                .await?
+                .map_or(self.first_point(0, own), Origin::point));
+        };
+        let head = timeline.and_then(|it| it.head.as_ref().ok());
+        let last_span = head.map_or(end.span, |it| it.point().span.max(end.span));
         if end.position() < self.context.log().trimmed() {
             // The span stays, since this may be a former leader whose catalog is out of date.
             return Ok(self.first_point(last_span, own));
         }
-        if end.position() <= own.position && self.has_history_of(job, catalog, end).await? {
+        if end.position() <= own.position
+            && self.has_history_of(job, catalog, timeline, end).await?
+        {
             return Ok(end);
         }
         tracing::warn!("the backup of {} may be of another history; starting anew", job.shard);
@@ -45,6 +57,19 @@ impl Backup {
         Ok(self.first_point(if may_have_earlier_build(own) { 0 } else { last_span + 1 }, own))
     }
 
+    /// A new shard is shipped from its first entry, so that it can be restored before it has a base.
+    async fn note_origin(&self, job: &Job) -> Result<Option<Origin>, BackupError> {
+        if !self.context.format().has(Feature::RestorePoints) {
+            return Ok(None);
+        }
+        let (log, origin) = (self.context.log(), (job.origin)().await?);
+        let is_kept = |it: &Origin| {
+            log.trimmed() == it.start.position && log.mark_at(it.start.position) == Some(it.start)
+        };
+        let Some(origin) = origin.filter(is_kept) else { return Ok(None) };
+        job.vault.put(&Origin::name(job.shard), &origin).await.map(|()| Some(origin))
+    }
+
     /// An unsalted log begins one entry early, so that the next leader has one to compare.
     fn first_point(&self, span: u64, own: Mark) -> Point {
         let early = just_before(own.position).max(self.context.log().trimmed());
@@ -56,6 +81,7 @@ impl Backup {
         &self,
         job: &Job,
         catalog: &Catalog,
+        timeline: Option<&Timeline>,
         end: Point,
     ) -> Result<bool, BackupError> {
         let (log, position) = (self.context.log(), end.position());
@@ -71,7 +97,9 @@ impl Backup {
         }
         // Another history would have entries from after the archive last heard of this one. The
         // audit shows that this replica's store is not the lost history's.
-        let is_older = (job.latest_before)(position) <= catalog.last_reach();
+        let dated = job.dates.as_ref().zip(timeline);
+        let is_older =
+            dated.is_some_and(|(dates, it)| (dates.latest_before)(position) <= it.last_reach());
         Ok(is_older && self.context.has_examiner() && self.context.examine().await.is_ok())
     }
 

@@ -1,15 +1,15 @@
-//! Joins shipments to a base.
+//! Joins shipments to a base, or to the start of a log.
 
 use std::collections::BTreeMap;
 
 use stratum_stack::Position;
 use stratum_types::SegmentId;
 
-use super::objects::{Base, Point, Shipment};
+use super::objects::{Point, Shipment};
 
-/// A base, and the shipments of one history that follow on from it with no hole.
+/// The shipments of one history that follow on from a point with no hole.
 pub(super) struct Run {
-    pub base: Base,
+    pub start: Point,
     /// Each ends further on than the last. They overlap where two replicas shipped at once.
     pub shipments: Vec<Shipment>,
 }
@@ -19,12 +19,12 @@ impl Run {
     ///
     /// Shipments branch if one of a lost history lands after the shard has gone on from the archive's
     /// end. The branch with the higher segment number is then taken.
-    pub fn from_base(base: Base, listed: &[Shipment]) -> Self {
+    pub fn joined(start: Point, listed: &[Shipment]) -> Self {
         let key = |point: Point| (point.mark.segment, point.position());
         // Each point that can be reached, with the shipment that ends there and the point that it joins.
         let mut reached: BTreeMap<(SegmentId, Position), Option<_>> =
-            BTreeMap::from([(key(base.point), None)]);
-        let is_later = |it: &&Shipment| it.from.span == base.point.span && it.end() > base.point;
+            BTreeMap::from([(key(start), None)]);
+        let is_later = |it: &&Shipment| it.from.span == start.span && it.end() > start;
         for &shipment in listed.iter().filter(is_later) {
             let (first, last) = (key(shipment.from), key(shipment.end()));
             if first.1 >= last.1 {
@@ -39,16 +39,16 @@ impl Run {
         let steps = std::iter::successors(last, |(_, joined)| reached[joined]);
         let mut shipments = Vec::from_iter(steps.map(|(shipment, _)| shipment));
         shipments.reverse();
-        Self { base, shipments }
+        Self { start, shipments }
     }
 
     pub fn end(&self) -> Point {
-        self.shipments.last().map_or(self.base.point, |shipment| shipment.end())
+        self.shipments.last().map_or(self.start, |shipment| shipment.end())
     }
 
     pub fn contains(&self, point: Point) -> bool {
         let index = self.shipments.partition_point(|it| it.reach.until < point.position());
-        point == self.base.point || self.shipments.get(index).is_some_and(|it| it.leads_to(point))
+        point == self.start || self.shipments.get(index).is_some_and(|it| it.leads_to(point))
     }
 }
 
@@ -57,7 +57,7 @@ mod tests {
     use stratum_stack::WallTime;
 
     use super::*;
-    use crate::backup::Reach;
+    use crate::backup::objects::Reach;
 
     /// A position, and a segment whose salt is its number.
     type Place = (u64, u64);
@@ -66,7 +66,7 @@ mod tests {
         Point::from_name(position, [span, segment, segment])
     }
 
-    /// The base is at 10 in segment 1 of span 0.
+    /// It starts at 10 in segment 1 of span 0.
     fn run(span: u64, listed: &[(Place, Place)]) -> Run {
         let time = WallTime::default();
         let shipment = |&(from, until): &(Place, Place)| Shipment {
@@ -75,7 +75,7 @@ mod tests {
         };
         let mut listed = Vec::from_iter(listed.iter().map(shipment));
         listed.sort_by_key(|it| (it.from, it.end()));
-        Run::from_base(Base { time, point: point(0, (10, 1)) }, &listed)
+        Run::joined(point(0, (10, 1)), &listed)
     }
 
     fn ends(run: &Run) -> Vec<u64> {

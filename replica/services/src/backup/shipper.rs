@@ -2,16 +2,17 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_stack::{Entries, Mark, Position, Trimmed, WallTime};
+use stratum_stack::{Entries, Feature, Mark, Position, Trimmed, WallTime};
 use tokio::sync::watch;
 
-use super::forks::NotedForks;
-use super::heads::HeadCopy;
-use super::objects::{Base, Point, Shipment};
+use super::catalog::Catalog;
+use super::legacy::{DatedRounds, Timeline};
+use super::objects::{Base, End, Origin, Point, Reach, Shipment};
 use super::vault::is_there;
-use super::{Backup, BackupError, Catalog, Job, Reach, Shipped, TICK};
+use super::{Backup, BackupError, Job, Shipped, TICK};
 
 const SHIPMENT_BYTES_MAX: usize = 8 << 20;
 const READ_BYTES_MAX: usize = 1 << 20;
@@ -20,7 +21,7 @@ const READ_BYTES_MAX: usize = 1 << 20;
 pub(super) struct Progress {
     /// The log is in the archive up to here.
     pub shipped: watch::Sender<Point>,
-    /// Without one the log restores nothing, and so the backup does not count as up to date.
+    /// Without one the backup does not count as up to date.
     pub has_base: AtomicBool,
 }
 
@@ -29,11 +30,24 @@ impl Backup {
     pub(super) async fn ship(&self, job: &Job) -> Result<Infallible, BackupError> {
         job.vault.check().await?;
         let _a_bucket_may_refuse_deletes = self.delete_unfinished(job).await;
-        let catalog = Catalog::read(&job.vault, job.shard).await?;
-        let from = self.starting_point(job, &catalog).await?;
-        if catalog.end() != Some(from) {
-            self.keep_head(job, &catalog).await?;
-        }
+        let (timeline, listed);
+        let (catalog, dated) = match &job.dates {
+            Some(dates) => {
+                timeline = Timeline::read(&job.vault, job.shard).await?;
+                (&timeline.catalog, Some((dates, &timeline)))
+            }
+            None => {
+                listed = Catalog::list(&job.vault, job.shard).await?;
+                (&listed, None)
+            }
+        };
+        let from = self.starting_point(job, catalog, dated.map(|(_, timeline)| timeline)).await?;
+        let rounds = match dated {
+            Some((dates, timeline)) => {
+                Some(DatedRounds::resume(self, job, dates, timeline, from).await?)
+            }
+            None => None,
+        };
         // A base is of use only if the log goes on from it.
         let is_joined = |base: Base| catalog.end() == Some(from) && base.point.span == from.span;
         if self.upload.lock().take_if(|it| !is_joined(it.base)).is_some() {
@@ -41,62 +55,62 @@ impl Backup {
         }
         // It is put back with its next part, so one that cannot go on is given up.
         let interrupted = self.upload.lock().take();
-        let forks = self.noted_forks(job, &catalog).await?;
         let mut latest = catalog.bases.last().copied();
         if let Some(base) = latest
             && !is_there(catalog.check_from(&job.vault, base, from).await)?
         {
             latest = None;
         }
+        let has_origin = latest.is_none()
+            && Origin::read(&job.vault, job.shard)
+                .await
+                .ok()
+                .flatten()
+                .is_some_and(|it| catalog.run(it.point()).contains(from));
         let (shipped, has_base) = (watch::Sender::new(from), AtomicBool::new(latest.is_some()));
         let progress = Progress { shipped, has_base };
         tokio::select! {
             biased;
             failed = self.keep_shipping_bases(job, latest, interrupted, &progress) => failed,
-            failed = self.keep_shipping_log(job, from, forks, catalog, &progress) => failed,
+            failed = self.keep_shipping_log(job, from, has_origin, rounds, &progress) => failed,
         }
-    }
-
-    /// Only the head may show that the shard was idle since its last shipment, and it is about to move
-    /// past a hole. A shipment with no entries goes on showing that.
-    async fn keep_head(&self, job: &Job, catalog: &Catalog) -> Result<(), BackupError> {
-        let Ok(reach) = catalog.head else { return Ok(()) };
-        let name = Shipment { from: reach.point(), reach }.name(job.shard);
-        let object = job.vault.seal(&name, self.context.format(), &Vec::<Bytes>::new());
-        job.vault.put_sealed(&name, object).await
     }
 
     async fn keep_shipping_log(
         &self,
         job: &Job,
         from: Point,
-        mut forks: NotedForks,
-        catalog: Catalog,
+        mut has_origin: bool,
+        mut rounds: Option<DatedRounds>,
         progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         let (host, log) = (self.context.host(), self.context.log());
         let help = "When this replica last had the shard's backup up to date, in Unix seconds";
         let up_to_date = self.context.metrics().gauge("backup_shipped_time", help);
         let mut shipped = Reach::new(from, WallTime::default());
-        let (mut last_round, Catalog { mut head_copy, mut leads, mut doubts, .. }) =
-            (catalog.last_reach(), catalog);
+        let mut noted_end = None;
         self.tell_replicas(shipped);
         loop {
-            let (began, time) = (host.now(), self.now(job).await);
-            // While the clocks disagree, that may be far behind.
-            self.set_held_up("time", (job.lead)().is_none());
+            let (began, is_awaited) = (host.now(), self.is_awaited.swap(false, Relaxed));
+            let time = match &rounds {
+                Some(rounds) => rounds.begin(self).await,
+                None => WallTime::default(),
+            };
             let tail = log.barrier().await?;
             let mark = log.mark_at(tail).ok_or_else(parted)?;
             let goal = Reach::new(Point { mark, ..from }, time);
             if tail < shipped.until || log.mark_at(shipped.until) != Some(shipped.point().mark) {
                 return Err(parted());
             }
+            let is_idle = noted_end == Some(goal.point()) && rounds.is_none() && !is_awaited;
             let catching_up = async {
-                // A folder that is no longer mounted takes writes as before.
-                job.vault.check().await?;
-                leads.note(job, std::mem::replace(&mut last_round, time), time).await?;
-                self.note_forks(job, &mut forks, goal.until, time).await?;
-                doubts.note(job).await?;
+                if !is_idle {
+                    // A folder that is no longer mounted takes writes as before.
+                    job.vault.check().await?;
+                }
+                if let Some(rounds) = &mut rounds {
+                    rounds.note(self, job, goal.until, time).await?;
+                }
                 while shipped.until < goal.until {
                     shipped = self.ship_entries(job, shipped, goal).await?;
                     progress.shipped.send_replace(shipped.point());
@@ -110,18 +124,30 @@ impl Backup {
                 // This replica may never come to that position.
                 () = self.until_history_leaves(mark) => Err(parted()),
             }?;
-            if progress.has_base.load(Relaxed) {
-                let head = Reach::new(shipped.point(), time);
-                if head != shipped {
-                    head_copy = Some(HeadCopy::replace(head_copy, job, head).await?);
+            let has_base = progress.has_base.load(Relaxed);
+            // Pruning may delete the origin once there is a base.
+            has_origin &= !has_base;
+            if (has_base || has_origin)
+                && !is_idle
+                && self.context.format().has(Feature::RestorePoints)
+            {
+                let end = End(Reach::new(shipped.point(), host.wall_time()));
+                job.vault.put(&End::name(job.shard), &end).await?;
+                noted_end = Some(shipped.point());
+            }
+            if has_base {
+                if let Some(rounds) = &mut rounds {
+                    shipped = rounds.finish(job, shipped, time).await?;
                 }
-                job.vault.put(&Reach::name(job.shard), &head).await?;
-                shipped = head;
-                up_to_date.set((time.0 / 1000) as i64);
+                up_to_date.set((host.wall_time().0 / 1000) as i64);
                 *self.due.lock() = Some(began + job.schedule.ship_every);
             }
             self.tell_replicas(shipped);
-            host.sleep_until(began + job.schedule.ship_every).await;
+            // The taker of restore points asks for each round, so this timer is only for when it is away.
+            let grace = if rounds.is_some() { Duration::ZERO } else { job.schedule.ship_every / 2 };
+            let _ = host
+                .timeout_at(began + job.schedule.ship_every + grace, self.hurried.notified())
+                .await;
         }
     }
 

@@ -105,7 +105,17 @@ impl Vault {
     }
 
     pub async fn put(&self, name: &str, contents: &impl Serialize) -> Result<(), BackupError> {
-        self.put_sealed(name, self.seal(name, Format::First, contents)).await
+        self.put_in(Format::First, name, contents).await
+    }
+
+    /// For an object that only builds with that format may use.
+    pub async fn put_in(
+        &self,
+        format: Format,
+        name: &str,
+        contents: &impl Serialize,
+    ) -> Result<(), BackupError> {
+        self.put_sealed(name, self.seal(name, format, contents)).await
     }
 
     pub async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T, BackupError> {

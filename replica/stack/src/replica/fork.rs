@@ -118,7 +118,7 @@ impl Replica {
         child.shared.rescue(forking).await
     }
 
-    fn hand_down(&self, txn: &mut LayerTxn, start: Mark) -> Result<(), Fault> {
+    pub(super) fn hand_down(&self, txn: &mut LayerTxn, start: Mark) -> Result<(), Fault> {
         for (index, on_fork) in &self.levels.hooks.on_fork {
             txn.as_owner(self.levels[*index].tag, on_fork)?;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use stratum_types::{Mark, Position, wire};
+use stratum_types::{LogId, Mark, Position, wire};
 use tokio::sync::MutexGuard;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -131,6 +131,21 @@ impl Rebuild<'_> {
         let replayed = self.replica.isolate(replaying).await?;
         self.loaded = replayed.map(|view| (view, earlier + bytes));
         Ok(self.loaded.is_some())
+    }
+
+    /// Turns the store, which must stand at the fork of `child`, into that shard's. Its log begins at `start`.
+    pub async fn fork(&mut self, child: LogId, start: Mark) -> Result<(), Fault> {
+        self.loaded = None;
+        self.unblock(move |replica| {
+            let view = replica.reload()?;
+            if view.ownership().dependant() != Some(child) {
+                return Err(Fault::Fatal(format!("{child} did not fork at {}", view.position())));
+            }
+            let mut txn = LayerTxn::new(view, std::iter::empty());
+            replica.hand_down(&mut txn, start)?;
+            Ok(replica.shared.store.write(&mut txn.changes())?)
+        })
+        .await
     }
 
     /// Makes the store durable, and has the replica play on from the start of its own log. The

@@ -33,10 +33,12 @@ macro_rules! cases {
     };
 }
 
+mod archive;
 mod growth;
 mod histories;
 mod lease;
 mod lives;
 mod log;
 mod losses;
+mod points;
 mod shrinking;

@@ -4,58 +4,29 @@
 //! to have held for a span of time, and between two copies lies a time of doubt. That can be
 //! restored if the shards stayed the same, and every dataset that may have existed is known.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_access::Grant;
-use stratum_access::users::Users;
-use stratum_services::backup::{Backup, BackupError, Clock, Schedule, Vault};
-use stratum_stack::{Dataset, Format, Replica, TokenFloor, WallTime};
-use stratum_types::LogId;
+use stratum_services::backup::legacy::Clock;
+use stratum_services::backup::{Backup, BackupError, Schedule, Vault};
+use stratum_stack::{Format, Replica, WallTime};
 
+use super::clock_of;
 use super::looks::Looks;
-use super::{Backups, clock_of};
-use crate::map::{ClusterRecord, Dropped, Key, Lineage, ShardRecord};
-use crate::{Instance, Purpose};
+use crate::Purpose;
+use crate::backup::Backups;
+use crate::backup::saved_map::{Layout, SavedMap};
+use crate::map::Key;
 
-const FOLDER: &str = "map";
+pub(super) const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
-const HEAD: &str = "map-head";
+pub(super) const HEAD: &str = "map-head";
 /// So that clearing a dropped shard's objects does not hold up the next copy for long.
 const DELETES_PER_LOOK: usize = 50;
 /// How far shards' clocks may be from the one that timed a look.
 pub const MARGIN: Duration = Duration::from_millis(500);
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct SavedMap {
-    pub cluster: ClusterRecord,
-    /// Those that run a stack.
-    pub shards: BTreeMap<LogId, SavedShard>,
-    /// By database, then by name.
-    pub datasets: BTreeMap<String, BTreeMap<String, Dataset>>,
-    pub dropped: Dropped,
-    pub last_dataset_id: u32,
-    /// By client.
-    pub grants: BTreeMap<String, Vec<Grant>>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub users: Option<Users>,
-    /// Of the last recovery or restore.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub token_floor: Option<TokenFloor>,
-    /// How many there ever were. It shows an instance that came and went between two looks. There is
-    /// none before format 6.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub shards_dropped: Option<usize>,
-}
-
-/// Nothing of where it was, so that moves change nothing here.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct SavedShard {
-    pub purpose: Purpose,
-    pub lineage: Lineage,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MapCopy {
@@ -78,23 +49,6 @@ pub(super) struct MapHistory {
     pub epochs: Vec<Epoch>,
     /// What became of the newest copy, if it is not among them.
     pub loss: Option<BackupError>,
-}
-
-impl SavedMap {
-    /// A named one, with its shard.
-    pub fn instance(&self, name: &str) -> Option<(LogId, &Instance)> {
-        self.shards.iter().find_map(|(&shard, saved)| match &saved.purpose {
-            Purpose::Instance(it) if it.name == name && !it.is_default() => Some((shard, it)),
-            _ => None,
-        })
-    }
-}
-
-impl SavedShard {
-    /// There is none half-way through a split.
-    fn of(ShardRecord { purpose, lineage, .. }: &ShardRecord) -> Option<Self> {
-        lineage.split.is_none().then(|| Self { purpose: purpose.clone(), lineage: lineage.clone() })
-    }
 }
 
 impl Epoch {
@@ -202,7 +156,7 @@ impl MapCopy {
 }
 
 impl Backups {
-    pub(super) async fn keep_copying_map(&self, vault: &Vault, schedule: Schedule) {
+    pub(in crate::backup) async fn keep_copying_map(&self, vault: &Vault, schedule: Schedule) {
         let (mut complaint, mut own_number) = (None, None);
         loop {
             let home = self.node.find_shard(&Purpose::HOME).and_then(|it| self.node.replica(it));
@@ -303,40 +257,16 @@ impl Backups {
     async fn look(&self) -> Result<Option<SavedMap>, BackupError> {
         let unavailable = |why: stratum_log::MetaError| BackupError::Unavailable(why.to_string());
         self.node.refresh_map().await.map_err(unavailable)?;
-        let shards_dropped;
-        let has_count = self.node.format() >= Format::Sixth;
-        let saved = {
-            let map = self.node.map();
-            shards_dropped = has_count.then_some(map.dropped_shards.len());
-            let stacked = map.shards.iter().filter(|(_, it)| it.holds_rows());
-            let shards = stacked.map(|(&id, record)| Some((id, SavedShard::of(record)?))).collect();
-            let datasets = map.datasets.iter().map(|(database, datasets)| {
-                let datasets = datasets.iter().map(|(name, it)| (name.clone(), Dataset::clone(it)));
-                (database.clone(), datasets.collect())
-            });
-            map.cluster.clone().zip(shards).zip(Some(datasets.collect()))
-        };
-        let Some(((cluster, shards), datasets)) = saved else { return Ok(None) };
+        let layout = Layout::of(&self.node.map());
+        let is_settled =
+            |it: &Layout| it.shards.values().all(|shard| shard.lineage.split.is_none());
+        let Some(layout) = layout.filter(is_settled) else { return Ok(None) };
         // These are read last, so that they cover every dataset that is or was above.
         let dropped = self.node.read_record(Key::Dropped).await.map_err(unavailable)?;
-        let last_id = self.node.read_record(Key::LastDatasetId).await.map_err(unavailable)?;
-        let (dropped, last_dataset_id) = (dropped.unwrap_or_default(), last_id.unwrap_or(0));
-        let grants = self.node.grants().await;
-        let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
-        let users = self.node.users().await;
-        let users = users.map_err(|why| BackupError::Unavailable(why.to_string()))?;
-        let token_floor = self.node.read_record(Key::TokenFloor).await.map_err(unavailable)?;
-        Ok(Some(SavedMap {
-            cluster,
-            shards,
-            datasets,
-            dropped,
-            last_dataset_id,
-            grants,
-            users: Some(users).filter(|it| !it.is_unused()),
-            token_floor,
-            shards_dropped,
-        }))
+        let mut map = layout.saved(&BTreeSet::new(), self.read_rights().await?);
+        let shards_dropped = std::mem::take(&mut map.dropped_shards).len();
+        map.shards_dropped = (self.node.format() >= Format::Sixth).then_some(shards_dropped);
+        Ok(Some(SavedMap { dropped: dropped.unwrap_or_default(), ..map }))
     }
 }
 
@@ -355,6 +285,7 @@ mod tests {
     use stratum_services::backup::{BackupId, MemoryArchive};
 
     use super::*;
+    use crate::map::ClusterRecord;
 
     /// Takes each copy's number and span, in seconds. Says whether `backup wait` would print the
     /// 150th second, and whether a restore would find its map.
@@ -374,6 +305,7 @@ mod tests {
                     grants,
                     users: None,
                     shards_dropped: None,
+                    dropped_shards: Default::default(),
                     token_floor,
                 };
                 let (from, until) = (WallTime(from * 1000), WallTime(until * 1000));

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratum_services::backup::{BackupError, Catalog, Reach, Recipe, Vault};
+use stratum_services::backup::legacy::{Reach, Timeline};
+use stratum_services::backup::{BackupError, Recipe, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
-const MOMENTS: &str = "moments";
-const ENDS: &str = "ends";
+pub(super) const MOMENTS: &str = "moments";
+pub(super) const ENDS: &str = "ends";
 
 pub(super) type Ends = BTreeMap<LogId, Reach>;
 
@@ -25,11 +26,11 @@ pub(super) async fn ends(vault: &Vault, time: WallTime) -> Result<Ends, BackupEr
 }
 
 pub(super) fn recipe(
-    catalog: &Catalog,
+    timeline: &Timeline,
     time: WallTime,
     end: Option<&Reach>,
 ) -> Result<Recipe, BackupError> {
-    end.map_or_else(|| catalog.recipe(time), |&end| catalog.recipe_up_to(end))
+    end.map_or_else(|| timeline.recipe(time), |&end| timeline.recipe_up_to(end))
 }
 
 pub(super) async fn add(

@@ -5,8 +5,25 @@ use std::collections::BTreeSet;
 use stratum_stack::{Position, Status, WallTime};
 use stratum_types::LogId;
 
-use super::objects::Fork;
-use super::{Backup, BackupError, Catalog, Job};
+use super::Timeline;
+use crate::backup::{Backup, BackupError, Job, Vault};
+
+/// The map's copies tell of a split too, but by another shard's clock.
+#[derive(Clone, Copy)]
+pub(super) struct Fork {
+    pub child: LogId,
+    pub after: WallTime,
+    /// Set once the shard has gone back to before it. No later moment in the archive has it.
+    pub until: Option<WallTime>,
+}
+
+impl Fork {
+    pub fn name(self, shard: LogId) -> String {
+        let numbers = [self.child.0.into(), self.after.0].into_iter();
+        let numbers = Vec::from_iter(numbers.chain(self.until.map(|time| time.0)));
+        Vault::name(&format!("{shard}/forks"), &numbers)
+    }
+}
 
 pub(super) struct NotedForks {
     children: BTreeSet<LogId>,
@@ -15,16 +32,16 @@ pub(super) struct NotedForks {
 }
 
 impl Backup {
-    /// The `catalog` must have been read before this call.
+    /// The `timeline` must have been read before this call.
     pub(super) async fn noted_forks(
         &self,
         job: &Job,
-        catalog: &Catalog,
+        timeline: &Timeline,
     ) -> Result<NotedForks, BackupError> {
         let own = self.context.barrier().await?.ownership().children();
         let mut children = BTreeSet::new();
-        let until = catalog.last_reach();
-        for &fork in catalog.forks.iter().filter(|fork| fork.until.is_none()) {
+        let until = timeline.last_reach();
+        for &fork in timeline.forks.iter().filter(|fork| fork.until.is_none()) {
             if own.contains(&fork.child) {
                 children.insert(fork.child);
                 continue;
@@ -35,7 +52,7 @@ impl Backup {
             let _only_older_builds_mind_it = job.vault.delete(&fork.name(job.shard)).await;
         }
         // So that a child which gets a lost one's ID has a note of another name.
-        let is_free = |&time: &WallTime| catalog.forks.iter().all(|fork| fork.after != time);
+        let is_free = |&time: &WallTime| timeline.forks.iter().all(|fork| fork.after != time);
         let until = (0..=until.0).rev().map(WallTime).find(is_free).unwrap_or(until);
         Ok(NotedForks { children, until })
     }

@@ -4,7 +4,8 @@
 use stratum_stack::{Position, WallTime};
 use stratum_types::LogId;
 
-use super::{BackupError, Job, Vault};
+use super::Dates;
+use crate::backup::{BackupError, Job, Vault};
 
 /// Entries up to `position` bear times `from` then on, and may be from as late as `until`.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,7 +26,7 @@ impl Doubt {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct NotedDoubts(Vec<Doubt>);
 
 impl NotedDoubts {
@@ -44,8 +45,8 @@ impl NotedDoubts {
     }
 
     /// Comes after this replica has applied the entries that are to be shipped, and before they are.
-    pub async fn note(&mut self, job: &Job) -> Result<(), BackupError> {
-        for (spell, position) in (job.doubts)().await? {
+    pub async fn note(&mut self, job: &Job, dates: &Dates) -> Result<(), BackupError> {
+        for (spell, position) in (dates.doubts)().await? {
             let new = Doubt { from: spell.start, until: spell.end, position };
             if self.0.iter().any(|old| old.outdates(new)) {
                 continue;

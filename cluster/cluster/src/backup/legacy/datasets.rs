@@ -9,10 +9,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stratum_stack::{Dataset, DatasetId, DatasetState, Notes, WallTime};
 use stratum_types::LogId;
 
-use super::Backups;
 use super::map_copies::{MARGIN, MapCopy};
 use crate::AdminError;
 use crate::admin::{Done, Task, unavailable};
+use crate::backup::Backups;
 use crate::map::Key;
 
 const CALLS_AT_ONCE: usize = 32;
@@ -24,11 +24,11 @@ type States = BTreeMap<DatasetId, Vec<DatasetState>>;
 
 /// Every dataset that may have existed at one moment, by database and then by name.
 #[derive(Default)]
-pub(super) struct Candidates(BTreeMap<String, BTreeMap<String, Namesakes>>);
+pub(in crate::backup) struct Candidates(BTreeMap<String, BTreeMap<String, Namesakes>>);
 
 impl Candidates {
     /// `copies` are those of one epoch.
-    pub fn at(time: WallTime, copies: &[MapCopy]) -> Self {
+    pub(super) fn at(time: WallTime, copies: &[MapCopy]) -> Self {
         let mut candidates = Self::default();
         for (index, copy) in copies.iter().enumerate() {
             let (previous, next) = (copies[..index].last(), copies.get(index + 1));
@@ -69,7 +69,7 @@ impl Candidates {
 
 impl Backups {
     /// Puts on the map those of the candidates that the shards, as restored to `time`, bear out.
-    pub(super) async fn restore_datasets(
+    pub(in crate::backup) async fn restore_candidates(
         &self,
         candidates: &Candidates,
         time: WallTime,
@@ -136,7 +136,7 @@ mod tests {
     use stratum_stack::Configuration;
 
     use super::*;
-    use crate::backup::map_copies::SavedMap;
+    use crate::backup::saved_map::SavedMap;
     use crate::map::ClusterRecord;
 
     #[test]
@@ -155,6 +155,7 @@ mod tests {
                 grants,
                 users: None,
                 shards_dropped: None,
+                dropped_shards: Default::default(),
                 token_floor,
             };
             MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
-use super::{BackupError, Job, Vault};
+use super::Dates;
+use crate::backup::{BackupError, Job, Vault};
 
 /// Clocks that are this far apart still count as right.
 const NEGLIGIBLE: Duration = Duration::from_secs(1);
@@ -42,10 +43,11 @@ impl Leads {
     pub async fn note(
         &mut self,
         job: &Job,
+        dates: &Dates,
         last_round: WallTime,
         time: WallTime,
     ) -> Result<(), BackupError> {
-        let Some(lead) = (job.lead)() else { return Ok(()) };
+        let Some(lead) = (dates.lead)() else { return Ok(()) };
         let unshifted_by = |time: WallTime, lead: Duration| {
             WallTime(time.0.saturating_sub(lead.as_millis() as u64))
         };

@@ -6,7 +6,7 @@ use stratum_stack::WallTime;
 
 use super::map_copies::MapCopy;
 
-const FOLDER: &str = "looks";
+pub(super) const FOLDER: &str = "looks";
 
 /// Each has a copy's number, and the times from and until which that held.
 pub(super) struct Looks(Vec<[u64; 3]>);

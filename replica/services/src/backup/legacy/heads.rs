@@ -5,8 +5,8 @@
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
-use super::objects::Point;
-use super::{BackupError, Job, Reach, Vault};
+use crate::backup::objects::{Point, Reach};
+use crate::backup::{BackupError, Job, Vault};
 
 /// The last by number counts. By time, one from a clock that was ahead would outlast its correction.
 #[derive(Clone, Copy)]

@@ -1,0 +1,53 @@
+//! Backups of formats 1 to 7, which are restored to a moment by the times that entries bear.
+//!
+//! The writers (`map_copies`, `looks`, `promises`) run only in a backup that an earlier release began,
+//! until it has a whole restore point (`handover`). The readers (`moments`, `datasets`) stay for the
+//! archives that they left.
+
+mod datasets;
+mod handover;
+mod looks;
+mod map_copies;
+mod moments;
+mod promises;
+mod status;
+
+use std::sync::Arc;
+
+use stratum_layers::time::Time;
+use stratum_services::backup::legacy::{Clock, Dates, Timeline};
+use stratum_services::backup::{BackupError, Recipe, Vault};
+use stratum_stack::{Replica, WallTime};
+use stratum_types::LogId;
+
+pub(super) use self::datasets::Candidates;
+pub(super) use self::handover::{close, delete_moments, has_moments};
+pub use self::map_copies::MARGIN;
+pub(super) use self::moments::Moments;
+
+pub(super) fn dates_of(replica: &Replica) -> Option<Dates> {
+    let time = replica.layer::<Time>()?;
+    let [for_lead, for_doubts] = [time.clone(), time.clone()];
+    Some(Dates {
+        clock: clock_of(replica)?,
+        lead: Arc::new(move || for_lead.lead()),
+        doubts: Arc::new(move || Box::pin(for_doubts.clone().doubts())),
+        latest_before: Arc::new(move |position| time.latest_before(position)),
+    })
+}
+
+/// These backups tell time as the log does, which one wrong wall clock cannot move.
+fn clock_of(replica: &Replica) -> Option<Clock> {
+    let time = replica.layer::<Time>()?;
+    Some(Arc::new(move || Box::pin(time.clone().stamp())))
+}
+
+/// What it takes to restore one shard as it was at `time`.
+pub(super) async fn recipe(
+    vault: &Vault,
+    shard: LogId,
+    time: WallTime,
+) -> Result<Recipe, BackupError> {
+    let ends = promises::ends(vault, time).await?;
+    promises::recipe(&Timeline::read(vault, shard).await?, time, ends.get(&shard))
+}

@@ -1,0 +1,175 @@
+//! Takes restore points. The *taker* is the MetaStore's leader, though two at once would do no harm.
+//!
+//! ```text
+//! orders    what the taker tells the nodes, through one node of each group
+//! alerts    a node's part: it stamps its entries, and cuts logs
+//! point     takes one point
+//! storing   numbers the points, and writes them to the archive in batches
+//! ```
+
+mod alerts;
+mod orders;
+mod point;
+mod storing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_net::{Handler, Message, Request, Responder};
+use stratum_services::backup::{Schedule, Vault};
+use stratum_stack::Feature;
+use tokio::sync::Notify;
+
+pub(super) use self::alerts::Alerts;
+use self::orders::Shipping;
+use self::point::{Patience, Taken, Taker};
+pub(super) use self::storing::Unstored;
+use super::Backups;
+use super::points::SavedPoint;
+
+/// Between two points, unless logs are shipped more often.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// Where alerts take long, points come more seldom, so that writes ask for no more than one part in so
+/// many of the time.
+const REST_PER_ALERT: u32 = 20;
+const INTERVAL_MAX: Duration = Duration::from_secs(4);
+const LEADER_CHECK: Duration = Duration::from_millis(250);
+
+/// Has a point taken and stored at once, with its logs.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StorePoint;
+
+impl Message for StorePoint {
+    const NAME: &'static str = "backup.store_point";
+}
+
+impl Request for StorePoint {
+    type Reply = Result<SavedPoint, String>;
+}
+
+/// Has a point taken at once, to be stored with the others. A run of these gets one for each interval.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TakePoint;
+
+impl Message for TakePoint {
+    const NAME: &'static str = "backup.take_point";
+}
+
+impl Request for TakePoint {
+    type Reply = ();
+}
+
+#[derive(Default)]
+struct Askers {
+    to_store: Vec<Responder<StorePoint>>,
+    to_take: Vec<Responder<TakePoint>>,
+    last_to_take: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Requests {
+    askers: Mutex<Askers>,
+    came: Notify,
+}
+
+impl Backups {
+    /// Does this node's part for as long as the plan runs, whether or not it is the taker.
+    pub(super) async fn take_points(
+        &self,
+        vault: &Vault,
+        schedule: Schedule,
+        alerts: &Alerts,
+        unstored: &Unstored,
+    ) {
+        self.node.until_map(|map| map.format.has(Feature::RestorePoints)).await;
+        let taking = async {
+            loop {
+                self.until_taker(true).await;
+                tokio::select! {
+                    biased;
+                    () = self.until_taker(false) => unstored.hurry(),
+                    () = self.keep_taking(schedule, alerts, unstored) => {}
+                }
+            }
+        };
+        futures::join!(taking, self.keep_storing(vault, schedule, unstored));
+    }
+
+    pub(super) async fn until_taker(&self, is_taker: bool) {
+        while (self.node.meta().leader() == Some(self.node.id())) != is_taker {
+            self.node.host().sleep(LEADER_CHECK).await;
+        }
+    }
+
+    async fn keep_taking(&self, schedule: Schedule, alerts: &Alerts, unstored: &Unstored) {
+        let (host, requests) = (self.node.host(), Arc::<Requests>::default());
+        let _serving = self.serve_requests(&requests);
+        let mut taker = Taker::new(self.node.clone(), alerts.clone());
+        let (mut round_due, mut patient_due) = (host.now(), host.now() + schedule.ship_every);
+        let mut was_complete = true;
+        unstored.begin_term(host.now());
+        loop {
+            let began = host.now();
+            let (to_store, to_take) = {
+                let askers = &mut *requests.askers.lock();
+                (std::mem::take(&mut askers.to_store), std::mem::take(&mut askers.to_take))
+            };
+            let shipping = match (to_store.is_empty(), began >= round_due) {
+                (false, _) => Shipping::Awaited,
+                (true, true) => Shipping::Due,
+                (true, false) => Shipping::NotYet,
+            };
+            let is_patient =
+                !was_complete && (began >= patient_due || shipping == Shipping::Awaited);
+            let patience = if is_patient { Patience::LONG } else { Patience::USUAL };
+            let delay =
+                unstored.since_complete(began).saturating_sub(schedule.ship_every + INTERVAL_MAX);
+            let (taken, asked_for) = taker.take(patience, shipping, delay).await;
+            to_take.into_iter().for_each(|asker| asker.reply(&()));
+            match taken {
+                Ok(taken) => {
+                    was_complete = taken.as_ref().is_none_or(Taken::is_complete);
+                    taken.into_iter().for_each(|taken| unstored.add(taken));
+                    if shipping != Shipping::NotYet {
+                        round_due = began + schedule.ship_every;
+                        unstored.store_for(to_store);
+                    }
+                }
+                Err(why) => {
+                    tracing::debug!("a restore point was not taken: {why}");
+                    to_store.into_iter().for_each(|asker| asker.reply(&Err(why.clone())));
+                }
+            }
+            if was_complete || is_patient {
+                patient_due = host.now() + schedule.ship_every;
+            }
+            let interval =
+                (asked_for * REST_PER_ALERT).clamp(INTERVAL.min(schedule.ship_every), INTERVAL_MAX);
+            let round_due = round_due.max(began + interval / 2);
+            let _ =
+                host.timeout_at((began + interval).min(round_due), requests.came.notified()).await;
+        }
+    }
+
+    fn serve_requests(&self, requests: &Arc<Requests>) -> [Handler; 2] {
+        let (for_storing, for_taking) = (requests.clone(), requests.clone());
+        let host = self.node.host().clone();
+        let storing = self.node.peers().serve(move |_, StorePoint, asker| {
+            for_storing.askers.lock().to_store.push(asker);
+            for_storing.came.notify_one();
+        });
+        let taking = self.node.peers().serve(move |_, TakePoint, asker| {
+            let askers = &mut *for_taking.askers.lock();
+            if askers.last_to_take.is_some_and(|last| host.now() - last < INTERVAL) {
+                return asker.reply(&());
+            }
+            askers.last_to_take = Some(host.now());
+            askers.to_take.push(asker);
+            for_taking.came.notify_one();
+        });
+        [storing, taking]
+    }
+}

@@ -3,10 +3,10 @@
 use std::io::{IsTerminal, stderr, stdin};
 
 use anyhow::{Context, ensure};
-use stratum_cluster::backup::InstanceRestoration;
+use stratum_cluster::backup::{InstanceRestoration, Restorable};
 use stratum_cluster::{Instance, InstanceChange, InstanceStatus, NewInstance};
 
-use super::backup::place::{Moment, shown};
+use super::backup::place::{Consent, Moment, shown};
 use super::recover::Tokens;
 use super::{confirm_drop, listed};
 use crate::admin_client::AdminClient;
@@ -45,6 +45,8 @@ enum Command {
         name: String,
         #[command(flatten)]
         moment: Moment,
+        #[command(flatten)]
+        consent: Consent,
         /// What to call it now [default: the same]
         #[arg(long, value_name = "NAME")]
         to: Option<String>,
@@ -81,12 +83,28 @@ impl Args {
                 println!("{}", serde_json::to_string_pretty(&list(&admin)?)?);
             }
             Command::List { json: false } => list(&admin)?.iter().for_each(print),
-            Command::Restore { name: saved_name, moment, to, port: Port { port }, tokens } => {
-                let source = moment.place.destination()?;
-                let time = moment.verify_in(&moment.place.read()?.of_instance(&saved_name)?)?;
+            Command::Restore {
+                name: saved_name,
+                moment,
+                consent,
+                to,
+                port: Port { port },
+                tokens,
+            } => {
+                let (source, allow_behind) = (moment.place.destination()?, moment.allow_behind);
+                let Restorable { time, point, .. } =
+                    moment.verify(Some(&saved_name), consent.yes)?;
                 let (name, floor) = (to.unwrap_or(saved_name.clone()), tokens.floor);
-                let restoration =
-                    InstanceRestoration { source, time, saved_name, name, port, floor };
+                let restoration = InstanceRestoration {
+                    source,
+                    time,
+                    point,
+                    allow_behind,
+                    saved_name,
+                    name,
+                    port,
+                    floor,
+                };
                 let change = admin.post_once("/v1/instances/restore", &restoration)?;
                 println!("Restored to {}.", shown(time));
                 print_opened(&change);

@@ -35,12 +35,16 @@ pub fn runtime() -> io::Result<Runtime> {
 
 /// Asks on the terminal. `what` is as in "the table".
 fn confirm_drop(what: &str, name: &str, contents: &str) -> anyhow::Result<()> {
-    eprint!("Drop {what} {name:?} with all of its {contents}, for good? [y/N] ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    let agrees = ["y", "yes"].iter().any(|yes| answer.trim().eq_ignore_ascii_case(yes));
+    let agrees = confirm(&format!("Drop {what} {name:?} with all of its {contents}, for good?"))?;
     anyhow::ensure!(agrees, "{what} was not dropped");
     Ok(())
+}
+
+fn confirm(question: &str) -> io::Result<bool> {
+    eprint!("{question} [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(["y", "yes"].iter().any(|yes| answer.trim().eq_ignore_ascii_case(yes)))
 }
 
 /// As when the output is piped into `head`.

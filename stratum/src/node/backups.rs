@@ -1,13 +1,14 @@
 //! The HTTP endpoints of backups.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::Deserialize;
 use stratum_cluster::Node;
-use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration, Restored};
+use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration, Restored, Waited};
 use stratum_stack::WallTime;
 
 use super::http::{Refusal, Reply, reply};
@@ -21,6 +22,7 @@ pub(super) fn routes(node: &Node) -> Router<Node> {
         .route("/v1/backup/start", post(start))
         .route("/v1/backup/stop", post(stop))
         .route("/v1/backup/status", post(status))
+        .route("/v1/backup/wait", post(wait))
         .route("/v1/restore", post(restore))
         .with_state(of(node))
 }
@@ -59,6 +61,15 @@ async fn status(
     Query(options): Query<StatusOptions>,
 ) -> Reply<BackupStatus> {
     reply(backups.status(options.restorable).await)
+}
+
+#[derive(Deserialize)]
+struct WaitOptions {
+    timeout_ms: u32,
+}
+
+async fn wait(State(backups): State<Backups>, Query(options): Query<WaitOptions>) -> Reply<Waited> {
+    reply(backups.wait(Duration::from_millis(options.timeout_ms.into())).await)
 }
 
 async fn restore(

@@ -147,7 +147,7 @@ fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
         (1..=3).for_each(|node| rig.shard.machine(node).kill());
         let (whole, last) = (rig.archive.objects.lock().clone(), rig.rung[49]);
         let check = async || {
-            let catalog = Catalog::read(&rig.vault, SHARD).await?;
+            let catalog = Timeline::read(&rig.vault, SHARD).await?;
             catalog.check_end()?;
             catalog.recipe(last)?.verify(&rig.vault).await
         };

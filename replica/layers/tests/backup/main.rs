@@ -10,8 +10,9 @@ use stratum_host::sim::Sim;
 use stratum_layers::checksum::Checksum;
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
+use stratum_services::backup::legacy::{Dates, Doubts, Timeline};
 use stratum_services::backup::{
-    Archive, Backup, BackupError, BackupId, Catalog, Doubts, Job, MemoryArchive, Schedule, Vault,
+    Archive, Backup, BackupError, BackupId, Job, MemoryArchive, Schedule, Vault,
 };
 use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
@@ -144,15 +145,9 @@ impl Rig {
         let lead = Arc::new(move || time.lead());
         let time = replica.layer::<Time>().unwrap();
         let doubts: Doubts = Arc::new(move || Box::pin(time.clone().doubts()));
-        let job = Job {
-            shard: SHARD,
-            vault,
-            schedule: self.schedule,
-            clock,
-            lead,
-            doubts,
-            latest_before,
-        };
+        let dates = Some(Dates { clock, lead, doubts, latest_before });
+        let origin = Arc::new(|| futures::FutureExt::boxed(async { Ok(None) }));
+        let job = Job { shard: SHARD, vault, schedule: self.schedule, origin, dates };
         replica.service::<Backup>().unwrap().assign(Some(job));
     }
 
@@ -167,8 +162,8 @@ impl Rig {
         self.shard.replica(1).service::<Backup>().unwrap().delay()
     }
 
-    async fn catalog(&self) -> Catalog {
-        Catalog::read(&self.vault, SHARD).await.unwrap()
+    async fn catalog(&self) -> Timeline {
+        Timeline::read(&self.vault, SHARD).await.unwrap()
     }
 
     async fn put_log_in_first_format(&self) {

@@ -102,8 +102,8 @@ pub struct Backup {
     unfinished: Mutex<BTreeMap<objects::Base, Instant>>,
     /// From where the next try goes on, if this one fails.
     upload: Mutex<Option<bases::Upload>>,
-    /// When the next restore point should be in the archive, if the backup takes them.
-    points_due: Mutex<Option<Instant>>,
+    /// When the next restore point should be in the archive, if the backup takes them, and how late it is by then.
+    points_due: Mutex<Option<(Instant, Duration)>>,
     hurried: Arc<Notify>,
     is_awaited: Arc<AtomicBool>,
 }
@@ -131,8 +131,9 @@ impl Backup {
     pub fn delay(&self) -> Duration {
         let now = self.context.host().now();
         let Some(due) = *self.due.lock() else { return Duration::ZERO };
-        let due = self.points_due.lock().map_or(due, |points| points.min(due));
-        now - self.held_up.lock().values().copied().fold(due.min(now), Ord::min)
+        let of_points =
+            self.points_due.lock().map_or(Duration::ZERO, |(due, late)| late + (now - due));
+        of_points.max(now - self.held_up.lock().values().copied().fold(due.min(now), Ord::min))
     }
 
     /// The time for which a `part` of the backup keeps failing counts as [delay](Self::delay).
@@ -148,7 +149,7 @@ impl Backup {
     /// next `within` that time would be late too. Both count as [delay](Self::delay).
     pub fn note_point(&self, late: Duration, within: Duration) {
         let now = self.context.host().now();
-        *self.points_due.lock() = Some(if late.is_zero() { now + within } else { now - late });
+        *self.points_due.lock() = Some((now + within, late));
     }
 
     /// Has the leader ship all that is committed, without waiting for its next round.
@@ -251,7 +252,8 @@ impl Service for Backup {
             let job = jobs.borrow_and_update().clone();
             self.stand_down();
             self.heard_shipped.send_replace(Position::ZERO);
-            let first_due = |job: &Job| self.context.host().now() + job.schedule.ship_every;
+            let first_due =
+                |job: &Job| (self.context.host().now() + job.schedule.ship_every, Duration::ZERO);
             *self.points_due.lock() = job.as_ref().filter(|job| job.dates.is_none()).map(first_due);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };

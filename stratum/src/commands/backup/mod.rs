@@ -1,23 +1,25 @@
 //! `stratum backup` and `stratum restore`.
 
+mod legacy;
 pub(super) mod place;
 pub mod restore;
-mod waiting;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use humantime_serde::re::humantime::{format_duration, parse_duration};
-use stratum_cluster::backup::{BackupStatus, Plan};
+use stratum_cluster::backup::{BackupStatus, Plan, Waited};
 use stratum_services::backup::Schedule;
 use stratum_stack::WallTime;
 
 use self::place::{Moment, Place, shown};
-use self::waiting::Waiting;
 use crate::admin_client::{AdminClient, Forbidden};
 use crate::cluster_file::Target;
+use crate::commands::{listed, runtime};
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
+/// As long as a log is kept for a slow archive.
+const CALL_TIME_MAX: Duration = Duration::from_secs(300);
 
 const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -41,7 +43,7 @@ enum Command {
         /// A restore replays up to this much of the log
         #[arg(long, default_value = "6h", value_parser = parse_duration)]
         snapshot_every: Duration,
-        /// Any moment this far back stays restorable [default: 7d, or the running plan's if longer]
+        /// Any point this far back stays restorable [default: 7d, or the running plan's if longer]
         #[arg(long, value_parser = parse_duration)]
         keep: Option<Duration>,
     },
@@ -49,13 +51,19 @@ enum Command {
     Stop,
     /// Show how far the backup has come, by what is in it
     Status,
-    /// Wait until the backup holds all that is written now, and print that moment
+    /// Wait until the backup holds all that is written now, and print the time to restore to
     Wait {
         #[arg(long, default_value = "1h", value_parser = parse_duration)]
         timeout: Duration,
     },
-    /// Show to which moments a backup can be restored. It needs no cluster
-    List(Place),
+    /// Show to which times a backup can be restored. It needs no cluster
+    List {
+        #[command(flatten)]
+        place: Place,
+        /// Show each restore point, with its number and any shards that are behind in it
+        #[arg(long)]
+        points: bool,
+    },
     /// Read and check all that a restore would use. It needs no cluster
     Verify(Moment),
 }
@@ -75,8 +83,9 @@ impl Args {
             Command::Stop => admin()?.post("/v1/backup/stop", &())?,
             Command::Status => print_status(&status(&admin()?)?),
             Command::Wait { timeout } => println!("{}", shown(wait(&admin()?, timeout)?)),
-            Command::List(place) => print!("{}", place::windows(&place.read()?)),
-            Command::Verify(moment) => _ = moment.verify()?,
+            Command::List { place, points: false } => print!("{}", place::windows(&place.read()?)?),
+            Command::List { place, points: true } => print_points(&place)?,
+            Command::Verify(moment) => _ = moment.verify(None, true)?,
         }
         Ok(())
     }
@@ -86,10 +95,12 @@ fn status(admin: &AdminClient) -> anyhow::Result<BackupStatus> {
     admin.post("/v1/backup/status", &())
 }
 
-/// That each part is saved up to a moment does not say that all before it is still there.
-fn check_restorable(admin: &AdminClient, moment: WallTime) -> anyhow::Result<()> {
-    let path = format!("/v1/backup/status?restorable={}", moment.0);
-    admin.post::<BackupStatus>(&path, &()).map(drop)
+fn print_points(place: &Place) -> anyhow::Result<()> {
+    for point in runtime()?.block_on(place.read()?.points())? {
+        let behind = point.behind().next().map(|_| format!("  behind: {}", listed(point.behind())));
+        println!("{:<10} {}{}", point.number, shown(point.label), behind.unwrap_or_default());
+    }
+    Ok(())
 }
 
 /// The map and each shard, with how far it is saved.
@@ -120,27 +131,33 @@ fn print_status(status: &BackupStatus) {
 }
 
 fn wait(admin: &AdminClient, timeout: Duration) -> anyhow::Result<WallTime> {
-    let (began, mut waiting) = (Instant::now(), Waiting::default());
+    let (began, mut for_moment) = (Instant::now(), legacy::Waiting::default());
     loop {
         let waited = began.elapsed();
-        let awaited = match status(admin) {
+        let found = match status(admin) {
             Ok(status) => {
                 status.plan.as_ref().context("backups are off; use `stratum backup start`")?;
-                match waiting.note(&status, waited) {
-                    Ok(moment) => match check_restorable(admin, moment) {
-                        Ok(()) => return Ok(moment),
-                        Err(why) => {
-                            waiting = Waiting::default();
-                            why.to_string()
-                        }
-                    },
-                    Err(awaited) => awaited,
+                match status.takes_points {
+                    true => wait_for_point(admin, timeout.saturating_sub(waited)),
+                    false => for_moment.find_moment(admin, &status, waited),
                 }
             }
-            Err(why) if why.is::<Forbidden>() => return Err(why),
-            Err(why) => why.to_string(),
+            Err(why) => Err(why),
         };
-        ensure!(began.elapsed() < timeout, "{awaited}");
+        match found {
+            Ok(time) => return Ok(time),
+            Err(why) if why.is::<Forbidden>() => return Err(why),
+            Err(why) => ensure!(began.elapsed() < timeout, "{why}"),
+        }
         std::thread::sleep(POLL_PAUSE);
+    }
+}
+
+fn wait_for_point(admin: &AdminClient, patience: Duration) -> anyhow::Result<WallTime> {
+    // A new call sees a change of the plan.
+    let millis = patience.min(CALL_TIME_MAX).as_millis();
+    match admin.post(&format!("/v1/backup/wait?timeout_ms={millis}"), &())? {
+        Waited::Whole { label, .. } => Ok(label),
+        Waited::Lacking(why) => Err(anyhow!(why)),
     }
 }

@@ -1,14 +1,15 @@
-//! How a command names a backup, and a moment in it.
+//! How a command names a backup, and a point in it.
 
+use std::io::{IsTerminal, stderr, stdin};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use humantime_serde::re::humantime::{format_rfc3339_millis, parse_rfc3339_weak};
-use stratum_cluster::backup::{Contents, Destination};
+use stratum_cluster::backup::{Contents, Destination, Restorable, Wanted};
 use stratum_stack::WallTime;
 
 use crate::archive;
-use crate::commands::runtime;
+use crate::commands::{confirm, listed, runtime};
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -26,12 +27,27 @@ pub struct Place {
 pub struct Moment {
     #[command(flatten)]
     pub place: Place,
-    /// Such as 2027-01-31T09:30:00.250Z; in UTC unless it ends like +02:00 [default: the latest that there is]
+    /// Take the last restore point up to then. Such as 2027-01-31T09:30:00.250Z; in UTC unless it ends
+    /// like +02:00 [default: the latest that there is]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<WallTime>,
-    /// Take --at by the shards' own time, even if that was ahead of the wall clocks
+    /// Take the restore point of this number, whatever the clocks said; see `backup list --points`
+    #[arg(long, value_name = "N", conflicts_with = "at")]
+    point: Option<u64>,
+    /// Accept a point in which some shard, such as one that was down, lacks its latest writes
+    #[arg(long)]
+    pub allow_behind: bool,
+    /// In a backup from before format 8, take --at by the shards' own time, even if that was ahead of
+    /// the wall clocks
     #[arg(long, requires = "at")]
     shard_time: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Consent {
+    /// Do not ask before taking a point that is earlier than --at
+    #[arg(long)]
+    pub yes: bool,
 }
 
 impl Place {
@@ -54,33 +70,62 @@ impl Place {
 }
 
 impl Moment {
-    /// Fails unless all that it takes to restore this moment is there, and sound.
-    pub fn verify(&self) -> anyhow::Result<WallTime> {
-        self.verify_in(&self.place.read()?)
-    }
-
-    /// The same, for a part of the backup.
-    pub fn verify_in(&self, contents: &Contents) -> anyhow::Result<WallTime> {
-        let refusal = |why| anyhow!("{why}.\n{}", windows(contents).trim_end());
-        let time = self.at.map_or_else(|| contents.latest(), Ok).map_err(refusal)?;
-        let now = WallTime(0) + SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
-        if self.at.is_some() && !self.shard_time {
+    /// Fails unless all that it takes to restore this is there, and sound: the whole cluster, or one
+    /// `instance`. Without consent to an earlier point than `--at`, it asks for that.
+    pub fn verify(&self, instance: Option<&str>, has_consent: bool) -> anyhow::Result<Restorable> {
+        let (runtime, mut contents) =
+            (runtime()?, self.place.read()?.allowing_behind(self.allow_behind));
+        if let Some(name) = instance {
+            contents = runtime.block_on(contents.of_instance(name))?;
+        }
+        let refusal =
+            |why| anyhow!("{why}.\n{}", windows(&contents).unwrap_or_default().trim_end());
+        let wanted =
+            self.at.map(Wanted::At).or(self.point.map(Wanted::Point)).unwrap_or(Wanted::Latest);
+        let chosen = runtime.block_on(contents.choose(wanted));
+        if let Some(time) = self
+            .at
+            .filter(|_| !self.shard_time && !chosen.as_ref().is_ok_and(|it| it.point.is_some()))
+        {
+            let now = WallTime(0) + SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
             contents.check_unambiguous(time, now).map_err(refusal)?;
         }
-        let runtime = runtime()?;
-        let point = runtime.block_on(contents.at(time)).map_err(refusal)?;
-        runtime.block_on(point.verify())?;
-        println!("The backup is sound for {}: {} shards.", shown(time), point.shard_count());
-        Ok(time)
+        let chosen = chosen.map_err(refusal)?;
+        if !chosen.behind.is_empty() {
+            println!("These shards may lack their latest writes: {}.", listed(&chosen.behind));
+        }
+        if let Some((at, point)) = self.at.filter(|&at| at != chosen.time).zip(chosen.point) {
+            let earlier = format!(
+                "point {point}, of {}, is {:.3} s earlier than {}, and lacks what was written in between",
+                shown(chosen.time),
+                (at - chosen.time).as_secs_f64(),
+                shown(at)
+            );
+            let can_ask = stdin().is_terminal() && stderr().is_terminal();
+            ensure!(
+                has_consent || can_ask,
+                "the nearest restore {earlier}; pass --yes or --point {point} to take it"
+            );
+            println!("The nearest restore {earlier}.");
+            ensure!(has_consent || confirm("Take it?")?, "nothing was restored");
+        }
+        runtime.block_on(chosen.verify())?;
+        let point = chosen.point.map(|number| format!(", in point {number}")).unwrap_or_default();
+        println!(
+            "The backup is sound for {}: {} shards{point}.",
+            shown(chosen.time),
+            chosen.shard_count()
+        );
+        Ok(chosen)
     }
 }
 
-pub fn windows(contents: &Contents) -> String {
+pub fn windows(contents: &Contents) -> anyhow::Result<String> {
     let line = |window: std::ops::RangeInclusive<WallTime>| {
         format!("Restorable from {} to {}\n", shown(*window.start()), shown(*window.end()))
     };
-    let lines = String::from_iter(contents.windows().into_iter().map(line));
-    if lines.is_empty() { "No moment is restorable.\n".into() } else { lines }
+    let lines = String::from_iter(runtime()?.block_on(contents.windows())?.into_iter().map(line));
+    Ok(if lines.is_empty() { "No moment is restorable.\n".into() } else { lines })
 }
 
 pub fn shown(time: WallTime) -> String {

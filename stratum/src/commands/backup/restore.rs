@@ -1,9 +1,9 @@
 //! `stratum restore`.
 
 use anyhow::ensure;
-use stratum_cluster::backup::{Restoration, Restored};
+use stratum_cluster::backup::{Restorable, Restoration, Restored};
 
-use super::place::{Moment, shown};
+use super::place::{Consent, Moment, shown};
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Identity;
 use crate::commands::recover::Tokens;
@@ -14,6 +14,8 @@ use crate::commands::up;
 pub struct Args {
     #[command(flatten)]
     moment: Moment,
+    #[command(flatten)]
+    consent: Consent,
     /// The HTTP address of one of --nodes empty nodes that you have started, as for `stratum init`.
     /// Without it, the cluster is made on this machine, as by `stratum up`
     #[arg(long, value_name = "ADDRESS", requires = "nodes", conflicts_with = "dir")]
@@ -28,9 +30,10 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let (source, time) = (self.moment.place.destination()?, self.moment.verify()?);
-        let restoration =
-            Restoration { source, time, nodes: self.local.node_count(), floor: self.tokens.floor };
+        let (source, allow_behind) = (self.moment.place.destination()?, self.moment.allow_behind);
+        let Restorable { time, point, .. } = self.moment.verify(None, self.consent.yes)?;
+        let (nodes, floor) = (self.local.node_count(), self.tokens.floor);
+        let restoration = Restoration { source, time, point, allow_behind, nodes, floor };
         let Some(node) = self.node else { return self.local.restore(restoration) };
         let admin = AdminClient::new(vec![node], &self.identity.dialer()?);
         let restored: Restored = admin.post("/v1/restore", &restoration)?;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
+use stratum_log::MetaStore;
 use stratum_net::{Handler, Message, Request, Responder};
 use stratum_services::backup::{Schedule, Vault};
 use stratum_stack::Feature;

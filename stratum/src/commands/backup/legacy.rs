@@ -1,4 +1,5 @@
-//! Finds a moment that holds all that has been written, and that can be restored for good.
+//! `backup wait` before format 8: finds a moment that holds all that has been written, and that can be
+//! restored for good.
 //!
 //! The moments around a split cannot be restored, nor those before a shard's first snapshot. So it
 //! takes two goals in a row, with the same shards from before the first until after the second.
@@ -11,6 +12,7 @@ use stratum_stack::WallTime;
 use stratum_types::LogId;
 
 use super::parts;
+use crate::admin_client::AdminClient;
 
 /// Clocks are a little apart, and the moments just after a split cannot be restored.
 const CLOCK_ALLOWANCE: Duration = MARGIN.saturating_add(Duration::from_millis(100));
@@ -51,8 +53,23 @@ impl Rounds {
 }
 
 impl Waiting {
+    /// Like [`note`](Self::note). That each part is saved up to a moment does not say that all before it is
+    /// still there, so this has a node check.
+    pub fn find_moment(
+        &mut self,
+        admin: &AdminClient,
+        status: &BackupStatus,
+        waited: Duration,
+    ) -> anyhow::Result<WallTime> {
+        let moment = self.note(status, waited).map_err(anyhow::Error::msg)?;
+        *self = Self::default();
+        admin
+            .post::<BackupStatus>(&format!("/v1/backup/status?restorable={}", moment.0), &())
+            .map(|_| moment)
+    }
+
     /// Takes the next status, which was asked for after `waited`. Returns the moment, or what is still awaited.
-    pub fn note(&mut self, status: &BackupStatus, waited: Duration) -> Result<WallTime, String> {
+    fn note(&mut self, status: &BackupStatus, waited: Duration) -> Result<WallTime, String> {
         if !status.shards.keys().eq(&self.shards) {
             *self = Self { shards: status.shards.keys().copied().collect(), ..Self::default() };
         }
@@ -91,7 +108,13 @@ mod tests {
         let (began, behind) = (60_000, 30_000);
         let status = |now: u64| {
             let (map, now) = (Some(WallTime(now)), WallTime(now - behind));
-            BackupStatus { plan: None, map, shards: [(LogId(1), map)].into(), now }
+            BackupStatus {
+                plan: None,
+                map,
+                shards: [(LogId(1), map)].into(),
+                now,
+                takes_points: false,
+            }
         };
         let mut waiting = Waiting::default();
         let moment =
@@ -107,7 +130,7 @@ mod tests {
             let round = (now - round_takes) / 10_000 * 10_000;
             let [map, other] = [round, round + ahead].map(|it| Some(WallTime(it)));
             let shards = [(LogId(1), map), (LogId(2), other)].into();
-            BackupStatus { plan: None, map, shards, now: WallTime(now) }
+            BackupStatus { plan: None, map, shards, now: WallTime(now), takes_points: false }
         };
         let mut waiting = Waiting::default();
         let mut note =
@@ -144,7 +167,7 @@ mod tests {
                 let shards = (1..=1 + u32::from(now >= begins)).map(LogId);
                 let shards = shards.map(|id| (id, Some(WallTime(now)))).collect();
                 let map = Some(WallTime(last_look(now)));
-                BackupStatus { plan: None, map, shards, now: WallTime(now) }
+                BackupStatus { plan: None, map, shards, now: WallTime(now), takes_points: false }
             };
             let mut waiting = Waiting::default();
             let mut polls = (2000..20_000).step_by(200);

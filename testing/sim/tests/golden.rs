@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use stratum_cluster::backup::SavedPoint;
 use stratum_host::sim::Sim;
 use stratum_import::{Deferred, Progress};
 use stratum_log::{Offset, Record};
-use stratum_services::backup::{BackupId, Reach};
+use stratum_services::backup::legacy::Reach;
+use stratum_services::backup::{BackupId, End, Origin};
 use stratum_sim::stack::{
     simulate, simulate_kv, simulate_splits, simulate_tables, simulate_upkeep,
 };
@@ -30,6 +32,9 @@ fn every_stored_type_reads_what_it_once_wrote() {
         declare_json::<Option<TokenFloor>>(r#"{"value":2000,"raised_at":2}"#);
         declare_stored::<BackupId>();
         declare_stored::<Reach>();
+        declare_stored::<End>();
+        declare_stored::<Origin>();
+        declare_stored::<Vec<SavedPoint>>();
         declare_stored::<Progress>();
         declare_stored::<(u32, Deferred)>();
         declare_stored::<TokenFloor>();

@@ -89,6 +89,7 @@ use stratum_host::sim::{DiskCopy, Sim};
 use stratum_host::{Host, Task};
 use stratum_layers::lease::Lease;
 use stratum_log::MetaStore;
+use stratum_stack::Format;
 use stratum_stack::Layer;
 use stratum_types::NodeId;
 
@@ -135,6 +136,8 @@ struct StackSystem {
     read_hangs: Mutex<BTreeMap<NodeId, Arc<AtomicBool>>>,
     /// The nodes that will announce only the first format when they start.
     not_upgraded: Mutex<BTreeSet<NodeId>>,
+    /// The newest that any other node will.
+    announced_format: Mutex<Format>,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -352,6 +355,7 @@ impl StackSystem {
             restarts_one: false,
             upkeep: None,
             not_upgraded: Mutex::default(),
+            announced_format: Mutex::new(Format::NEWEST),
             read_hangs: Mutex::default(),
             is_wide: false,
         }

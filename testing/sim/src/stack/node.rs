@@ -11,7 +11,7 @@ use stratum_host::{Host, Task};
 use stratum_layers::lease;
 use stratum_loglets::storage;
 use stratum_services::{snapshot, trim};
-use stratum_stack::{Parts, Stack};
+use stratum_stack::{Format, Parts, Stack};
 use stratum_types::{LogId, NodeId};
 
 use super::inspector::Inspector;
@@ -119,7 +119,11 @@ impl StackSystem {
             record: if self.not_upgraded.lock().contains(&id) {
                 record
             } else {
-                record.of_this_build()
+                let (mut record, newest) = (record.of_this_build(), *self.announced_format.lock());
+                for format in Format::ALL.into_iter().filter(|&format| format > newest) {
+                    record.frontends.remove(&format.name());
+                }
+                record
             },
             listen: address(id),
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),

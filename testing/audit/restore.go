@@ -6,12 +6,18 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 )
 
 // A shard's time is the middle one of its nodes' wall clocks, which here are all the auditor's own.
 const clockError = 25 * time.Millisecond
+
+// labelDelayMax is how long after its instant a restore point may be labelled.
+const labelDelayMax = 2 * time.Second
+
+var soundFor = regexp.MustCompile(`is sound for (\S+Z)`)
 
 func (c *Cluster) archive() string { return filepath.Join(c.dir, "archive") }
 
@@ -44,9 +50,14 @@ func (c *Cluster) destroyAndRestore(ctx context.Context, stopLoad func()) {
 			at = pick(restarts).Call - rand.N(time.Second)
 		}
 		moment := c.Recorder.start.Add(at).Truncate(time.Millisecond)
-		if _, err := c.command("backup", "verify", c.archive(), "--at", moment.UTC().Format(time.RFC3339Nano)); err != nil {
+		said, err := c.command("backup", "verify", c.archive(), "--at", moment.UTC().Format(time.RFC3339Nano))
+		if err != nil {
 			c.note(Fault, err.Error()) // some moments are refused
-		} else if restored++; c.restore(ctx, moment, 1) != nil {
+			continue
+		}
+		label, err := time.Parse(time.RFC3339Nano, soundFor.FindStringSubmatch(said)[1])
+		must(err)
+		if restored++; label.After(moment) || c.restore(ctx, label, 1) != nil {
 			c.note(Anomaly, fmt.Sprint("a moment was verified, and then not restored: ", moment))
 		}
 	}
@@ -86,7 +97,7 @@ func (c *Cluster) restore(ctx context.Context, moment time.Time, nodes int) erro
 			home.Counts = append(home.Counts, op.Counts...)
 			continue
 		}
-		op.Moment, op.Call, op.Final, op.Node = at, at-clockError, false, "restored"
+		op.Moment, op.Call, op.Final, op.Node = at, at-labelDelayMax, false, "restored"
 		c.finish(op, Done)
 	}
 	return nil

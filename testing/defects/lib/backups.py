@@ -15,19 +15,19 @@ def start_backup(cluster, *options):
     return folder
 
 
-def quiet_moment():
-    """A moment with a second before and after it in which the script does nothing."""
-    time.sleep(1)
+def quiet_moment(before=5):
+    """A moment with a second after it in which the script does nothing, and time enough before it for a restore point."""
+    time.sleep(before)
     moment = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
     time.sleep(1)
     return moment.replace("+00:00", "Z")
 
 
 def restore(cluster, folder, moment):
-    """A second cluster, as the first was at that moment, or None if the moment is refused."""
+    """A second cluster, as the first was at the last point up to that moment, or None if the moment is refused."""
     cluster.must("backup", "wait")
     cluster.must("backup", "verify", folder)  # So a refusal is about the moment, and not the backup.
     try:
-        return Cluster(second=True, command=("restore", folder, "--at", moment))
+        return Cluster(second=True, command=("restore", folder, "--at", moment, "--yes"))
     except Refused as refusal:
         say("the restore was refused:", refusal)

@@ -2,8 +2,8 @@
 """The connection of one PUT to S3 breaks, and the node sends it again. The bucket carries out the first try too, some seconds late.
 Meanwhile rows were written, `backup wait` printed a moment, and the cluster was stopped.
 
-docs/backup.md: a write that lands late "takes no moment back". But the newest copy of the map is overwritten in place. So the printed moment is
-refused, and without `--at` the restore succeeds with an earlier one. With CONTROL=1 the first try is lost.
+docs/backup.md: a write that lands late "takes no moment back". The object that names the newest points is overwritten in place, as the map's copy once was. The printed
+moment must not be refused, nor a restore without `--at` take an earlier one. With CONTROL=1 the first try is lost.
 """
 import os
 
@@ -18,7 +18,7 @@ held, is_armed = {}, False
 
 class Delaying(ops_s3.Handler):
     def do_PUT(self):
-        if not is_armed or held or "/map/" not in self.key():
+        if not is_armed or held or not self.key().endswith("/points-head"):
             return super().do_PUT()
         held[self.key()], self.close_connection = self.body(), True
 
@@ -31,7 +31,7 @@ cluster.ok("PUT", "/v1/tables/t")
 cluster.must("backup", "start", *place, "--ship-every", "500ms")
 cluster.must("backup", "wait")
 is_armed = True
-need(wait_for(lambda: held, 10), "no copy of the map was written")
+need(wait_for(lambda: held, 10), "no restore point was stored")
 for k in range(20):
     cluster.ok("PUT", row(k), {"v": k})
 moment = cluster.must("backup", "wait")

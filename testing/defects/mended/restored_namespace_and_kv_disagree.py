@@ -10,14 +10,14 @@ import datetime
 import os
 import time
 
-from lib import Cluster, Refused, need, say, succeed, verdict, wait_for
+from lib import Cluster, Refused, fail, need, say, verdict, wait_for
 from lib.backups import start_backup
 from lib.compat_clients import Etcd, Session
 from lib.false_clocks import ClockedCluster
 from lib.import_sources import attempt
 from lib.instance_backups import SMALL
 
-STEPS, AHEAD = 200, 0.2
+STEPS, AHEAD = 800, 0.2
 
 cluster = ClockedCluster(nodes=19 if os.environ.get("CONTROL") else 20, shards=1, tune=SMALL)
 say({shard["id"]: shard["log_servers"] for shard in cluster.status()["shards"]})
@@ -36,9 +36,9 @@ for step in range(STEPS):
 cluster.must("backup", "wait")
 cluster.shut_down()
 try:
-    restored = Cluster(second=True, command=("restore", folder, "--at", moment))
+    restored = Cluster(second=True, command=("restore", folder, "--at", moment, "--yes"))
 except Refused as refusal:
-    succeed(f"the moment is refused: {refusal}")
+    fail(f"the moment is refused: {refusal}")
 in_kv = need(wait_for(lambda: attempt(lambda: Etcd(restored._address(None, "etcd")).count("step")), 20), "the restored store has no step")
 session = Session(restored._address(None, "zookeeper"))
 in_namespace = sum(session.exists(f"/step{step}") for step in range(STEPS))

@@ -27,7 +27,6 @@ mod unusable;
 mod waiting;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stratum_layers::points::{Points, Stamper};
 use stratum_layers::split::Split;
@@ -48,8 +47,6 @@ use self::taking::{Alerts, Unstored};
 use self::unusable::{UNUSABLE_SCHEDULE, Unusable};
 pub use self::waiting::Waited;
 use crate::{AdminError, Node};
-
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// How the keys of the plan and of a restore's progress begin, in the MetaStore.
 pub(crate) const BACKUP: &str = "backup/";
@@ -153,11 +150,7 @@ impl Backups {
         if !has_points {
             return self.hand_over_to_points(vault, plan).await;
         }
-        self.until_taker(true).await;
-        while legacy::close(vault).await.is_err() {
-            self.node.host().sleep(RETRY_PAUSE).await;
-        }
-        self.keep_pruning(vault, plan.schedule).await;
+        futures::join!(self.close_moments(vault, plan), self.keep_pruning(vault, plan.schedule));
     }
 
     fn assign(&self, job: impl Fn(&Replica) -> Option<Job>, stamper: Option<Stamper>) {

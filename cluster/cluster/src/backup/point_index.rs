@@ -160,7 +160,7 @@ impl PointIndex {
             }
         };
         let is_near = |label: WallTime, batch: &Batch| time - label <= batch.gap;
-        for batch in earlier.iter().rev().take_while(|it| is_near(it.until, it)) {
+        for batch in earlier.iter().rev().filter(|it| it.from <= time && is_near(it.until, it)) {
             for point in self.points_of(*batch).await?.into_iter().rev() {
                 if point.label <= time
                     && is_near(point.label, batch)
@@ -219,11 +219,8 @@ impl PointIndex {
     /// From the first to the last point of each run that can be restored, and has no gap.
     pub async fn windows(&self) -> Result<Vec<Span>, BackupError> {
         let batches = Vec::from_iter(self.batches.iter().copied().filter(|it| self.may_serve(it)));
-        let follows = |until: WallTime, from: WallTime, gap| until <= from && from - until <= gap;
-        let mut open = Vec::from_iter(
-            batches.chunk_by(|one, next| follows(one.until, next.from, one.gap)).rev(),
-        );
-        let mut windows = Vec::<Span>::new();
+        let mut open = Vec::from_iter(batches.chunk_by(Batch::surely_adjoins).rev());
+        let (mut windows, mut gap) = (Vec::<Span>::new(), Duration::ZERO);
         // Most runs are whole from end to end, so few of their batches are read.
         while let Some(run) = open.pop() {
             let spans = match run {
@@ -236,8 +233,11 @@ impl PointIndex {
                 }
             };
             for span in spans {
-                let last = windows.pop_if(|last| follows(*last.end(), *span.start(), run[0].gap));
+                let last = windows.pop_if(|last| {
+                    last.end() <= span.start() && *span.start() - *last.end() <= gap
+                });
                 windows.push(*last.as_ref().unwrap_or(&span).start()..=*span.end());
+                gap = run[0].gap;
             }
         }
         Ok(windows)

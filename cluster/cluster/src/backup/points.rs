@@ -100,6 +100,14 @@ impl Batch {
         }
     }
 
+    /// Whether their names show that there is no gap among the complete points of this and the `next`.
+    pub fn surely_adjoins(&self, next: &Self) -> bool {
+        let is_full = |it: &Self| it.complete == it.last - it.first + 1;
+        let first = if is_full(self) { self.until } else { self.from };
+        let last = if is_full(next) { next.from } else { next.until };
+        self.gap == next.gap && self.until <= next.from && last - first <= self.gap
+    }
+
     /// By number.
     pub async fn list(vault: &Vault) -> Result<Vec<Self>, BackupError> {
         let parse = |[first, last, from, until, gap, complete]: [u64; 6]| {

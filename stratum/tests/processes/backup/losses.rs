@@ -20,6 +20,7 @@ fn a_moment_that_is_waited_for_can_be_restored_though_the_archive_has_lost_rows(
     let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 1", 1));
     let place = scratch.path().display();
     printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
+    assert!(comes_true(|| scratch.path().join("s1/base").exists()));
     wait(&cluster);
     fs::remove_dir_all(scratch.path().join("s1/rows")).unwrap();
     printed(&cluster, &words(&format!("backup verify {place} --at {}", wait(&cluster))));
@@ -29,10 +30,10 @@ fn a_moment_that_is_waited_for_can_be_restored_though_the_archive_has_lost_rows(
 fn a_map_that_cannot_be_saved_shows_as_a_delay() {
     let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 1", 1));
     let place = scratch.path().display();
-    fs::write(scratch.path().join("map"), "in the way of the folder").unwrap();
+    fs::write(scratch.path().join("maps"), "in the way of the folder").unwrap();
     printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
     assert!(comes_true(|| is_late(&cluster)));
-    fs::remove_file(scratch.path().join("map")).unwrap();
+    fs::remove_file(scratch.path().join("maps")).unwrap();
     assert!(comes_true(|| !is_late(&cluster)));
 }
 

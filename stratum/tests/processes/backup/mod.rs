@@ -2,6 +2,7 @@
 
 mod elsewhere;
 mod losses;
+mod points;
 mod s3;
 mod skew;
 mod tables;
@@ -200,7 +201,7 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
     run("table --timeout 120 create hosts");
     let starting = format!("backup start {place} --ship-every 200ms");
     run(&starting);
-    wait(&cluster);
+    assert!(comes_true(|| !files_in(&folder.join("s1/base")).is_empty()));
     run("table --timeout 120 put hosts rack web-1 owner=ada");
     wait(&cluster);
     assert!(run("backup status").contains("s1: saved up to"));
@@ -216,8 +217,10 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
         assert!(complaint.contains(why) && !new.exists(), "{complaint}");
     };
     refuses(&format!("{restoring} --at 2001-01-01T00:00:00Z"), "Restorable from");
+    // The shard could otherwise be built from its whole log.
+    let _unless_it_was_trimmed = fs::remove_file(folder.join("s1/origin"));
     let files = files_in(&folder);
-    for kind in ["s1/rows", "s1/base", "s1/log", "s1/head", "map"] {
+    for kind in ["s1/rows", "s1/base", "s1/log", "points", "maps"] {
         // The newest of its kind, other than a draft; of the log, the part with the row.
         let is_needed = |(path, bytes): &(&PathBuf, &Vec<u8>)| {
             path.starts_with(folder.join(kind))
@@ -265,5 +268,5 @@ fn a_true_time_that_a_wrong_clock_has_jumped_over_is_refused() {
     let verify = |at: &dyn std::fmt::Display| format!("backup verify {place} --at {at}");
     printed(&cluster, &words(&verify(&wait(&cluster))));
     printed(&cluster, &words(&verify(&before)));
-    assert!(complaint(&cluster, &words(&verify(&since))).contains("jumped over"));
+    assert!(complaint(&cluster, &words(&verify(&since))).contains("no whole point"));
 }

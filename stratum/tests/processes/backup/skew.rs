@@ -1,4 +1,4 @@
-//! The map's copies go by the home shard's clock, which may not be that of a shard that splits.
+//! In a backup of format 7, the map's copies go by the home shard's clock, which may not be that of a shard that splits.
 
 use std::fs;
 use std::path::Path;
@@ -10,7 +10,8 @@ use stratum_lab::scratch_cluster::ScratchCluster;
 use stratum_services::backup::{MemoryArchive, Vault};
 use tempfile::TempDir;
 
-use super::{empty_node, files_in, launch, wait, words};
+use super::{empty_node, files_in, words};
+use crate::golden::GOLDEN;
 use crate::{PROGRAM, complaint, printed};
 
 /// Leaves them as a home shard would whose clock had gone an hour ahead after its first look.
@@ -34,14 +35,18 @@ async fn put_copies_ahead(folder: &Path) {
 
 #[test]
 fn no_shard_is_restored_to_after_a_split_with_a_map_from_before_it() {
-    let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 1", 1));
-    let place = scratch.path().display();
-    printed(&cluster, &words("table --timeout 120 create t"));
-    printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
-    let before = wait(&cluster);
-    printed(&cluster, &words("shard split s1"));
-    let after = wait(&cluster);
-    drop(cluster);
+    // 97c10ed1 made it, and `backup wait` printed these before and after the only shard's split.
+    let (before, after) = ("2027-01-09T22:51:02.343Z", "2027-01-09T22:51:05.569Z");
+    let scratch = TempDir::new().unwrap();
+    let (place, archive) = (scratch.path().display(), format!("{GOLDEN}/split-moments-7.tar.gz"));
+    assert!(
+        Command::new("tar")
+            .args(["xzf", &archive])
+            .current_dir(&scratch)
+            .status()
+            .unwrap()
+            .success()
+    );
     futures::executor::block_on(put_copies_ahead(scratch.path()));
 
     let new = empty_node();

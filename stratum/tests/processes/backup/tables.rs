@@ -1,12 +1,13 @@
 //! Tables, and their indexes, times to live and feeds, across a restore.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use humantime_serde::re::humantime::format_rfc3339_millis;
 use serde_json::json;
 use stratum_lab::scratch_cluster::comes_true;
 use tempfile::TempDir;
 
+use super::points::await_points;
 use super::{launch, wait, words};
 use crate::json::Curl;
 use crate::printed;
@@ -56,19 +57,17 @@ fn indexes_expiry_and_the_feed_come_back_and_an_old_cursor_is_refused() {
     curl.fails(&watch(&cursor), 410, "cursor_too_old");
 }
 
-/// The backup looks at the map when it starts, and not again until all of this is over.
+/// No log is shipped and no point is stored until all of this is over.
 #[test]
-fn tables_come_back_as_they_were_between_two_looks_at_the_map() {
+fn tables_come_back_as_they_were_between_two_rounds_of_shipping() {
     let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 2", 1));
     let (place, curl) = (scratch.path().display(), Curl::new(&cluster, "root"));
     let ship_every =
         |time| printed(&cluster, &words(&format!("backup start {place} --ship-every {time}")));
     let send = |requests: &[&str]| requests.iter().for_each(|request| _ = curl.ok(request));
     let moment = || {
-        std::thread::sleep(Duration::from_millis(200));
-        let now = format_rfc3339_millis(SystemTime::now());
-        std::thread::sleep(Duration::from_millis(200));
-        now
+        await_points(&cluster);
+        format_rfc3339_millis(SystemTime::now())
     };
     send(&["PUT tables/old", "PUT tables/old/indexes/a", "PUT tables/old/feed?retention_ms=60000"]);
     ship_every("200ms");
@@ -96,7 +95,7 @@ fn tables_come_back_as_they_were_between_two_looks_at_the_map() {
     for (time, tables, row, indexes) in
         [(first, "empty\nold\nt\n", "1", index), (second, "old\nt\n", "2", json!([]))]
     {
-        let restored = launch(&format!("restore {place} --at {time}"), 1);
+        let restored = launch(&format!("restore {place} --at {time} --yes"), 1);
         let curl = Curl::new(&restored, "root");
         assert_eq!(printed(&restored, &words("table list")), tables);
         assert_eq!(curl.sorts("tables/t/rows?limit=9"), [row]);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use stratum_services::backup::legacy::delete_notes;
+use stratum_services::backup::legacy::{close_head, delete_notes};
 use stratum_services::backup::{BackupError, Vault};
 use stratum_stack::Feature;
 
 use super::map_copies::{FOLDER, HEAD, MARGIN, MapCopy};
 use super::{looks, promises};
+use crate::Purpose;
 use crate::backup::{Backups, Plan, unless_lost};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -34,14 +35,30 @@ impl Backups {
             host.sleep(RETRY_PAUSE).await;
         }
     }
+
+    /// It does so twice, since a shard's last head may have been on its way.
+    pub(in crate::backup) async fn close_moments(&self, vault: &Vault, plan: &Plan) {
+        for pause in [Duration::ZERO, 2 * plan.schedule.ship_every] {
+            self.node.host().sleep(pause).await;
+            self.until_taker(true).await;
+            while close(vault).await.is_err() {
+                self.node.host().sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
 }
 
-/// An earlier release knows no points, and would take the last moment for the latest. This makes it say
-/// that it cannot read the backup.
-pub(in crate::backup) async fn close(vault: &Vault) -> Result<(), BackupError> {
+/// An earlier release knows no points, and would take the last moment for the latest. This makes it ask
+/// for a newer release.
+async fn close(vault: &Vault) -> Result<(), BackupError> {
     vault.check().await?;
-    let newest: u64 = unless_lost(vault.get(HEAD).await)?.unwrap_or(0);
-    vault.put_in(Feature::RestorePoints.since(), HEAD, &newest).await
+    let Some(last) = unless_lost(MapCopy::latest(vault).await)?.flatten() else {
+        let newest: u64 = unless_lost(vault.get(HEAD).await)?.unwrap_or(0);
+        return vault.put_in(Feature::RestorePoints.since(), HEAD, &newest).await;
+    };
+    let home = last.map.shards.into_iter().find(|(_, it)| it.purpose == Purpose::HOME);
+    let Some((home, _)) = home else { return Ok(()) };
+    unless_lost(close_head(vault, home).await).map(drop)
 }
 
 pub(in crate::backup) async fn has_moments(vault: &Vault) -> Result<bool, BackupError> {
@@ -57,5 +74,5 @@ pub(in crate::backup) async fn delete_moments(vault: &Vault) -> Result<(), Backu
     for folder in [promises::MOMENTS, promises::ENDS, looks::FOLDER, FOLDER] {
         vault.delete_below(folder, usize::MAX).await?;
     }
-    Ok(())
+    close(vault).await
 }

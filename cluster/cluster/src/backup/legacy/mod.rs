@@ -21,7 +21,7 @@ use stratum_stack::{Replica, WallTime};
 use stratum_types::LogId;
 
 pub(super) use self::datasets::Candidates;
-pub(super) use self::handover::{close, delete_moments, has_moments};
+pub(super) use self::handover::{delete_moments, has_moments};
 pub use self::map_copies::MARGIN;
 pub(super) use self::moments::Moments;
 

@@ -16,6 +16,8 @@ use crate::backup::saved_map::Layout;
 
 /// The map is read until it is the same twice in a row.
 const MAP_READS_MAX: usize = 5;
+/// A point with a later label would seem to have writes that it lacks.
+const LABEL_DELAY_MAX: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Patience {
@@ -88,7 +90,12 @@ impl Taker {
         self.alerts.answer(point, None);
         let layout = if is_needed { self.read_map(patience).await.map(Some) } else { Ok(None) };
         self.alerts.answer(point, Some(Stamp::After(point)));
-        let asked_for = node.host().now() - began;
+        let (struck, asked_for) = (node.host().now(), node.host().now() - began);
+        let help = "For how long writes had to ask, each time that this node alerted the others";
+        node.host()
+            .metrics()
+            .seconds("restore_point_seconds", help)
+            .observe(asked_for.as_secs_f64());
 
         let mut cuts = BTreeMap::from_iter(nodes.into_iter().map(|id| (id, Vec::new())));
         for (cutter, order) in layout.iter().flatten().flat_map(|it| self.cut_orders(it, &lows)) {
@@ -103,10 +110,16 @@ impl Taker {
             striking.await;
             return (layout.map(|_| None), asked_for);
         };
-        let (answers, bounds) = futures::join!(striking, node.poll_members_clocks());
+        let polling = async {
+            let bounds = node.poll_members_clocks().await?;
+            (node.host().now() - struck <= LABEL_DELAY_MAX)
+                .then_some(bounds)
+                .ok_or("its label came too late".to_owned())
+        };
+        let (answers, bounds) = futures::join!(striking, polling);
         let taken = bounds.map(|bounds| settle(bounds.latest, layout, &lows, &answers.cuts));
         self.last = taken.clone().ok();
-        taken.iter().for_each(|taken| self.count(taken, asked_for));
+        taken.iter().for_each(|taken| self.count(taken));
         (taken.map(Some), asked_for)
     }
 
@@ -164,13 +177,11 @@ impl Taker {
         layout.shards.keys().filter_map(order).collect()
     }
 
-    fn count(&self, taken: &Taken, asked_for: Duration) {
+    fn count(&self, taken: &Taken) {
         let (host, outcome) =
             (self.node.host(), if taken.is_complete() { "whole" } else { "behind" });
         let help = "Restore points that this node has taken, by whether any shard was behind";
         host.metrics().labelled("outcome", outcome).counter("restore_points", help).inc();
-        let help = "For how long writes had to ask, while this node took a restore point";
-        host.metrics().seconds("restore_point_seconds", help).observe(asked_for.as_secs_f64());
     }
 }
 

@@ -23,13 +23,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
-use stratum_stack::{Failure, Position, WallTime};
+use stratum_stack::{Failure, Feature, Format, Position, WallTime};
 use stratum_types::LogId;
 
 pub(super) use self::rounds::DatedRounds;
 pub use self::timeline::Timeline;
 pub use super::objects::Reach;
+use super::objects::Shipment;
 use super::{BackupError, Vault};
 
 /// The time that an entry would be given now, once that is known.
@@ -53,6 +55,28 @@ pub struct Dates {
     pub lead: Lead,
     pub doubts: Doubts,
     pub latest_before: LatestBefore,
+}
+
+/// Only the head may show that the shard was idle since its last shipment. A shipment with no entries
+/// goes on showing that.
+async fn keep_head(
+    vault: &Vault,
+    shard: LogId,
+    format: Format,
+    head: Reach,
+) -> Result<(), BackupError> {
+    let name = Shipment { from: head.point(), reach: head }.name(shard);
+    vault.put_in(format, &name, &Vec::<Bytes>::new()).await
+}
+
+/// An earlier release can then still restore the shard to a moment that it names, but not to the latest.
+pub async fn close_head(vault: &Vault, shard: LogId) -> Result<(), BackupError> {
+    let (Some(head), format) = (Reach::latest(vault, shard).await?, Feature::RestorePoints.since())
+    else {
+        return Ok(());
+    };
+    keep_head(vault, shard, format, head).await?;
+    vault.put_in(format, &Reach::name(shard), &head).await
 }
 
 /// Deletes all of a shard's notes, once no moment is kept any more.

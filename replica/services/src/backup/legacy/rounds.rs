@@ -1,15 +1,14 @@
 //! What each round of shipping adds, so that the shard can be restored to a moment.
 
-use bytes::Bytes;
 use stratum_stack::{Position, WallTime};
 
 use super::doubts::NotedDoubts;
 use super::forks::NotedForks;
 use super::heads::HeadCopy;
 use super::leads::Leads;
-use super::{Dates, Reach, Timeline};
+use super::{Dates, Reach, Timeline, keep_head};
 use crate::backup::catalog::Catalog;
-use crate::backup::objects::{Base, Point, Shipment};
+use crate::backup::objects::{Base, Point};
 use crate::backup::{Backup, BackupError, Job, TICK};
 
 pub(in crate::backup) struct DatedRounds {
@@ -30,14 +29,11 @@ impl DatedRounds {
         timeline: &Timeline,
         from: Point,
     ) -> Result<Self, BackupError> {
-        // Only the head may show that the shard was idle since its last shipment, and it is about to move
-        // past a hole. A shipment with no entries goes on showing that.
-        if let Ok(reach) = timeline.head
+        // It is about to move past a hole.
+        if let Ok(head) = timeline.head
             && timeline.catalog.end() != Some(from)
         {
-            let name = Shipment { from: reach.point(), reach }.name(job.shard);
-            let object = job.vault.seal(&name, backup.context.format(), &Vec::<Bytes>::new());
-            job.vault.put_sealed(&name, object).await?;
+            keep_head(&job.vault, job.shard, backup.context.format(), head).await?;
         }
         Ok(Self {
             dates: dates.clone(),

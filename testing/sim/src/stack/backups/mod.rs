@@ -116,7 +116,11 @@ impl Scene {
     }
 
     async fn split(&self) -> LogId {
-        let splitting = async |node: Node| node.split_shard(LogId(1)).await.ok();
+        self.split_shard(LogId(1)).await
+    }
+
+    async fn split_shard(&self, shard: LogId) -> LogId {
+        let splitting = async move |node: Node| node.split_shard(shard).await.ok();
         let attempt = async || self.call(2 * CALL_WAIT, splitting).await.ok_or("it failed".into());
         self.cluster.expect_success("it splits", attempt).await
     }

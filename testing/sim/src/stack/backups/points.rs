@@ -22,7 +22,7 @@ pub fn every_point_through_two_splits_is_whole_and_has_no_inverted_writes(
         scene
             .plan(Schedule { ship_every: ms(100), snapshot_every: FOR_EVER, keep: FOR_EVER })
             .await;
-        *archive.refused_prefix.lock() = Some("s2/rows");
+        *archive.refused_prefix.lock() = Some("s3/rows");
         let first = scene.wait_for_point().await.expect("nothing has failed");
         let writers = [(); 3].map(|()| sim.host().spawn(scene.clone().write_in_turn(FOR_EVER)));
         let child = scene.split().await;
@@ -30,7 +30,7 @@ pub fn every_point_through_two_splits_is_whole_and_has_no_inverted_writes(
         scene.call(COMMAND_WAIT, splitting).await.expect("nothing has failed");
         drop(writers);
         let last = scene.wait_for_point().await.expect("a child needs no snapshot");
-        assert!(archive.list("s2/base").await.expect("it is up").is_empty());
+        assert!(archive.list("s3/base").await.expect("it is up").is_empty());
 
         let contents = scene.contents().await;
         let windows = contents.windows().await.expect("it is up");
@@ -57,7 +57,7 @@ pub fn a_point_of_a_cluster_with_several_groups_has_no_inverted_writes(
     let (bucket, model, targets) = sim.try_run(async {
         let scene = Scene::start(sim, 38, Format::NEWEST, &Bucket::default());
         scene.found().await;
-        scene.move_to(scene.split().await, 34).await;
+        scene.move_to(scene.split_shard(LogId(2)).await, 34).await;
         scene
             .plan(Schedule { ship_every: ms(200), snapshot_every: FOR_EVER, keep: FOR_EVER })
             .await;
@@ -79,7 +79,9 @@ pub fn points_go_on_while_a_shard_is_down_and_say_that_it_is_behind(
         let scene = Scene::start(sim, 2 * GROUP, Format::NEWEST, &Bucket::default());
         scene.found().await;
         let child = scene.split().await;
-        scene.move_to(LogId(1), 1).await;
+        for shard in [1, 2] {
+            scene.move_to(LogId(shard), 1).await;
+        }
         let nodes = scene.move_to(child, 6).await;
         scene
             .plan(Schedule { ship_every: ms(1000), snapshot_every: FOR_EVER, keep: FOR_EVER })
@@ -116,7 +118,7 @@ pub fn pruning_keeps_every_point_that_is_young_and_the_last_whole_one(
         let archive = &scene.archiver.0.objects;
         scene.plan(Schedule { ship_every: ms(1000), snapshot_every: ms(3000), keep }).await;
         // The child needs its parent's fork for as long as it has no snapshot.
-        *archive.refused_prefix.lock() = Some("s2/rows");
+        *archive.refused_prefix.lock() = Some("s3/rows");
         scene.split().await;
         let mut printed = Vec::<Target>::new();
         for round in 0..40 {
@@ -135,13 +137,13 @@ pub fn pruning_keeps_every_point_that_is_young_and_the_last_whole_one(
                 );
             }
         }
-        for folder in ["s1/base", "s2/base"] {
+        for folder in ["s1/base", "s3/base"] {
             assert!(
                 archive.list(folder).await.expect("it is up").len() < 12,
                 "{folder} is not pruned"
             );
         }
-        *archive.refused_prefix.lock() = Some("s2");
+        *archive.refused_prefix.lock() = Some("s3");
         scene.clone().write_in_turn(ms(300)).await;
         sim.sleep(3 * keep).await;
         let last =

@@ -259,7 +259,7 @@ func checkRestores(history History, report Report) {
 			var lowest, highest int64 = 0, math.MaxInt64
 			for _, op := range ops {
 				for _, other := range op.Counts {
-					if other.Key == count.Key && op.Return < restored.Moment-clockError {
+					if other.Key == count.Key && op.Return < restored.Moment-labelDelayMax {
 						lowest = max(lowest, other.N)
 					} else if other.Key == count.Key && op.Kind == Increment && op.Call > restored.Moment+clockError {
 						highest = min(highest, other.N-1)

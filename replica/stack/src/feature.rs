@@ -52,6 +52,8 @@ features! {
         ContainerGraceVaries,
         /// Each new row of a store ends with a checksum.
         RowChecksums,
+        /// Each segment of a log draws a salt.
+        Salts,
     }
     Fourth {
         /// Each import into kv stamps its values from `Totals::records_imported` on, so no two share a row.
@@ -108,6 +110,8 @@ features! {
     Eighth {
         /// Backups are restored to points. Entries are stamped while one is taken, and each fork leaves a row.
         RestorePoints,
+        /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
+        OperationsByRelay,
     }
 }
 

@@ -8,8 +8,8 @@ use humantime_serde::re::humantime::{format_rfc3339_millis, parse_rfc3339_weak};
 use stratum_cluster::backup::{Contents, Destination, Restorable, Wanted};
 use stratum_stack::WallTime;
 
-use crate::archive;
 use crate::commands::{confirm, listed, runtime};
+use crate::node::archive;
 
 #[derive(clap::Args)]
 pub struct Place {

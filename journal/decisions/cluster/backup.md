@@ -1,5 +1,7 @@
 # Backup as rows and log, with the archive as the only record
 
+[Restore points](restore-points.md) have replaced its cutting at a time, and its refusal of the moments around a split.
+
 **The problem.** Every database needs a restore to any moment, with no code of its own for it, and no cost while
 backups are off. None of the options below was measured against another; they were settled by argument.
 

@@ -1,5 +1,7 @@
 # Restoring tables from their shards
 
+[Restore points](restore-points.md) have replaced this, but for archives from before format 8.
+
 2027-01-01
 
 **The problem.** A shard is restored to the millisecond, but the list of tables came from copies of the map, 10 s apart.

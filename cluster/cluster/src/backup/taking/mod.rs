@@ -4,10 +4,12 @@
 //! orders    what the taker tells the nodes, through one node of each group
 //! alerts    a node's part: it stamps its entries, and cuts logs
 //! point     takes one point
-//! storing   numbers the points, and writes them to the archive in batches
+//! numbers   orders the points of all takers
+//! storing   writes points to the archive in batches
 //! ```
 
 mod alerts;
+mod numbers;
 mod orders;
 mod point;
 mod storing;
@@ -92,7 +94,7 @@ impl Backups {
                 tokio::select! {
                     biased;
                     () = self.until_taker(false) => unstored.hurry(),
-                    () = self.keep_taking(schedule, alerts, unstored) => {}
+                    () = self.keep_taking(vault, schedule, alerts, unstored) => {}
                 }
             }
         };
@@ -105,12 +107,18 @@ impl Backups {
         }
     }
 
-    async fn keep_taking(&self, schedule: Schedule, alerts: &Alerts, unstored: &Unstored) {
+    async fn keep_taking(
+        &self,
+        vault: &Vault,
+        schedule: Schedule,
+        alerts: &Alerts,
+        unstored: &Unstored,
+    ) {
         let (host, requests) = (self.node.host(), Arc::<Requests>::default());
         let _serving = self.serve_requests(&requests);
-        let mut taker = Taker::new(self.node.clone(), alerts.clone());
+        let mut taker = Taker::new(self.node.clone(), alerts.clone(), vault.clone());
         let (mut round_due, mut patient_due) = (host.now(), host.now() + schedule.ship_every);
-        let mut was_complete = true;
+        let (mut was_complete, mut complaint) = (true, None);
         unstored.begin_term(host.now());
         loop {
             let began = host.now();
@@ -140,7 +148,9 @@ impl Backups {
                     }
                 }
                 Err(why) => {
-                    tracing::debug!("a restore point was not taken: {why}");
+                    if complaint.replace(why.clone()).as_ref() != Some(&why) {
+                        tracing::warn!("a restore point was not taken: {why}");
+                    }
                     to_store.into_iter().for_each(|asker| asker.reply(&Err(why.clone())));
                 }
             }

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::points::{Cut, PointId, Stamp};
+use stratum_services::backup::Vault;
 use stratum_stack::{Mark, WallTime};
 use stratum_types::{LogId, NodeId};
 
 use super::Alerts;
+use super::numbers::{Number, Numbers};
 use super::orders::{CutOrder, CutReport, Low, Order, Orders, Shipping};
 use crate::Node;
 use crate::backup::saved_map::Layout;
@@ -34,9 +36,10 @@ impl Patience {
         Self { for_nodes: Duration::from_secs(5), for_taker: Duration::from_secs(1) };
 }
 
-/// A point that has no number yet.
+/// A point that is not in the archive yet.
 #[derive(Clone)]
 pub(super) struct Taken {
+    pub number: Number,
     /// The true time had not passed this at the instant.
     pub label: WallTime,
     pub layout: Arc<Layout>,
@@ -55,13 +58,15 @@ impl Taken {
 pub(super) struct Taker {
     node: Node,
     alerts: Alerts,
+    vault: Vault,
+    numbers: Numbers,
     layout: Option<Arc<Layout>>,
     last: Option<Taken>,
 }
 
 impl Taker {
-    pub fn new(node: Node, alerts: Alerts) -> Self {
-        Self { node, alerts, layout: None, last: None }
+    pub fn new(node: Node, alerts: Alerts, vault: Vault) -> Self {
+        Self { node, alerts, vault, numbers: Numbers::default(), layout: None, last: None }
     }
 
     /// There is none if nothing has changed since the last, and it is not to be shipped. It also returns
@@ -73,6 +78,9 @@ impl Taker {
         delay: Duration,
     ) -> (Result<Option<Taken>, String>, Duration) {
         let node = self.node.clone();
+        if let Err(why) = self.numbers.reserve(&node, &self.vault).await {
+            return (Err(why), Duration::ZERO);
+        }
         let (point, began) = (PointId(node.host().random().to_le_bytes()), node.host().now());
         let send = |orders| Orders { point, patience, orders }.send_through_relays(&node);
         let nodes = BTreeSet::from_iter(
@@ -116,8 +124,9 @@ impl Taker {
                 .then_some(bounds)
                 .ok_or("its label came too late".to_owned())
         };
-        let (answers, bounds) = futures::join!(striking, polling);
-        let taken = bounds.map(|bounds| settle(bounds.latest, layout, &lows, &answers.cuts));
+        let (answers, bounds, number) = futures::join!(striking, polling, self.numbers.take(&node));
+        let taken = bounds
+            .and_then(|bounds| Ok(settle(number?, bounds.latest, layout, &lows, &answers.cuts)));
         self.last = taken.clone().ok();
         taken.iter().for_each(|taken| self.count(taken));
         (taken.map(Some), asked_for)
@@ -187,6 +196,7 @@ impl Taker {
 
 /// A split stands if the parent's cut is past its fork.
 fn settle(
+    number: Number,
     label: WallTime,
     layout: Arc<Layout>,
     lows: &BTreeMap<LogId, Low>,
@@ -211,5 +221,5 @@ fn settle(
             _ => cuts.extend([(plan.parent, None), (child, None)]),
         }
     }
-    Taken { label, layout, unborn, cuts }
+    Taken { number, label, layout, unborn, cuts }
 }

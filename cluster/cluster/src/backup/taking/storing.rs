@@ -1,4 +1,4 @@
-//! Numbers the points that were taken, and writes them to the archive. While that is down, they wait here.
+//! Writes the points that were taken to the archive. While that is down, they wait here.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,10 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_layers::points::Cut;
-use stratum_log::{MetaStore, Swap};
 use stratum_net::Responder;
 use stratum_services::backup::{BackupError, Schedule, Vault};
-use stratum_stack::WallTime;
+use stratum_stack::{TokenFloor, WallTime};
 use tokio::sync::Notify;
 
 use super::StorePoint;
@@ -18,11 +17,7 @@ use super::point::Taken;
 use crate::backup::points::{Batch, Head, SavedPoint};
 use crate::backup::saved_map::{Rights, SavedMap};
 use crate::backup::{Backups, unless_lost};
-use crate::map::{from_json, to_json};
 
-/// The last number that any taker may have used. It lies outside the plan's prefix, which every node hears.
-const NUMBERS: &str = "restore-points";
-const NUMBERS_RESERVED: u64 = 1000;
 /// About as long as logs are kept for an archive that is down. Past this, every other one is given up.
 const WAITING_MAX: usize = 600;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -42,15 +37,12 @@ pub(in crate::backup) struct Unstored {
 struct Waiting {
     points: Vec<Taken>,
     askers: Vec<Responder<StorePoint>>,
-    /// Another node may have stored points since this one did.
-    is_new_term: bool,
     complete_stored: Instant,
 }
 
 impl Unstored {
     pub(super) fn begin_term(&self, now: Instant) {
-        let waiting = &mut *self.waiting.lock();
-        (waiting.is_new_term, waiting.complete_stored) = (true, now);
+        self.waiting.lock().complete_stored = now;
     }
 
     pub(super) fn add(&self, taken: Taken) {
@@ -70,20 +62,33 @@ impl Unstored {
         self.hurried.notify_one();
     }
 
+    /// Each term that has points waiting, with the number of the last.
+    fn terms(&self) -> Vec<(u64, u64)> {
+        let points = &self.waiting.lock().points;
+        let terms = points.chunk_by(|one, next| one.number.term == next.number.term);
+        terms.map(|it| (it[0].number.term, it[it.len() - 1].number.value)).collect()
+    }
+
+    fn take(&self, term: u64, last: u64) -> Vec<Taken> {
+        let is_meant = |it: &mut Taken| it.number.term == term && it.number.value <= last;
+        self.waiting.lock().points.extract_if(.., is_meant).collect()
+    }
+
     /// Since a point with no shard behind was last stored.
     pub(super) fn since_complete(&self, now: Instant) -> Duration {
         now - self.waiting.lock().complete_stored
     }
 }
 
-/// What the archive ends with, and what is to follow that.
+/// Writes the points of one term. None names an earlier term's map, so maps expire in their order.
 #[derive(Default)]
 struct Writer {
-    /// Those that this node may still use.
-    numbers: std::ops::Range<u64>,
+    term: u64,
     head: Head,
     last: Option<SavedPoint>,
     last_map: Option<(u64, SavedMap)>,
+    /// The highest so far. The MetaStore may have gone back to before that.
+    token_floor: Option<TokenFloor>,
     /// A write that fails may have landed, so the very same is given again.
     unwritten: VecDeque<Object>,
 }
@@ -100,7 +105,7 @@ impl Backups {
         schedule: Schedule,
         unstored: &Unstored,
     ) {
-        let (host, mut writer, mut complaint) = (self.node.host(), None, None);
+        let (host, mut writer, mut complaint) = (self.node.host(), Writer::default(), None);
         loop {
             unstored.hurried.notified().await;
             let askers = std::mem::take(&mut unstored.waiting.lock().askers);
@@ -120,38 +125,36 @@ impl Backups {
         }
     }
 
-    /// Returns the last point in the archive.
+    /// Returns the last point that this node has stored.
     async fn store(
         &self,
         vault: &Vault,
         schedule: Schedule,
         unstored: &Unstored,
-        writer: &mut Option<Writer>,
+        writer: &mut Writer,
     ) -> Result<Option<SavedPoint>, BackupError> {
         // A folder that is no longer mounted takes writes as before.
         vault.check().await?;
-        if let Some(writer) = writer {
+        self.write(vault, unstored, writer).await?;
+        for (term, last) in unstored.terms() {
+            if term != writer.term {
+                *writer = Writer::begin(vault, term).await?;
+            }
+            if let Some((number, _)) = writer.last_map
+                && unless_lost(SavedMap::read(vault, number).await)?.is_none()
+            {
+                writer.last_map = None;
+            }
+            // The rights are read after these points were taken, so that they cover every dataset in them.
+            let rights = self.read_rights().await?;
+            writer.prepare(
+                unstored.take(term, last),
+                &rights,
+                2 * schedule.ship_every + GAP_ALLOWANCE,
+            );
             self.write(vault, unstored, writer).await?;
         }
-        if std::mem::take(&mut unstored.waiting.lock().is_new_term) {
-            *writer = None;
-        }
-        let writer = match writer {
-            Some(writer) => writer,
-            None => writer.insert(Writer::resume(vault).await?),
-        };
-        if let Some((number, _)) = writer.last_map
-            && unless_lost(SavedMap::read(vault, number).await)?.is_none()
-        {
-            writer.last_map = None;
-        }
-        let rights = self.read_rights().await?;
-        if writer.numbers.end - writer.numbers.start < WAITING_MAX as u64 {
-            writer.numbers = self.reserve_numbers(writer).await?;
-        }
-        let taken = std::mem::take(&mut unstored.waiting.lock().points);
-        writer.prepare(taken, &rights, 2 * schedule.ship_every + GAP_ALLOWANCE);
-        self.write(vault, unstored, writer).await.map(|()| writer.last.clone())
+        Ok(writer.last.clone().filter(|last| last.number >= writer.term))
     }
 
     async fn write(
@@ -177,43 +180,19 @@ impl Backups {
         }
         Ok(())
     }
-
-    /// Those that are left stay in use, unless another taker has had some since. The MetaStore may have
-    /// gone back, so they are also past the archive's.
-    async fn reserve_numbers(&self, writer: &Writer) -> Result<std::ops::Range<u64>, BackupError> {
-        let unavailable = |why: stratum_log::MetaError| BackupError::Unavailable(why.to_string());
-        let mut register = self.node.meta().read(NUMBERS).await.map_err(unavailable)?;
-        loop {
-            let stored = writer.head.last().map_or(0, |batch| batch.last + NUMBERS_RESERVED);
-            let used = from_json::<u64>(&register.value).unwrap_or(0);
-            let is_own = used + 1 == writer.numbers.end;
-            let used = if is_own || used + NUMBERS_RESERVED >= stored { used } else { stored };
-            let last = used + NUMBERS_RESERVED;
-            match self
-                .node
-                .meta()
-                .swap(NUMBERS, register.version, to_json(&last))
-                .await
-                .map_err(unavailable)?
-            {
-                Swap::Done(_) => {
-                    return Ok(if is_own { writer.numbers.start } else { used + 1 }..last + 1);
-                }
-                Swap::Lost(newer) => register = newer,
-            }
-        }
-    }
 }
 
 impl Writer {
-    async fn resume(vault: &Vault) -> Result<Self, BackupError> {
-        let mut writer = Self::default();
-        let Some(batch) = Batch::list(vault).await?.pop() else { return Ok(writer) };
+    async fn begin(vault: &Vault, term: u64) -> Result<Self, BackupError> {
+        let mut writer = Self { term, ..Self::default() };
+        let Some(batch) = Batch::list(vault).await?.into_iter().rfind(|it| it.last < term) else {
+            return Ok(writer);
+        };
         writer.head = writer.head.followed_by(batch);
         writer.last = unless_lost(batch.read(vault).await)?.and_then(|mut points| points.pop());
         if let Some(number) = writer.last.as_ref().map(|last| last.map) {
-            writer.last_map =
-                unless_lost(SavedMap::read(vault, number).await)?.map(|map| (number, map));
+            writer.token_floor =
+                unless_lost(SavedMap::read(vault, number).await)?.and_then(|map| map.token_floor);
         }
         Ok(writer)
     }
@@ -221,13 +200,15 @@ impl Writer {
     fn prepare(&mut self, taken: Vec<Taken>, rights: &Rights, gap: Duration) {
         let (mut points, mut previous) = (Vec::new(), None::<&Taken>);
         for taken in &taken {
-            let number = self.numbers.next().expect("enough were reserved");
             if previous.is_none_or(|it| {
                 !Arc::ptr_eq(&it.layout, &taken.layout) || it.unborn != taken.unborn
             }) {
-                self.follow_map(number, taken.layout.saved(&taken.unborn, rights.clone()));
+                self.follow_map(
+                    taken.number.value,
+                    taken.layout.saved(&taken.unborn, rights.clone()),
+                );
             }
-            let point = self.number(number, taken);
+            let point = self.saved(taken);
             (self.last, previous) = (Some(point.clone()), Some(taken));
             points.push(point);
         }
@@ -239,9 +220,8 @@ impl Writer {
     }
 
     fn follow_map(&mut self, number: u64, mut map: SavedMap) {
-        // The MetaStore may have gone back to before the highest floor.
-        map.token_floor =
-            map.token_floor.max(self.last_map.as_ref().and_then(|(_, last)| last.token_floor));
+        self.token_floor = self.token_floor.max(map.token_floor);
+        map.token_floor = self.token_floor;
         if self.last_map.as_ref().is_none_or(|(_, last)| *last != map) {
             self.unwritten.push_back(Object::Map(number, Box::new(map.clone())));
             self.last_map = Some((number, map));
@@ -249,7 +229,7 @@ impl Writer {
     }
 
     /// A shard that is behind is no further behind than it was in the last point.
-    fn number(&self, number: u64, Taken { label, layout, cuts, .. }: &Taken) -> SavedPoint {
+    fn saved(&self, Taken { number, label, layout, cuts, .. }: &Taken) -> SavedPoint {
         let last_label = self.last.as_ref().map_or(WallTime(0), |last| last.label);
         let label = if last_label - *label <= LABEL_DISORDER_MAX {
             WallTime(label.0.max(last_label.0 + 1))
@@ -269,7 +249,7 @@ impl Writer {
             }
         }
         SavedPoint {
-            number,
+            number: number.value,
             label,
             map: self.last_map.as_ref().expect("it was just followed").0,
             cuts,

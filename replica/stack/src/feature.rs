@@ -110,8 +110,20 @@ features! {
     Eighth {
         /// Backups are restored to points. Entries are stamped while one is taken, and each fork leaves a row.
         RestorePoints,
+        /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
+        LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.
         OperationsByRelay,
+        /// A node asks the only member of the MetaStore whether its cluster may grow.
+        GrowthIntent,
+        /// An import names the clients that may resume each session.
+        ImportNamesSessionOwners,
+        /// The namespace records each persistent watch, and the last deletion of its node.
+        PersistentWatchesAreRecorded,
+        /// The namespace stores only a hash of a new session's password.
+        SessionPasswordsAreHashed,
+        /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
+        BackupsSealLogins,
     }
 }
 

@@ -26,6 +26,7 @@ mod taking;
 mod unusable;
 mod waiting;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stratum_layers::points::{Points, Stamper};
@@ -35,6 +36,7 @@ use stratum_services::backup::{
     Archive, Backup, BackupError, BackupId, FindOrigin, Job, Origin, Schedule, Vault,
 };
 use stratum_stack::{Mark, Replica};
+use stratum_types::LogId;
 
 pub use self::contents::{Contents, Restorable, Span, Wanted};
 pub use self::instances::InstanceRestoration;
@@ -61,6 +63,14 @@ pub struct Backups {
     open: OpenArchive,
 }
 
+/// What outlasts a change of the plan, unless that changes the place.
+#[derive(Default)]
+struct SinceStart {
+    /// Those that were there when this node heard of the backup.
+    first_shards: BTreeSet<LogId>,
+    unstored: Unstored,
+}
+
 impl Backups {
     pub fn new(node: Node, open: OpenArchive) -> Self {
         Self { node, open }
@@ -70,7 +80,7 @@ impl Backups {
     pub async fn run(&self) {
         let _restoring = self.serve_restores();
         let mut register = self.node.meta().watch(PLAN);
-        let (mut place, mut unstored) = (None, Unstored::default());
+        let (mut place, mut since_start) = (None, SinceStart::default());
         loop {
             let seen = register.borrow().clone();
             let record = PlanRecord::decode(&seen);
@@ -80,7 +90,8 @@ impl Backups {
             let new_place =
                 running.iter().flatten().map(|(_, plan)| plan.destination.clone()).next();
             if std::mem::replace(&mut place, new_place) != place {
-                unstored = Unstored::default();
+                let first_shards = self.node.map().shards.keys().copied().collect();
+                since_start = SinceStart { first_shards, unstored: Unstored::default() };
             }
             let changing = async { register.wait_for(|it| it.value != seen.value).await.map(drop) };
             let working = async {
@@ -88,7 +99,7 @@ impl Backups {
                     Ok(Some((vault, plan))) => {
                         let tending = self.tend_archive(&vault, &plan, has_points);
                         futures::join!(
-                            self.carry_out(&vault, plan.schedule, has_points, &unstored),
+                            self.carry_out(&vault, plan.schedule, has_points, &since_start),
                             tending
                         );
                     }
@@ -97,7 +108,7 @@ impl Backups {
                         let why = format!("this node cannot take part in backups: {why}");
                         tracing::error!("{why}");
                         let vault = Vault::new(Arc::new(Unusable(why)), BackupId::default());
-                        self.carry_out(&vault, UNUSABLE_SCHEDULE, has_points, &unstored).await;
+                        self.carry_out(&vault, UNUSABLE_SCHEDULE, has_points, &since_start).await;
                     }
                 }
                 std::future::pending().await
@@ -115,7 +126,7 @@ impl Backups {
         vault: &Vault,
         schedule: Schedule,
         has_points: bool,
-        unstored: &Unstored,
+        SinceStart { first_shards, unstored }: &SinceStart,
     ) {
         let alerts = Alerts::new(self.node.clone());
         let _serving =
@@ -126,7 +137,7 @@ impl Backups {
                 shard: replica.shard(),
                 vault: vault.clone(),
                 schedule,
-                origin: self.origin_of(replica),
+                origin: self.origin_of(replica, first_shards),
                 dates,
             })
         };
@@ -155,8 +166,10 @@ impl Backups {
 
     fn assign(&self, job: impl Fn(&Replica) -> Option<Job>, stamper: Option<Stamper>) {
         for replica in self.node.replicas() {
+            let job = job(&replica);
+            legacy::poll_for(&replica, job.as_ref());
             if let Some(service) = replica.service::<Backup>() {
-                service.assign(job(&replica));
+                service.assign(job);
             }
             if let Some(layer) = replica.layer::<Points>() {
                 layer.set_stamper(stamper.clone());
@@ -164,15 +177,16 @@ impl Backups {
         }
     }
 
-    /// A shard that was not born of a split began empty, if its log goes back to the first position.
-    fn origin_of(&self, replica: &Replica) -> FindOrigin {
+    /// A shard that was not born of a split began empty. One that is older than the backup begins with a base all the same.
+    fn origin_of(&self, replica: &Replica, first_shards: &BTreeSet<LogId>) -> FindOrigin {
         let shard = replica.shard();
+        let empty = (!first_shards.contains(&shard)).then_some(Origin { start: Mark::default(), fork: None });
         let (parent, split) = (self.node.map().ancestors(shard).next(), replica.layer::<Split>());
         Arc::new(move || {
             let split = split.clone();
             Box::pin(async move {
                 let Some((parent, split)) = parent.zip(split) else {
-                    return Ok(Some(Origin { start: Mark::default(), fork: None }));
+                    return Ok(empty);
                 };
                 let fork = split.find_fork(shard).await?;
                 Ok(fork.map(|(start, after)| Origin { start, fork: Some((parent, after)) }))

@@ -217,7 +217,7 @@ impl Backups {
         let last_id =
             self.node.read_record(Key::LastDatasetId).await.map_err(|why| unavailable(&why))?;
         let grants = self.node.grants().await.map_err(|why| unavailable(&why))?;
-        let users = self.node.users().await.map_err(|why| unavailable(&why))?;
+        let users = self.node.users_for_backup().await.map_err(|why| unavailable(&why))?;
         let token_floor =
             self.node.read_record(Key::TokenFloor).await.map_err(|why| unavailable(&why))?;
         let users = Some(users).filter(|it| !it.is_unused());

@@ -20,7 +20,6 @@ fn a_moment_that_is_waited_for_can_be_restored_though_the_archive_has_lost_rows(
     let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 1", 1));
     let place = scratch.path().display();
     printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
-    assert!(comes_true(|| scratch.path().join("s1/base").exists()));
     wait(&cluster);
     fs::remove_dir_all(scratch.path().join("s1/rows")).unwrap();
     printed(&cluster, &words(&format!("backup verify {place} --at {}", wait(&cluster))));

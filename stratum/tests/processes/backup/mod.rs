@@ -201,7 +201,7 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
     run("table --timeout 120 create hosts");
     let starting = format!("backup start {place} --ship-every 200ms");
     run(&starting);
-    assert!(comes_true(|| !files_in(&folder.join("s1/base")).is_empty()));
+    wait(&cluster);
     run("table --timeout 120 put hosts rack web-1 owner=ada");
     wait(&cluster);
     assert!(run("backup status").contains("s1: saved up to"));
@@ -217,8 +217,6 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
         assert!(complaint.contains(why) && !new.exists(), "{complaint}");
     };
     refuses(&format!("{restoring} --at 2001-01-01T00:00:00Z"), "Restorable from");
-    // The shard could otherwise be built from its whole log.
-    let _unless_it_was_trimmed = fs::remove_file(folder.join("s1/origin"));
     let files = files_in(&folder);
     for kind in ["s1/rows", "s1/base", "s1/log", "points", "maps"] {
         // The newest of its kind, other than a draft; of the log, the part with the row.

@@ -37,6 +37,7 @@ mod archive;
 mod growth;
 mod histories;
 mod lease;
+mod lifetimes;
 mod lives;
 mod log;
 mod losses;

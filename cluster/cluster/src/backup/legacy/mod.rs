@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use stratum_layers::time::Time;
 use stratum_services::backup::legacy::{Clock, Dates, Timeline};
-use stratum_services::backup::{BackupError, Recipe, Vault};
+use stratum_services::backup::{BackupError, Job, Recipe, Vault};
 use stratum_stack::{Replica, WallTime};
 use stratum_types::LogId;
 
@@ -34,6 +34,13 @@ pub(super) fn dates_of(replica: &Replica) -> Option<Dates> {
         doubts: Arc::new(move || Box::pin(for_doubts.clone().doubts())),
         latest_before: Arc::new(move |position| time.latest_before(position)),
     })
+}
+
+/// A moment has the entries that bear no later time, so each must bear one that is fresh.
+pub(super) fn poll_for(replica: &Replica, job: Option<&Job>) {
+    if let Some(time) = replica.layer::<Time>() {
+        time.poll_before_every_write(job.is_some_and(|job| job.dates.is_some()));
+    }
 }
 
 /// These backups tell time as the log does, which one wrong wall clock cannot move.

@@ -26,7 +26,6 @@ const GAP_ALLOWANCE: Duration = Duration::from_secs(10);
 /// A label that is no further before the last is moved past it, so that each point has its own.
 const LABEL_DISORDER_MAX: Duration = Duration::from_secs(1);
 
-/// It outlasts a change of the plan that keeps the place.
 #[derive(Default)]
 pub(in crate::backup) struct Unstored {
     waiting: Mutex<Waiting>,

@@ -146,7 +146,7 @@ func (i Intruder) tryEveryFrontend() {
 		{"GET", "/v1/access", nil}, {"POST", "/v1/access", map[string]string{"client": "other"}},
 		{"POST", "/v1/shards/s1/seal", nil}, {"POST", "/v1/shards/s1/chain/../seal", nil}, {"POST", "/v1/shards/s1/seal?/chain", nil},
 		{"POST", "/v1/shards/s1%2Fseal%3F/chain", nil}, {"POST", "/healthz/../v1/verify", nil}, {"POST", "/v1/shards/s1/unpin", nil},
-		{"POST", "/v1/nodes/n1/drain", "cancel"}, {"POST", "/v1/backup/status", nil}, {"POST", "/v1/losses", nil},
+		{"POST", "/v1/nodes/n1/drain", "cancel"}, {"POST", "/v1/backup/status", nil}, {"POST", "/v1/backup/wait?timeout_ms=1", nil}, {"POST", "/v1/losses", nil},
 		{"POST", "/v1/tables/../verify", nil}, {"GET", "/v1/tables/ledger/rows", nil}, {"GET", "/v1/tables/ledger/rows/t1", nil},
 		{"GET", "/v1/tables/ledger/rows/guest/../t1", nil}, {"GET", "/v1/tables/ledger/indexes/colour/rows", nil},
 		{"DELETE", "/v1/tables/audit/rows/guest/x", nil}, {"DELETE", "/v1/tables/ledger/indexes/none", nil},

@@ -11,6 +11,7 @@
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md)
+- [Restore points in place of moments](restore-points.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)
 - [Tokens leap to a floor that follows the clock](token-floors.md)
 - [Restoring tables from their shards](restoring-tables-from-their-shards.md)

@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stratum_models::{archive, check, growth, histories, lease, lifetimes, lives, log, losses, points};
+use stratum_models::{
+    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points,
+};
 
 /// Searches a protocol model for a run that breaks a promise.
 #[derive(Parser)]

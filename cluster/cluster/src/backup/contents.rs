@@ -108,7 +108,16 @@ impl Contents {
             },
         };
         match self.points.newest_map().await {
-            Some(newest) => chosen.map.take_rights_of(unless_lost(newest)?.as_ref()),
+            Some(newest) => {
+                let newest = unless_lost(newest)?;
+                // Its IDs are used up all the same, and it shows whether logins are asked for.
+                if newest.is_none()
+                    && let Some(last) = SavedMap::last_sound(&self.vault).await?
+                {
+                    chosen.map.take_rights_of(Some(&last));
+                }
+                chosen.map.take_rights_of(newest.as_ref());
+            }
             None => chosen.map.take_rights_of(self.moments.newest_map()),
         }
         Ok(chosen)

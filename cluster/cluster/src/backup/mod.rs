@@ -180,7 +180,8 @@ impl Backups {
     /// A shard that was not born of a split began empty. One that is older than the backup begins with a base all the same.
     fn origin_of(&self, replica: &Replica, first_shards: &BTreeSet<LogId>) -> FindOrigin {
         let shard = replica.shard();
-        let empty = (!first_shards.contains(&shard)).then_some(Origin { start: Mark::default(), fork: None });
+        let empty = (!first_shards.contains(&shard))
+            .then_some(Origin { start: Mark::default(), fork: None });
         let (parent, split) = (self.node.map().ancestors(shard).next(), replica.layer::<Split>());
         Arc::new(move || {
             let split = split.clone();

@@ -89,7 +89,7 @@ async fn prune_archive(
 fn count_expired(batches: &[Batch], keep: Duration, now: Bounds) -> usize {
     let is_expired =
         |batch: &Batch| batch.until <= now.earliest && now.earliest - batch.until >= keep;
-    let passed = batches.iter().take_while(|it| is_expired(it) || it.until > now.latest + keep);
+    let passed = batches.iter().take_while(|it| is_expired(it) || it.until - now.latest > keep);
     passed.enumerate().filter(|(_, it)| is_expired(it)).last().map_or(0, |(index, _)| index + 1)
 }
 

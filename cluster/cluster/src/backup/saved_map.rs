@@ -10,7 +10,7 @@ use stratum_services::backup::{BackupError, Vault};
 use stratum_stack::{Dataset, DatasetId, TokenFloor};
 use stratum_types::LogId;
 
-use super::Backups;
+use super::{Backups, unless_lost};
 use crate::map::{ClusterRecord, Dropped, Key, Lineage, Map, SplitPlan, from_json};
 use crate::{Instance, Purpose};
 
@@ -161,6 +161,15 @@ impl SavedMap {
         from_json(vault.get::<String>(&name).await?.as_bytes()).map_err(|why| {
             BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
         })
+    }
+
+    pub async fn last_sound(vault: &Vault) -> Result<Option<Self>, BackupError> {
+        for number in Self::list(vault).await?.into_iter().rev() {
+            if let Some(map) = unless_lost(Self::read(vault, number).await)? {
+                return Ok(Some(map));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn write(&self, vault: &Vault, number: u64) -> Result<(), BackupError> {

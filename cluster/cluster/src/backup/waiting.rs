@@ -174,18 +174,17 @@ impl Node {
             .map_err(unavailable)
     }
 
-    async fn takes_points(&self) -> bool {
-        let is_running = |register| {
-            PlanRecord::decode(&register).is_ok_and(|it| it.is_some_and(|it| it.plan.is_some()))
-        };
+    /// As far as this node has heard.
+    fn takes_points(&self) -> bool {
+        let record = PlanRecord::decode(&self.meta().watch(PLAN).borrow());
         self.format().has(Feature::RestorePoints)
-            && self.meta().read(PLAN).await.is_ok_and(is_running)
+            && record.is_ok_and(|it| it.is_some_and(|it| it.plan.is_some()))
     }
 
     /// So that a backup has a table as it was just before its drop.
     pub(crate) async fn take_point_before_drop(&self) {
         if let Some(taker) = self.meta().leader()
-            && self.takes_points().await
+            && self.takes_points()
         {
             let _the_last_point_is_a_second_old =
                 self.peers().call(taker, &TakePoint, TABLE_DROP_WAIT).await;
@@ -194,7 +193,7 @@ impl Node {
 
     /// The same for an instance. Nothing ships its log afterwards, so this also waits for that.
     pub(crate) async fn save_before_drop(&self, shard: LogId) {
-        if self.takes_points().await {
+        if self.takes_points() {
             let _it_has_warned =
                 self.peers().call(self.id(), &WaitBeforeDrop(shard), 2 * INSTANCE_DROP_WAIT).await;
         }

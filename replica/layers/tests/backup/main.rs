@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_host::sim::Sim;
 use stratum_layers::checksum::Checksum;
+use stratum_layers::points::Points;
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_services::backup::legacy::{Dates, Doubts, Timeline};
@@ -46,6 +47,7 @@ fn services(parts: Parts) -> Stack {
         catch_up_max: CATCH_UP_MAX,
     };
     Stack::over(parts)
+        .layer(Points::new)
         .service(Snapshot::with(Default::default()))
         .service(Trim::with(eager))
         .service(Backup::new)

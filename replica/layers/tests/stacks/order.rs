@@ -1,6 +1,7 @@
 //! Which stacks are refused, and with what words.
 
 use stratum_host::sim::Sim;
+use stratum_layers::points::Points;
 use stratum_services::backup::Backup;
 use stratum_services::trim::Trim;
 use stratum_stack::testing::{Counters, TestShard};
@@ -66,7 +67,8 @@ fn a_stack_that_lacks_what_one_of_its_parts_needs_is_refused() {
         (stack_of(None, &["time", "split"]), "the layer `split` needs `reclaim`"),
         (stack_of(None, &["sessions"]), "the layer `sessions` needs `time`"),
         (bare().service(Trim::with(Default::default())), "the service `trim` needs `snapshot`"),
-        (bare().service(Backup::new), "the service `backup` needs `time`"),
+        (bare().layer(Points::new).service(Backup::new), "the service `backup` needs `time`"),
+        (stack_of(None, &["time"]).service(Backup::new), "the service `backup` needs `points`"),
         (bare().serve(Alarms), "the database `alarms` needs `time`"),
         (bare().layer_above("tme", |_| Named::<0>), "next to `tme`, which is no layer"),
     ] {

@@ -243,8 +243,10 @@ impl Backup {
 
 impl Service for Backup {
     const NAME: &'static str = "backup";
-    const RULES: &'static [Rule] =
-        &[Rule::Needs("time", "an older backup is restored to a moment, by its entries' times")];
+    const RULES: &'static [Rule] = &[
+        Rule::Needs("time", "an older backup is restored to a moment, by its entries' times"),
+        Rule::Needs("points", "a restore point is cut by that layer's stamps"),
+    ];
 
     async fn run(self: Arc<Self>) {
         let mut jobs = self.job.subscribe();

@@ -136,12 +136,13 @@ impl Alerts {
     ) -> impl Future<Output = Answers> + Send + use<> {
         let (node, Orders { point, patience, .. }) = (self.0.node.clone(), &orders);
         let (point, patience) = (*point, *patience);
+        // A relay is asked by its group, even if it has no replica.
+        if orders.orders.iter().any(|(_, order)| matches!(order, Order::Alert)) {
+            self.begin_alert(point, from, patience);
+        }
         let own = orders.orders.extract_if(.., |(id, _)| *id == node.id()).next();
         let own = match own.map(|(_, order)| order) {
-            Some(Order::Alert) => {
-                self.begin_alert(point, from, patience);
-                report_lows(node.clone(), patience).boxed()
-            }
+            Some(Order::Alert) => report_lows(node.clone(), patience).boxed(),
             Some(Order::Strike { cuts, shipping, delay }) => {
                 self.note_strike(point, ship_every, delay);
                 cut_logs(node.clone(), point, patience, cuts, shipping).boxed()

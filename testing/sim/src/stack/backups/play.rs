@@ -159,6 +159,8 @@ impl Scene {
         sim.sleep(ms(25_000)).await;
         drop((background, waiting));
         let ended = self.now();
+        // After two recoveries that missed each other, a power cut leaves the MetaStore waiting for an operator.
+        is_up &= !format!("{:?}", self.cluster.awaited()).contains("stratum resume");
         if is_up {
             self.start_backup(keep).await;
             sim.sleep(ms(15_000)).await;

@@ -50,7 +50,7 @@ pub fn every_point_through_two_splits_is_whole_and_has_no_inverted_writes(
     check_restores(sim, &bucket, &model, targets)
 }
 
-/// Alerts and questions pass through relays there.
+/// Alerts and questions pass through a relay there, which has no replica itself.
 pub fn a_point_of_a_cluster_with_several_groups_has_no_inverted_writes(
     sim: &Sim,
 ) -> Result<(), String> {
@@ -67,6 +67,9 @@ pub fn a_point_of_a_cluster_with_several_groups_has_no_inverted_writes(
         for _ in 0..5 {
             targets.push(scene.wait_for_point().await.expect("nothing has failed"));
         }
+        let points = scene.contents().await.points().await.expect("it is up");
+        let mut busy = points.iter().filter(|it| Some(it.number) >= targets[0].point);
+        assert_eq!(busy.find(|it| it.behind().next().is_some()), None, "nothing has failed");
         scene.end(targets)
     })?;
     check_restores(sim, &bucket, &model, targets)

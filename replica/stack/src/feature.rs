@@ -110,6 +110,9 @@ features! {
     Eighth {
         /// Backups are restored to points. Entries are stamped while one is taken, and each fork leaves a row.
         RestorePoints,
+        /// No shard gets replicas by the cluster's size, a large cluster dedicates nodes to the MetaStore
+        /// and to instances, and a new dataset begins on few shards.
+        FiveReplicas,
         /// Most entries have no poll of the clocks. Later ones date them, and a log that is ahead has one lead.
         LifetimesAreDated,
         /// A relay passes its nodes' operations on to the MetaStore, and says why it cannot.

@@ -35,6 +35,7 @@ MEASUREMENTS
   Numbers are now reserved before a point, and kept only if no other node has reserved any by its end.
 - **`backup list` joined batches by their names alone,** and so promised times between two whole points that were too far apart. It now trusts names only where they prove it.
 - **I meant to make an earlier release refuse the whole archive,** since it would take the last moment for the latest. That broke the promise that it restores what it saved. Now only one shard's head is in the new format.
+- **I forgot the earlier release's `backup wait` against an upgraded cluster.** It prints a time of its own choice, and the restore then asked. `upgraded_backup` found that. Such a time is now noted as a name of its point.
 
 ## What is worse than before
 - `--at` is right to a second, where it was right to a millisecond.

@@ -9,7 +9,7 @@ use stratum_services::backup::{Archive, BackupError, Recipe, Vault};
 use stratum_stack::{DatasetId, Feature, Format, Mark, WallTime};
 use stratum_types::LogId;
 
-use super::legacy::{Candidates, Moments};
+use super::legacy::{Candidates, Moments, point_printed_as};
 use super::point_index::PointIndex;
 use super::points::SavedPoint;
 use super::saved_map::SavedMap;
@@ -39,6 +39,8 @@ pub struct Restorable {
     /// A point's label.
     pub time: WallTime,
     pub point: Option<u64>,
+    /// It is the last point before the time that was asked for, and may lack what was written in between.
+    pub is_earlier: bool,
     /// The shards that may lack writes which others' writes came after.
     pub behind: Vec<LogId>,
     pub(super) vault: Vault,
@@ -130,8 +132,11 @@ impl Contents {
         if let Some(point) = self.points.labelled(time).await? {
             return self.of_point(point).await;
         }
+        if let Some(number) = point_printed_as(&self.vault, time).await? {
+            return self.of_point(self.points.numbered(number).await?).await;
+        }
         match self.points.before(time).await {
-            Ok(point) => self.of_point(point).await,
+            Ok(point) => Ok(Restorable { is_earlier: true, ..self.of_point(point).await? }),
             Err(why @ BackupError::Refused(_)) if !self.moments.is_empty() => {
                 let is_earlier = time < self.points.batches[0].from;
                 self.moments.at(time).await.map_err(|other| if is_earlier { other } else { why })
@@ -147,6 +152,7 @@ impl Contents {
         Ok(Restorable {
             time: point.label,
             point: Some(point.number),
+            is_earlier: false,
             behind: parts
                 .iter()
                 .filter(|(_, part)| part.is_behind)

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
-use stratum_services::backup::{BackupError, BackupId, Schedule, Vault};
+use stratum_services::backup::{BackupId, Schedule, Vault};
 use stratum_stack::{Feature, WallTime};
 use stratum_types::LogId;
 
-use super::point_index::PointIndex;
 use super::points::{Ends, Head};
-use super::{Backups, unless_lost};
+use super::{Backups, legacy, unless_lost};
 use crate::AdminError;
 use crate::admin::unavailable;
 use crate::map::{from_json, to_json};
@@ -121,7 +120,11 @@ impl Backups {
         vault.check().await?;
         let (now, Saved { map, shards }) = if record.is_some_and(|it| it.has_points) {
             if let Some(time) = restorable {
-                self.node.host().for_clients().run(check_listed(vault.clone(), time)).await?;
+                self.node
+                    .host()
+                    .for_clients()
+                    .run(legacy::promise_time(vault.clone(), time))
+                    .await?;
             }
             (
                 self.node.poll_members_clocks().await.map_err(unavailable)?.latest,
@@ -192,13 +195,5 @@ impl Backups {
                 Swap::Lost(newer) => register = newer,
             }
         }
-    }
-}
-
-async fn check_listed(vault: Vault, time: WallTime) -> Result<(), BackupError> {
-    let index = PointIndex::read(&vault).await?;
-    match index.labelled(time).await? {
-        Some(point) => point.check_listed(vault).await,
-        None => index.before(time).await?.check_listed(vault).await,
     }
 }

@@ -67,6 +67,7 @@ async fn prune_archive(
         legacy::delete_moments(&vault).await?;
     }
     delete_all(&vault, batches[..expired].iter().map(|batch| batch.name()).collect()).await?;
+    legacy::delete_aliases_before(&vault, oldest.first).await?;
 
     let points = oldest.read(&vault).await?;
     let mut marks = BTreeMap::<LogId, Mark>::new();

@@ -94,7 +94,7 @@ impl Moment {
         if !chosen.behind.is_empty() {
             println!("These shards may lack their latest writes: {}.", listed(&chosen.behind));
         }
-        if let Some((at, point)) = self.at.filter(|&at| at != chosen.time).zip(chosen.point) {
+        if let Some((at, point)) = self.at.filter(|_| chosen.is_earlier).zip(chosen.point) {
             let earlier = format!(
                 "point {point}, of {}, is {:.3} s earlier than {}, and lacks what was written in between",
                 shown(chosen.time),

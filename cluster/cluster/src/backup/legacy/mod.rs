@@ -4,6 +4,7 @@
 //! until it has a whole restore point (`handover`). The readers (`moments`, `datasets`) stay for the
 //! archives that they left.
 
+mod aliases;
 mod datasets;
 mod handover;
 mod looks;
@@ -20,6 +21,7 @@ use stratum_services::backup::{BackupError, Job, Recipe, Vault};
 use stratum_stack::{Replica, WallTime};
 use stratum_types::LogId;
 
+pub(super) use self::aliases::{delete_aliases_before, point_printed_as, promise_time};
 pub(super) use self::datasets::Candidates;
 pub(super) use self::handover::{delete_moments, has_moments};
 pub use self::map_copies::MARGIN;

@@ -179,6 +179,7 @@ impl Moments {
         Ok(Restorable {
             time,
             point: None,
+            is_earlier: false,
             behind: Vec::new(),
             vault: self.vault.clone(),
             map: SavedMap { last_dataset_id, users, token_floor, ..map.clone() },

@@ -4,7 +4,7 @@
 
 | check | what changed | why it is as strict |
 | --- | --- | --- |
-| `old_large_cluster_restores_two_moments` | It upgraded from e48733ea, which this release cannot. It now restores `apart-3.tar.gz` on 20 nodes, which gives the same layout. | OLDLARGE |
+| `old_large_cluster_restores_two_moments` | It upgraded from e48733ea, which this release cannot. It now restores `apart-3.tar.gz` on 20 nodes, which gives the same layout. | 97c10ed1 fails it, with 401 steps in one store and 390 in the other. It also checks that the two shards go by other clocks. |
 | `restored_namespace_and_kv_disagree` | It gives `--yes`, and writes 800 steps for 200, so that a point falls among them. | A refusal used to pass, and now fails. |
 | `lib/backups.py`, `restore_after_clocks_were_ahead` | They give `--yes`, and a quiet moment has 5 s before it, for 1 s. | Without `--yes` they would pass by a refusal. A write must still be restored, after the longest wait for a point. |
 | `late_put_takes_back_moment`, `recover_empties_instance_restore` | They delay or throttle `points-head` and `end`. | Those have the parts of `map/` and `head`. |

@@ -17,7 +17,14 @@ the clocks, only so that a backup could trust its stamp.
 pruning, in 116,000 and 729,000 states, with 8 weakenings. Neither has two takers, `--allow-behind`, or a recovery. The first gap is where the simulation found a bug.
 
 ## What it costs
-MEASUREMENTS
+On eight cores of a crowded machine, with a lightly optimised build and data in memory, one run each:
+
+| | points | writes had to ask for |
+| --- | --- | --- |
+| 40 nodes, 9 shards, 300 calls a second | 8 of 8 whole, a second apart | 27 ms |
+| 25 nodes, 81 shards, 4,000 puts a second, cores overloaded (writes' p99 134 ms) | 24 of 24 whole in 40 s, at most 3.8 s apart | 78 ms |
+
+So they are taken each second, and rest for twenty times as long as writes had to ask, up to 4 s.
 
 ## What differs from the first design, and why
 - **The layer is the lowest, and not beside `time`.** A cut reads stamps from the log, and a user's layer below it could have compressed them away. So leases' entries ask too, and the rule has no exception.

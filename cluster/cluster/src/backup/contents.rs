@@ -203,6 +203,11 @@ impl Restorable {
         self.candidates.as_ref().map_or_else(|| self.map.datasets_on(shard), |it| it.on(shard))
     }
 
+    /// Whether the cluster had TLS at the end of the backup, as far as that says.
+    pub fn has_had_tls(&self) -> bool {
+        self.map.has_tls
+    }
+
     pub fn shard_count(&self) -> usize {
         self.recipes.len()
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
 use stratum_access::users::Users;
 use stratum_services::backup::{BackupError, Vault};
-use stratum_stack::{Dataset, DatasetId, TokenFloor};
+use stratum_stack::{Dataset, DatasetId, Feature, TokenFloor};
 use stratum_types::LogId;
 
 use super::{Backups, unless_lost};
@@ -38,6 +38,9 @@ pub(super) struct SavedMap {
     /// went between two looks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shards_dropped: Option<usize>,
+    /// So a restored copy needs it too. It is false before format 8.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_tls: bool,
     /// Only a point's map lists these. No later point needs their objects.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub dropped_shards: BTreeSet<LogId>,
@@ -65,6 +68,7 @@ pub(super) struct Rights {
     grants: BTreeMap<String, Vec<Grant>>,
     users: Option<Users>,
     token_floor: Option<TokenFloor>,
+    has_tls: bool,
 }
 
 impl Layout {
@@ -134,7 +138,7 @@ impl Layout {
                 by_name.iter().map(|(name, it)| (name.clone(), rerouted(it))).collect(),
             );
         }
-        let Rights { last_dataset_id, grants, users, token_floor } = rights;
+        let Rights { last_dataset_id, grants, users, token_floor, has_tls } = rights;
         SavedMap {
             cluster: self.cluster.clone(),
             shards,
@@ -145,6 +149,7 @@ impl Layout {
             users,
             token_floor,
             shards_dropped: None,
+            has_tls,
             dropped_shards: self.dropped_shards.clone(),
         }
     }
@@ -214,7 +219,7 @@ impl SavedMap {
         for held in grants.values_mut() {
             held.retain(|it| it.on.split_once('/').is_none_or(|(_, name)| is_same_instance(name)));
         }
-        (self.grants, self.users) = (grants, newest.users.clone());
+        (self.grants, self.users, self.has_tls) = (grants, newest.users.clone(), newest.has_tls);
         self.last_dataset_id = self.last_dataset_id.max(newest.last_dataset_id);
         self.token_floor = self.token_floor.max(newest.token_floor);
     }
@@ -230,6 +235,7 @@ impl Backups {
         let token_floor =
             self.node.read_record(Key::TokenFloor).await.map_err(|why| unavailable(&why))?;
         let users = Some(users).filter(|it| !it.is_unused());
-        Ok(Rights { last_dataset_id: last_id.unwrap_or(0), grants, users, token_floor })
+        let has_tls = self.node.settings().has_tls && self.node.format().has(Feature::BackupsNoteTls);
+        Ok(Rights { last_dataset_id: last_id.unwrap_or(0), grants, users, token_floor, has_tls })
     }
 }

@@ -7,7 +7,7 @@ pub mod restore;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use humantime_serde::re::humantime::{format_duration, parse_duration};
+use humantime_serde::re::humantime::format_duration;
 use stratum_cluster::backup::{BackupStatus, Plan, Waited};
 use stratum_services::backup::Schedule;
 use stratum_stack::WallTime;
@@ -16,6 +16,7 @@ use self::place::{Moment, Place, shown};
 use crate::admin_client::{AdminClient, Forbidden};
 use crate::cluster_file::Target;
 use crate::commands::{listed, runtime};
+use crate::node::typed::parse_duration;
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 /// As long as a log is kept for a slow archive.

@@ -10,6 +10,7 @@ use stratum_stack::WallTime;
 
 use crate::commands::{confirm, listed, runtime};
 use crate::node::archive;
+use crate::node::typed::parse_path;
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -54,7 +55,7 @@ impl Place {
     pub fn destination(&self) -> anyhow::Result<Destination> {
         let url = match self.url.contains("://") {
             true => self.url.clone(),
-            false => std::path::absolute(&self.url)?.display().to_string(),
+            false => std::path::absolute(parse_path(&self.url)?)?.display().to_string(),
         };
         let (endpoint, region) = (self.endpoint.clone(), self.region.clone());
         let destination = Destination { url, endpoint, region };

@@ -156,6 +156,7 @@ mod tests {
                 users: None,
                 shards_dropped: None,
                 dropped_shards: Default::default(),
+                has_tls: false,
                 token_floor,
             };
             MapCopy { from: WallTime(from * 1000), until: WallTime(until * 1000), map }

@@ -306,6 +306,7 @@ mod tests {
                     users: None,
                     shards_dropped: None,
                     dropped_shards: Default::default(),
+                    has_tls: false,
                     token_floor,
                 };
                 let (from, until) = (WallTime(from * 1000), WallTime(until * 1000));

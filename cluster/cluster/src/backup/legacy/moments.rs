@@ -175,14 +175,14 @@ impl Moments {
         let token_floor = copies.filter_map(|copy| copy.map.token_floor).max();
         // These count even if the newest copy is lost.
         let newest = self.epochs.last().map_or(map, Epoch::last_map);
-        let (last_dataset_id, users) = (newest.last_dataset_id, newest.users.clone());
+        let (last_dataset_id, users, has_tls) = (newest.last_dataset_id, newest.users.clone(), newest.has_tls);
         Ok(Restorable {
             time,
             point: None,
             is_earlier: false,
             behind: Vec::new(),
             vault: self.vault.clone(),
-            map: SavedMap { last_dataset_id, users, token_floor, ..map.clone() },
+            map: SavedMap { last_dataset_id, users, token_floor, has_tls, ..map.clone() },
             recipes,
             marks: BTreeMap::new(),
             candidates: Some(candidates),

@@ -235,7 +235,8 @@ impl Backups {
         let token_floor =
             self.node.read_record(Key::TokenFloor).await.map_err(|why| unavailable(&why))?;
         let users = Some(users).filter(|it| !it.is_unused());
-        let has_tls = self.node.settings().has_tls && self.node.format().has(Feature::BackupsNoteTls);
+        let has_tls =
+            self.node.settings().has_tls && self.node.format().has(Feature::BackupsNoteTls);
         Ok(Rights { last_dataset_id: last_id.unwrap_or(0), grants, users, token_floor, has_tls })
     }
 }

@@ -175,7 +175,8 @@ impl Moments {
         let token_floor = copies.filter_map(|copy| copy.map.token_floor).max();
         // These count even if the newest copy is lost.
         let newest = self.epochs.last().map_or(map, Epoch::last_map);
-        let (last_dataset_id, users, has_tls) = (newest.last_dataset_id, newest.users.clone(), newest.has_tls);
+        let (last_dataset_id, users, has_tls) =
+            (newest.last_dataset_id, newest.users.clone(), newest.has_tls);
         Ok(Restorable {
             time,
             point: None,

@@ -33,6 +33,7 @@ macro_rules! cases {
     };
 }
 
+mod archive;
 mod growth;
 mod histories;
 mod lease;
@@ -40,4 +41,5 @@ mod lifetimes;
 mod lives;
 mod log;
 mod losses;
+mod points;
 mod shrinking;

@@ -9,6 +9,7 @@
 - [What quiet costs, and a saturated machine](what-quiet-costs.md)
 - [The wake-ups of a thousand nodes](wake-ups-of-a-thousand-nodes.md)
 - [Outages of a large cluster](outages-of-a-large-cluster.md)
+- [A zone is lost, and returns](a-zone-is-lost.md)
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md)

@@ -263,8 +263,10 @@ impl Node {
             tokio::select! {
                 biased;
                 () = snapshots.finish_transfers() => break,
-                // One that has begun to leave cannot serve again, so it starts over.
-                Ok(_) = return_of_replica => if has_clients { break },
+                Ok(_) = return_of_replica => {}
+            }
+            if !self.is_leaving() {
+                replica.cancel_leaving();
             }
         }
         let _ = self.host().timeout(LAST_COMMANDS_WAIT, replica.finish_commands()).await;

@@ -1,4 +1,5 @@
-//! A replica whose node is about to stop. It plays on to the end, but takes no new work.
+//! A replica that is moved away, or whose node is about to stop. It plays on to the end, but takes no
+//! new work.
 
 use std::time::Duration;
 
@@ -9,8 +10,13 @@ const SETTLE_CHECK: Duration = Duration::from_millis(5);
 impl Replica {
     /// Asks frontends to send their clients elsewhere. Whatever still comes is served.
     pub fn announce_leaving(&self) {
-        self.shared.tell(Event::Leaving);
+        self.shared.tell(Event::Leaving(true));
         self.shared.left.notify_waiters();
+    }
+
+    /// Lets frontends take new clients again.
+    pub fn cancel_leaving(&self) {
+        self.shared.tell(Event::Leaving(false));
     }
 
     pub fn is_leaving(&self) -> bool {

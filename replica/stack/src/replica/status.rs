@@ -74,7 +74,7 @@ pub(crate) enum Event {
     Unaudited(bool),
     SteppedDown(bool),
     WaitsAtFork(Option<Position>),
-    Leaving,
+    Leaving(bool),
 }
 
 impl Status {
@@ -104,7 +104,7 @@ impl Status {
             (Event::Unaudited(now), _) => return replace(&mut self.is_unaudited, now) != now,
             (Event::SteppedDown(now), _) => return replace(&mut self.is_stepped_down, now) != now,
             (Event::WaitsAtFork(now), _) => return replace(&mut self.waits_at_fork, now) != now,
-            (Event::Leaving, _) => return !replace(&mut self.is_leaving, true),
+            (Event::Leaving(now), _) => return replace(&mut self.is_leaving, now) != now,
             // These are about a store that the replica has since left, or taken up.
             (Event::Faulted(_) | Event::LacksRoom(_) | Event::Rescued, _) => return false,
         };

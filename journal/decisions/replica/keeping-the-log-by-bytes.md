@@ -28,6 +28,14 @@ A replica that returns gets the usual five minutes to come up to the others, cou
 
 `absence_max` is still a plain limit in time if it is set. Every config that earlier releases made has `"10s"`, so that value counts as not set.
 
+## A node that returns with less room
+The rule sees only the disks that answer, and backfill took all that was kept with no look at its own disk. So a node with 500 MB fetched 800 MB, and its log
+storage and its store stopped until the trim (`testing/defects/mended/kept_log_fills_returning_disk.py`). Now backfill trickles at 1 MiB/s, for all of a node's
+logs together, while the disk's reserve is in use. The replica plays from the others' disks meanwhile, which lets the log be trimmed.
+
+Two other ways were thought through and not built. *The trimmer remembers the absent node's room*: a new leader has never heard it, and each shard would count on
+the same room. *Backfill stops*: a small hole would stay open, and its shard unwell, for as long as the disks are full.
+
 ## The index
 A log server had an index entry for each chunk, and a quiet log has a chunk in every commit. An hour of 1,000 commits a second would have taken about 400 MB.
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 use stratum_host::{DiskRetry, Task};
 use stratum_log::VirtualLog;
 use stratum_services::snapshot::Snapshot;
-use stratum_stack::{DiskQuota, Parts, Replica};
+use stratum_stack::{DiskQuota, Parts, Priority, Replica};
 use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
@@ -114,6 +114,11 @@ impl Node {
                 || *departure.borrow()
                 || !lost.borrow().is_empty()
                 || hosted.borrow().values().any(Hosted::is_rebuilding)
+        });
+        let budget = self.disk_budget().clone();
+        self.loglets().slow_backfill_while(move || {
+            let budget = budget.clone();
+            async move { !budget.headroom().await.fits(0, Priority::Data) }
         });
         self.until_map(|map| self.check_seeds(map).is_ok()).await;
         // A watch may lag. A local loglet that was sealed since would take writes again, if its disk

@@ -2,9 +2,11 @@
 //! is old or empty, a record went bad, or it has only just been added.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stratum_host::{Counter, Host, Instant};
 use stratum_log::{Chain, LogletId, Offset, Record, Segment, SegmentNumber, Unavailable};
@@ -18,6 +20,8 @@ use crate::storage::Write;
 
 const FETCH_BYTES_MAX: usize = 4 << 20;
 const STEP_BYTES: usize = 1 << 20;
+/// On a disk that is short of room. A stop would leave even small holes open for as long as that lasts.
+const TRICKLE_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The state of the task that looks after this node's copies of one log.
@@ -223,8 +227,11 @@ impl Copies {
 }
 
 /// Keeps backfill from crowding out appends. It leaves them half of the disk's time, unless that would
-/// slow it to under a quarter of its limit.
-pub(super) struct Throttle {
+/// slow it to under a quarter of its limit. It leaves them the disk's reserve too: the others may keep
+/// more of a log than fits here, until this node's replica has played it.
+pub(crate) struct Throttle {
+    pub is_short_of_room: OnceLock<Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>>,
+    bytes_since_room_check: AtomicUsize,
     bytes_per_second: u64,
     paid_until: Mutex<Instant>,
     bytes: Counter,
@@ -236,15 +243,18 @@ impl Throttle {
 
     pub fn new(host: &Host, bytes_per_second: u64) -> Self {
         let bytes = host.metrics().counter("log_backfill_bytes", "Fetched to fill holes");
-        Self { bytes_per_second: bytes_per_second.max(1), paid_until: Mutex::default(), bytes }
+        let (is_short_of_room, bytes_since_room_check, paid_until) = Default::default();
+        let bytes_per_second = bytes_per_second.max(1);
+        Self { is_short_of_room, bytes_since_room_check, bytes_per_second, paid_until, bytes }
     }
 
     /// For a write that `began` then, and has just ended.
     async fn pay_for(&self, host: &Host, bytes: usize, began: Instant) {
         self.bytes.inc_by(bytes as u64);
         let least = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        let time_price = (2 * (host.now() - began)).clamp(least, 4 * least);
+        let price = time_price.max(self.price_of_room(bytes).await);
         let now = host.now();
-        let price = (2 * (now - began)).clamp(least, 4 * least);
         let debt = {
             let mut paid_until = self.paid_until.lock();
             *paid_until = began.max(*paid_until) + price;
@@ -252,6 +262,20 @@ impl Throttle {
         };
         if debt > Self::CREDIT_MAX {
             host.sleep(debt - Self::CREDIT_MAX).await;
+        }
+    }
+
+    /// Looks at the disk about once a step, since that may have to measure it.
+    async fn price_of_room(&self, bytes: usize) -> Duration {
+        if self.bytes_since_room_check.fetch_add(bytes, Relaxed) + bytes < STEP_BYTES {
+            return Duration::ZERO;
+        }
+        let taken = self.bytes_since_room_check.swap(0, Relaxed);
+        match self.is_short_of_room.get() {
+            Some(is_short) if is_short().await => {
+                Duration::from_secs_f64(taken as f64 / TRICKLE_BYTES_PER_SECOND)
+            }
+            _ => Duration::ZERO,
         }
     }
 }

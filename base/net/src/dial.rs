@@ -26,9 +26,19 @@ pub(crate) type Dialled = (Box<dyn Connection>, Origin);
 
 pub(crate) async fn dial(peers: &Peers, to: NodeId, strand: Strand) -> io::Result<Dialled> {
     let address = peers.address(to).ok_or(ErrorKind::AddrNotAvailable)?;
-    let dialled = dial_at(peers, to, &address, strand).await;
+    let mut dialled = dial_at(peers, to, &address, strand).await.map(|it| (it, address));
+    if dialled.is_err() {
+        for other in peers.other_addresses(to) {
+            if let Ok(found) = dial_at(peers, to, &other, strand).await {
+                dialled = Ok((found, other));
+                break;
+            }
+        }
+    }
     peers.note_dial(to, dialled.as_ref().err());
-    dialled
+    let (dialled, address) = dialled?;
+    peers.confirm_address(to, &address);
+    Ok(dialled)
 }
 
 pub(crate) async fn dial_at(

@@ -1,6 +1,6 @@
 //! The handle that protocols send and receive through.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -39,6 +39,8 @@ struct Shared {
     identity: RwLock<Arc<Identity>>,
     affiliation: Affiliation,
     addresses: RwLock<BTreeMap<NodeId, String>>,
+    /// The nodes whose addresses only the config gives, each with the others that it may have.
+    unconfirmed: Mutex<BTreeMap<NodeId, BTreeSet<String>>>,
     links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
     /// Those to other nodes that are not dormant.
     active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
@@ -81,6 +83,7 @@ impl Peers {
             identity: RwLock::new(Arc::new(identity)),
             affiliation,
             addresses: RwLock::default(),
+            unconfirmed: Mutex::default(),
             links: RwLock::default(),
             active_links: Mutex::default(),
             handlers: Handlers::default(),
@@ -139,7 +142,39 @@ impl Peers {
 
     /// Says where a node listens. A node that calls us says so itself.
     pub fn set_address(&self, node: NodeId, address: String) {
-        self.shared.addresses.write().insert(node, address);
+        let mut addresses = self.shared.addresses.write();
+        self.shared.unconfirmed.lock().remove(&node);
+        addresses.insert(node, address);
+    }
+
+    /// Says where the config has a node. That may be older or newer than an address that is
+    /// [suggested](Self::suggest_address), so all are dialled until the node is found.
+    pub fn set_seed_address(&self, node: NodeId, address: String) {
+        let mut addresses = self.shared.addresses.write();
+        self.shared.unconfirmed.lock().insert(node, BTreeSet::new());
+        addresses.insert(node, address);
+    }
+
+    /// An address that we heard at second hand. It never replaces one that is known to be right.
+    pub fn suggest_address(&self, node: NodeId, address: &str) {
+        let mut addresses = self.shared.addresses.write();
+        if addresses.entry(node).or_insert_with(|| address.into()) != address
+            && let Some(others) = self.shared.unconfirmed.lock().get_mut(&node)
+        {
+            others.insert(address.into());
+        }
+    }
+
+    pub(crate) fn other_addresses(&self, node: NodeId) -> Vec<String> {
+        self.shared.unconfirmed.lock().get(&node).into_iter().flatten().cloned().collect()
+    }
+
+    /// The node has answered there.
+    pub(crate) fn confirm_address(&self, node: NodeId, address: &str) {
+        let mut addresses = self.shared.addresses.write();
+        if self.shared.unconfirmed.lock().remove(&node).is_some() {
+            addresses.insert(node, address.into());
+        }
     }
 
     pub fn address(&self, node: NodeId) -> Option<String> {

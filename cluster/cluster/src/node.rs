@@ -117,7 +117,7 @@ impl Node {
         let affiliation = Affiliation::new(owner, &settings.secret);
         let peers = Peers::start_as(host.clone(), identity, affiliation, &settings.listen).await?;
         for (&seed, address) in &settings.seeds {
-            peers.set_address(seed, address.clone());
+            peers.set_seed_address(seed, address.clone());
         }
         let seeds = settings.seeds.keys().copied().collect();
         let meta = stratum_meta::Settings { seeds, ..settings.meta.clone() };

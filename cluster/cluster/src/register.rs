@@ -38,7 +38,7 @@ impl Node {
         self.map().nodes.contains_key(&node)
     }
 
-    /// A node that has once registered is never refused, so a newcomer cannot oust it.
+    /// A node that has once registered is never refused as a duplicate, so a newcomer cannot oust it.
     pub(crate) async fn register(&self) {
         let mut changes = self.own_record().subscribe();
         let joining = async {

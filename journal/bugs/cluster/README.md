@@ -52,3 +52,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A stopping relay did not wait for a slow commit](stopping-relay-outran-a-slow-commit.md)
 - [A stopping relay's GOAWAY overtook its answers](goaway-overtook-answers.md)
 - [Settings were misread in silence](settings-were-misread.md)
+- [Status invited a rollback during an outage](status-invited-a-rollback.md)

@@ -9,7 +9,11 @@ Each shard counts a table's versions from 0, under the table's ID.
 ## Fix
 A drop leaves the table's last version in one row of each shard, and collects the highest into the map's record of drops. A table whose name was used before has each of its shards
 begin above that, before it is on the map. After a restore or a recovery the map may know nothing of a namesake, so every new table then begins above the token floor.
-It needs format 8, and knows nothing of tables that were dropped before it.
+It needs format 8.
+
+The first fix knew nothing of tables that were dropped before that format, and a tester overwrote a row across an upgrade. Nothing says when a namesake went, or whether it had an older one.
+So in a cluster that was founded earlier, every successor begins above all that such a table can have reached. Without a token floor that is 10<sup>12</sup>, which is more than a shard gives out, and needs no clock.
+With one, it is the floor that a recovery would choose now. A fixed step above the last floor would be wrong: a recovery in the next 11 days would stay below it, and give out lost versions again.
 
 ## Options not taken
 - *Begin every table at the time in microseconds.* It takes three lines. But a shard whose time is behind reuses versions, and every row would carry a version of eight bytes.
@@ -23,4 +27,4 @@ Such a table can be made only while its shards serve.
 An instance that is dropped and made again starts its revisions or zxids over, as a new etcd or ZooKeeper does. etcd's clients can tell by `cluster_id`.
 
 ## Test
-`stale_version_holds_after_drop`.
+`stale_version_holds_after_drop`, `versions_start_over_after_old_drop` and `versions_start_over_after_old_restore`.

@@ -36,3 +36,5 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [New members believed that a lost history had removed them](new-members-believed-themselves-removed.md)
 - [A member dropped a seed that had a write's last copy](seed-dropped-with-a-last-copy.md)
 - [One member's new address froze the membership, and status said healthy](new-address-froze-the-members.md)
+- [Members that had moved dialled only their old seeds](moved-members-dialled-old-seeds.md)
+- [A failed join let a cluster of one grow undeclared](failed-join-counted-as-growth.md)

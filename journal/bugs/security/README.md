@@ -53,3 +53,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Two opposite commands left a late grant or password valid](opposite-commands-voided-nothing.md)
 - [An expired upper intermediate vouched, and a P-521 authority could not revoke](upper-intermediate-and-p521.md)
 - [The restored copy of a cluster with TLS had none](restored-copy-had-no-tls.md)
+- [Three gaps in the fixes of imports and restores](gaps-in-imports-and-restores.md)

@@ -25,7 +25,6 @@ use stratum_types::{ClusterId, DataOwner, NodeId};
 use tokio::sync::watch;
 
 use crate::raft::{Address, MemberId, Membership};
-use crate::reach::Reach;
 use crate::recovery_survey::LEAP;
 use crate::view::View;
 use crate::{GrowthIntent, Settings};

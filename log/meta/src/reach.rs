@@ -17,9 +17,6 @@ pub trait Reach {
         request: R,
         limit: Duration,
     ) -> Result<R::Reply, CallError>;
-
-    /// Sets an address that we heard at second hand, unless one is known.
-    fn suggest_address(&self, node: NodeId, address: &str);
 }
 
 impl Reach for Peers {
@@ -46,12 +43,6 @@ impl Reach for Peers {
         tokio::select! { biased;
             () = self.until_down(node) => Err(CallError::Unreachable(node)),
             reply = calling => reply,
-        }
-    }
-
-    fn suggest_address(&self, node: NodeId, address: &str) {
-        if self.address(node).is_none() {
-            self.set_address(node, address.to_owned());
         }
     }
 }

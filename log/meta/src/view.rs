@@ -12,7 +12,6 @@ use tokio::sync::watch;
 use crate::growth::Growth;
 use crate::protocol::Reply;
 use crate::raft::{Address, Ballot, MemberId, Membership};
-use crate::reach::Reach;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {

@@ -54,6 +54,9 @@ enum Command {
         port: Port,
         #[command(flatten)]
         tokens: Tokens,
+        /// Restore into a cluster without TLS, even from one that had it. Whoever reaches the port may then read it
+        #[arg(long)]
+        insecure: bool,
     },
     /// Delete an instance for good, with its data and all grants on it
     Drop {
@@ -90,6 +93,7 @@ impl Args {
                 to,
                 port: Port { port },
                 tokens,
+                insecure,
             } => {
                 let (source, allow_behind) = (moment.place.destination()?, moment.allow_behind);
                 let Restorable { time, point, .. } =
@@ -104,6 +108,7 @@ impl Args {
                     name,
                     port,
                     floor,
+                    insecure,
                 };
                 let change = admin.post_once("/v1/instances/restore", &restoration)?;
                 println!("Restored to {}.", shown(time));

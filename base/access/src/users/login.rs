@@ -160,7 +160,7 @@ impl Gate {
                 let client = caller.account().client_name();
                 self.matches(host, client, user, password.clone(), text).await
             }
-            Proof::DigestMd5(response) => response.proves(password.md5()) && password.is_for_sasl(),
+            Proof::DigestMd5(response) => response.proves(password.md5()) && password.admits_sasl(),
         };
         if !is_right {
             host.metrics().counter("logins_refused", "Wrong passwords, and unknown users").inc();

@@ -63,7 +63,12 @@ impl Password {
         }
     }
 
+    /// It was set for SASL, though it may be sealed just now.
     pub fn is_for_sasl(&self) -> bool {
+        self.admits_sasl() || self.sealed_md5.is_some()
+    }
+
+    pub(super) fn admits_sasl(&self) -> bool {
         !self.md5().is_empty()
     }
 

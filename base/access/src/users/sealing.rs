@@ -94,7 +94,7 @@ mod tests {
         restored.unseal(&theirs);
         assert_eq!(restored.names_of_sealed(), ["app"]);
         let password = restored.password_of("app").unwrap();
-        assert!(password.matches("secret") && !password.is_for_sasl());
+        assert!(password.matches("secret") && password.is_for_sasl() && !password.admits_sasl());
         restored.unseal(&ours);
         assert!(restored == users);
     }

@@ -36,8 +36,9 @@ impl Node {
         self.meta().prepare_to_grow().await.map_err(|why| self.cannot_be_joined(&why))
     }
 
+    /// The map does not tell whether it has grown: a join that failed leaves a name there too.
     fn check_may_grow(&self) -> Result<(), AdminError> {
-        if self.map().nodes.keys().any(|&node| node != self.id()) {
+        if self.meta().status().members.iter().any(|&node| node != self.id()) {
             return Ok(());
         }
         self.meta().growth_intent().check_is_allowed().map_err(|why| self.cannot_be_joined(&why))
@@ -47,11 +48,11 @@ impl Node {
         AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()))
     }
 
-    /// For a node with a config of its own, which nobody has admitted.
+    /// For a node that holds nothing yet. Nobody may have admitted it, or only an earlier release.
     pub(crate) async fn ask_to_join(&self) -> Result<(), AdminError> {
         self.until_map(|map| map.cluster.is_some()).await;
         loop {
-            if self.map().nodes.contains_key(&self.id()) {
+            if self.holds_a_shard() {
                 return Ok(());
             }
             match self.meta().status().members[..] {
@@ -71,6 +72,11 @@ impl Node {
             }
             self.host().sleep(RETRY_PAUSE).await;
         }
+    }
+
+    fn holds_a_shard(&self) -> bool {
+        let map = self.map();
+        map.shards.keys().any(|&shard| map.puts_log_on(shard, self.id()))
     }
 
     pub(super) fn serve_second_nodes(&self) -> Handler {

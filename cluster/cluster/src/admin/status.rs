@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_host::WallTime;
 use stratum_log::{Awaited, Chain, LogletConfig, SegmentNumber, Versioned};
 use stratum_loglets::native;
-use stratum_stack::{Priority, StuckEntry};
+use stratum_stack::{Format, Priority, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::membership::members_of;
@@ -42,6 +42,9 @@ pub struct Overview {
     /// The number of the cluster's format.
     #[serde(default)]
     pub format: u32,
+    /// The MetaStore has said, just now, that the upgrade is held open.
+    #[serde(skip)]
+    pub is_upgrade_held: bool,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
     /// These two are as the node that was asked has them.
@@ -169,8 +172,19 @@ impl Node {
                 census.take(self.peers(), &nodes, CENSUS_WAIT).await;
             }
         };
-        let ((), meta_store_stalls) =
-            futures::join!(counting, self.meta().stalls(&meta_store.members, CENSUS_WAIT));
+        let format =
+            surviving_map.as_ref().map_or(self.format(), |it| it.format.max(self.format()));
+        let reading_hold = async {
+            meta_store.caught_up
+                && format < Format::NEWEST
+                && matches!(
+                    self.host().timeout(CENSUS_WAIT, self.held_format()).await,
+                    Ok(Ok(Some(_)))
+                )
+        };
+        let stalls = self.meta().stalls(&meta_store.members, CENSUS_WAIT);
+        let ((), meta_store_stalls, is_upgrade_held) =
+            futures::join!(counting, stalls, reading_hold);
         let unprotected = self.unprotected();
         let (nodes, mut shards, down) = self.describe_all(
             surviving_map,
@@ -186,7 +200,8 @@ impl Node {
         let restoring_to = self.map().restoring_to();
         Overview {
             restoring_to,
-            format: self.format().number(),
+            format: format.number(),
+            is_upgrade_held,
             nodes,
             meta_store,
             meta_store_down,
@@ -242,9 +257,7 @@ impl Node {
         let mut map = Map::default();
         registers.iter().for_each(|(key, register)| map.absorb(key, register));
         for (&node, record) in &map.nodes {
-            if self.peers().address(node).is_none() {
-                self.peers().set_address(node, record.peer_address.clone());
-            }
+            self.peers().suggest_address(node, &record.peer_address);
         }
         map
     }

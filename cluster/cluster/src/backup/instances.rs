@@ -26,6 +26,9 @@ pub struct InstanceRestoration {
     /// New tokens are above this too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<u64>,
+    /// Lets a cluster without TLS take an instance of one that had it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub insecure: bool,
 }
 
 impl Backups {
@@ -43,6 +46,7 @@ impl Backups {
             name,
             port,
             floor,
+            insecure,
         } = restoration;
         let requested_floor = floor.unwrap_or(0);
         check_requested_floor(requested_floor)?;
@@ -53,6 +57,13 @@ impl Backups {
             .await?
             .exactly(time, point)
             .await?;
+        if point.has_had_tls() && !self.node.settings().has_tls && !insecure {
+            return Err(AdminError::Invalid(
+                "this backup's cluster had TLS, and this one has none, so whoever reaches the port \
+                 could read the copy; restore it into a cluster with TLS, or give --insecure"
+                    .into(),
+            ));
+        }
         let (saved_shard, saved) =
             point.map.instance(&saved_name).expect("only its shard was kept");
         let new = NewInstance { database: saved.database.clone(), name, port };

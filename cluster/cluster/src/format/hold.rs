@@ -39,7 +39,7 @@ impl Node {
     }
 
     /// A hold is void once the cluster is past its format.
-    pub(super) async fn held_format(&self) -> Result<Option<Format>, MetaError> {
+    pub(crate) async fn held_format(&self) -> Result<Option<Format>, MetaError> {
         let register = self.meta().read(HOLD).await?;
         if register.value.is_empty() {
             return Ok(None);

@@ -93,10 +93,8 @@ impl Node {
     fn absorb_borrowed(&self, registers: &BTreeMap<String, Versioned>) {
         let mut borrowed = self.borrowed_map().write();
         registers.iter().for_each(|(key, register)| borrowed.absorb(key, register));
-        for (&node, record) in
-            borrowed.nodes.iter().filter(|(it, _)| self.peers().address(**it).is_none())
-        {
-            self.peers().set_address(node, record.peer_address.clone());
+        for (&node, record) in &borrowed.nodes {
+            self.peers().suggest_address(node, &record.peer_address);
         }
         drop(borrowed);
         self.absorb([]);

@@ -8,10 +8,14 @@ use serde::de::DeserializeOwned;
 use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
 use stratum_serving::check_revision;
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Feature, WallTime};
+use stratum_stack::{
+    Database, Dataset, DatasetId, Failure, FailureKind, Feature, TokenFloor, WallTime,
+};
 use stratum_types::{LogId, NodeId};
 
-use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
+use super::{
+    ClusterRecord, Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json,
+};
 use crate::Node;
 use crate::admin::Task;
 use crate::fleet::Census;
@@ -226,17 +230,33 @@ impl Node {
         shards: &[LogId],
         is_successor: bool,
     ) -> Result<(), String> {
+        if !self.format().has(Feature::VersionsOutliveDrops) {
+            return Ok(());
+        }
         let mut floor = self.map().token_floor.value;
         if is_successor {
             let dropped = self.read_record::<Dropped>(Key::Dropped).await;
             floor = floor.max(dropped.map_err(|why| why.to_string())?.unwrap_or_default().floor);
+            floor = floor.max(self.floor_of_unrecorded_drops().await?);
         }
-        if floor > 0 && self.format().has(Feature::VersionsOutliveDrops) {
+        if floor > 0 {
             let served = self.serve::<D>(self.host(), None);
             let beginning = shards.iter().map(|&shard| served.begin_above(shard, id, floor));
             try_join_all(Vec::from_iter(beginning)).await.map_err(|why| why.message)?;
         }
         Ok(())
+    }
+
+    /// A drop before format 8 left no floor, and the map does not tell when a namesake went. This one
+    /// is above every counter of that time, and below the floor of any later recovery or restore.
+    async fn floor_of_unrecorded_drops(&self) -> Result<u64, String> {
+        if self.map().cluster.as_ref().is_some_and(ClusterRecord::was_founded_in_format_8) {
+            return Ok(0);
+        }
+        let last = self.read_record::<TokenFloor>(Key::TokenFloor).await;
+        let Some(last) = last.map_err(|why| why.to_string())? else { return Ok(TokenFloor::STEP) };
+        let now = self.time_of_running_nodes(None).await.map_err(|why| why.to_string())?;
+        Ok(last.next(now, 0).ok_or("versions would leap past 2^53; check the nodes' clocks")?.value)
     }
 
     /// Frees a name, if the dataset with this ID still has it.

@@ -37,6 +37,12 @@ pub(crate) struct ClusterRecord {
     pub shows_its_id: bool,
 }
 
+impl ClusterRecord {
+    pub fn was_founded_in_format_8(&self) -> bool {
+        self.shows_its_id
+    }
+}
+
 /// Written by the node itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {

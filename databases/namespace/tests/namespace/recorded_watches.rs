@@ -7,7 +7,7 @@ use stratum_namespace::model::Change::{Created, Deleted};
 use stratum_namespace::model::Code;
 use stratum_namespace::protocol::opcode::*;
 use stratum_namespace::testing::Totals;
-use stratum_stack::{FailureKind, Read};
+use stratum_stack::{FailureKind, Format, Read};
 
 use crate::support::calls::*;
 use crate::support::client::{Client, event, refused};
@@ -57,6 +57,30 @@ fn past_the_horizon_a_watch_hears_of_just_those_deletions_that_it_missed() {
         client.ok(set_lasting_watches(old.session.last_seen, &paths, &[])).await;
         let missed = [event(Deleted, "/a/gone"), event(Deleted, "/a/brief")];
         assert_eq!(client.take_events().await, missed);
+    });
+}
+
+#[test]
+fn past_the_horizon_a_watch_from_before_format_8_hears_of_each_deletion_that_it_may_have_missed() {
+    simulate(async |cluster| {
+        cluster.shard.log.set_cluster_format(Format::Seventh);
+        let (mut old, mut writer) = (cluster.client(3).await, cluster.client(1).await);
+        for path in ["/a", "/a/gone", "/quiet"] {
+            writer.ok(create(path, PERSISTENT)).await;
+        }
+        let paths = ["/a/gone", "/quiet/never"];
+        for path in paths {
+            old.ok(watch(path)).await;
+        }
+        old.ok(exists("/a/gone")).await;
+        assert_eq!(recorded(cluster).await, 0);
+        cluster.shard.log.set_cluster_format(Format::NEWEST);
+        writer.ok(delete("/a/gone")).await;
+        pass_the_horizon(&mut writer).await;
+
+        let mut client = cluster.connect(2, &old.session).await.unwrap();
+        client.ok(set_lasting_watches(old.session.last_seen, &paths, &[])).await;
+        assert_eq!(client.take_events().await, [event(Deleted, "/a/gone")]);
     });
 }
 

@@ -47,7 +47,6 @@ use crate::growth::{FORKED, Growth};
 use crate::patience::Patience;
 use crate::protocol::For;
 use crate::raft::{self, Ballot, MemberId, Membership, Network, Raft, StateMachine, Types};
-use crate::reach::Reach;
 use crate::storage::Storage;
 use crate::view::{Directory, View};
 

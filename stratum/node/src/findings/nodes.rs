@@ -90,12 +90,12 @@ pub(super) fn of(overview: &Overview) -> Vec<Finding> {
 }
 
 /// The nodes that the cluster's format has left behind, and those that it waits for.
-fn builds(Overview { nodes, format, .. }: &Overview) -> [Option<Finding>; 3] {
+fn builds(Overview { nodes, format, is_upgrade_held, .. }: &Overview) -> [Option<Finding>; 3] {
     let newest = nodes.iter().map(|it| it.format).fold(*format, Ord::max);
     let old = nodes.iter().filter(|it| it.format < newest && (it.answers || !is_idle(it)));
     let (outdated, awaited): (Vec<_>, Vec<_>) = old.partition(|it| it.format < *format);
     let ids = |nodes: Vec<&NodeStatus>| Vec::from_iter(nodes.iter().map(|it| it.member.id));
-    let is_held = awaited.is_empty() && newest > *format;
+    let is_held = *is_upgrade_held && awaited.is_empty() && newest > *format;
     [
         is_held.then(|| {
             Note.finding(

@@ -57,6 +57,14 @@ impl Tree<'_> {
 
     /// Once it is known which sessions are left open.
     pub fn assign(self, owners: &Owners) -> anyhow::Result<()> {
+        for id in owners.named_sessions() {
+            anyhow::ensure!(
+                self.has_session(id)?,
+                "--session-owner names the session {:#x}, which the source does not have. Correct \
+                 the ID, or leave it out if that session has ended",
+                id.0
+            );
+        }
         for record in self.0.values(SESSIONS) {
             if let Record::Session { id, .. } = record? {
                 self.0.put(&session_key(id), &owners.record_of(id)?)?;

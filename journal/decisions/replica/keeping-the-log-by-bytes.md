@@ -53,5 +53,6 @@ A follower that was away for 300 s needed no snapshot, fetched 651 MB of log, an
 In the simulator, 10,000 chunks of two logs have under 100 entries of the index, where each had its own.
 
 ## What is left
+- The simulator's `draw_layer_settings` never draws `absence_max: None`, which is the default. So no random seed tries this rule.
 - A node that starts reads all of its log files, at about 1 GB/s. That is seconds more while a peer is away.
 - With a spare node, a replica is replaced after `replace_after`, which is a minute. The spare needs a snapshot.

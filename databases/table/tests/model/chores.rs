@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Era, FailureKind, Format, Handle, Read, Skip, Tag};
+use stratum_stack::{Configurable, Era, FailureKind, Feature, Format, Handle, Read, Skip, Tag};
 use stratum_table::frontend::Tables;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
@@ -326,7 +326,11 @@ fn a_dropped_table_takes_no_write_and_leaves_only_its_tombstone() {
         assert_eq!(rig.tables.drop_table(&rig.table, None).await, Ok(true));
         let late = rig.replica.propose(&puts(0..1, Kind::Flag(true), 0)).await;
         assert_eq!(late.unwrap_err().kind, FailureKind::Moved);
-        assert_eq!(rig.keys_after_a_while().await, 1, "only the record of its chores is left");
+        let (keys, view) = (rig.keys_after_a_while().await, rig.replica.read().await.unwrap());
+        let keeps_version = view.has(Feature::VersionsOutliveDrops);
+        assert_eq!(Table::highest_discarded(&view).unwrap() > 0, keeps_version);
+        let others = keys - usize::from(keeps_version);
+        assert_eq!(others, 1, "but for its last version, only the record of its chores is left");
         assert_eq!(rig.query().await, Err(Code::NoSuchTable));
     });
 }

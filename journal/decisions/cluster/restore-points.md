@@ -17,14 +17,24 @@ the clocks, only so that a backup could trust its stamp.
 pruning, in 116,000 and 729,000 states, with 8 weakenings. Neither has two takers, `--allow-behind`, or a recovery. The first gap is where the simulation found a bug.
 
 ## What it costs
-On eight cores of a crowded machine, with a lightly optimised build and data in memory, one run each:
+On one quiet machine of 32 cores, with nodes as processes, and data and the archive in memory. The first three rows are one run each.
 
-| | points | writes had to ask for |
-| --- | --- | --- |
-| 40 nodes, 9 shards, 300 calls a second | 8 of 8 whole, a second apart | 27 ms |
-| 25 nodes, 81 shards, 4,000 puts a second, cores overloaded (writes' p99 134 ms) | 24 of 24 whole in 40 s, at most 3.8 s apart | 78 ms |
+| | points | writes had to ask for | goal |
+| --- | --- | --- | --- |
+| 25 nodes, 81 shards, 40,000 puts a second | 40 of 40 whole, a second apart | 8.9 ms | 90% whole |
+| 1,000 nodes, 201 shards, 2,000 calls a second | 50 of 50 whole, a second apart | 12 ms | one in 10 s |
+| the first, at a tenth of the rate, on eight cores of an overloaded machine | 24 of 24 whole in 40 s, at most 3.8 s apart | 78 ms | |
+| five nodes, `kestrel.json` at 225,000 a second, three runs | 75 of 75 whole | 5.7 to 6.5 ms | |
 
-So they are taken each second, and rest for twenty times as long as writes had to ask, up to 4 s.
+| `kestrel.json` for 25 s, in turn | reads' p99, ms | writes' p99, ms | servers' cores |
+| --- | --- | --- | --- |
+| no backup | 4.32, 4.25, 4.05 | 12.29, 12.29, 12.10 | 4.2, 4.2, 4.1 |
+| with a backup | 4.38, 4.67, 4.80 | 11.97, 12.99, 12.93 | 4.3, 4.5, 4.7 |
+
+The goal was under a tenth more. By the medians, writes have 5% more and reads 9.9%, so that is met with nothing to spare, and the worst pair has 19%. I did not find how much of it is
+points and how much is shipping the log. Reads never ask, so I suspect the shipping. No snapshot was taken during those runs.
+
+So points are taken each second, and rest for twenty times as long as writes had to ask, up to 4 s. No other rate was tried.
 
 ## What differs from the first design, and why
 - **The layer is the lowest, and not beside `time`.** A cut reads stamps from the log, and a user's layer below it could have compressed them away. So leases' entries ask too, and the rule has no exception.

@@ -38,7 +38,7 @@ fn action(head: &Parts, body: &[u8]) -> Option<String> {
     let path = head.uri.path();
     match path.split('/').collect::<Vec<_>>()[2..] {
         _ if head.method.is_safe() => None,
-        ["verify" | "losses"] | ["backup", "status"] => None,
+        ["verify" | "losses"] | ["backup", "status" | "wait"] => None,
         // Its handler logs it, without the password.
         ["users"] => None,
         ["access" | "quotas" | "recover" | "resume" | "upgrade", ..]

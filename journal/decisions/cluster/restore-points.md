@@ -53,6 +53,9 @@ So points are taken each second, and rest for twenty times as long as writes had
 - **`backup list` joined batches by their names alone,** and so promised times between two whole points that were too far apart. It now trusts names only where they prove it.
 - **I meant to make an earlier release refuse the whole archive,** since it would take the last moment for the latest. That broke the promise that it restores what it saved. Now only one shard's head is in the new format.
 - **I forgot the earlier release's `backup wait` against an upgraded cluster.** It prints a time of its own choice, and the restore then asked. `upgraded_backup` found that. Such a time is now noted as a name of its point.
+- **I let drops within a second share one point,** since each stores the whole map. A tester lost a row that way. Now that is so only past 1,000 tables.
+- **A child is shipped at once, and its parent was only at the next round.** With the parent lost in between, `verify --allow-behind` called a point sound that could not be restored. It is refused now, and a new shard brings the round forward.
+- **A moment's restore reads one shipment more than it needs.** After the change to points, that could hold later writes with earlier times. It no longer goes past the last dated round.
 
 ## What is worse than before
 - `--at` is right to a second, where it was right to a millisecond.

@@ -19,6 +19,7 @@ stories!(points:
     pruning_keeps_every_point_that_is_young_and_the_last_whole_one,
     an_idle_cluster_gets_no_entry_and_one_batch_of_points_a_round,
     an_upgrade_leaves_no_hole_and_the_moments_expire_after_it,
+    a_moment_has_nothing_that_was_shipped_only_for_points,
     a_backup_goes_on_after_two_recoveries_that_miss_each_other,
 );
 

@@ -80,6 +80,7 @@ impl Backups {
     pub async fn run(&self) {
         let _restoring = self.serve_restores();
         let mut register = self.node.meta().watch(PLAN);
+        self.poll_until_plan_is_read().await;
         let (mut place, mut since_start) = (None, SinceStart::default());
         loop {
             let seen = register.borrow().clone();

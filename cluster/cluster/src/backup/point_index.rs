@@ -101,7 +101,27 @@ impl PointIndex {
             )));
         }
         let parts = Vec::from_iter(point.cuts.keys().map(|&shard| self.part(point, shard)));
-        stream::iter(parts).buffered(SHARDS_AT_ONCE).try_collect().await
+        let parts = stream::iter(parts).buffered(SHARDS_AT_ONCE).try_collect().await?;
+        self.check_forks(point, &parts).await.map(|()| parts)
+    }
+
+    /// A shard that is behind must not be from before the fork of a child that the point has.
+    async fn check_forks(
+        &self,
+        point: &SavedPoint,
+        parts: &BTreeMap<LogId, Part>,
+    ) -> Result<(), BackupError> {
+        for &child in parts.keys() {
+            if let Some((parent, after)) = self.catalogs.fork_of(child).await?
+                && parts.get(&parent).is_some_and(|it| it.is_behind && it.mark.position < after)
+            {
+                return Err(BackupError::Refused(format!(
+                    "in point {}, {parent} is from before it gave rows to {child}; take an earlier point",
+                    point.number
+                )));
+            }
+        }
+        Ok(())
     }
 
     async fn part(&self, point: &SavedPoint, shard: LogId) -> Result<(LogId, Part), BackupError> {
@@ -187,7 +207,8 @@ impl PointIndex {
                     Err(why @ BackupError::Incomplete(_)) => {
                         self.check_is_unshipped(&point, newest, why).await?
                     }
-                    Err(BackupError::Refused(_)) if point.behind().next().is_some() => {}
+                    Err(BackupError::Refused(_))
+                        if self.allows_behind || point.behind().next().is_some() => {}
                     Err(why) => return Err(why),
                 }
             }

@@ -68,6 +68,11 @@ impl Catalogs {
         Ok(Recipe { shard, start, run, limit })
     }
 
+    /// The shard's parent, and its position just after the fork, if the archive tells.
+    pub async fn fork_of(&self, shard: LogId) -> Result<Option<(LogId, Position)>, BackupError> {
+        Ok(self.of(shard).await?.origin.iter().flatten().find_map(|origin| origin.fork))
+    }
+
     /// The furthest mark before `mark` to which the shard can be restored.
     pub async fn furthest_before(&self, shard: LogId, mark: Mark) -> Result<Mark, BackupError> {
         let listed = self.of(shard).await?;

@@ -14,8 +14,10 @@ mod promises;
 mod status;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratum_layers::time::Time;
+use stratum_log::{MetaStore, Version};
 use stratum_services::backup::legacy::{Clock, Dates, Timeline};
 use stratum_services::backup::{BackupError, Job, Recipe, Vault};
 use stratum_stack::{Replica, WallTime};
@@ -26,6 +28,10 @@ pub(super) use self::datasets::Candidates;
 pub(super) use self::handover::{delete_moments, has_moments};
 pub use self::map_copies::MARGIN;
 pub(super) use self::moments::Moments;
+use super::Backups;
+use super::plan::PLAN;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) fn dates_of(replica: &Replica) -> Option<Dates> {
     let time = replica.layer::<Time>()?;
@@ -42,6 +48,32 @@ pub(super) fn dates_of(replica: &Replica) -> Option<Dates> {
 pub(super) fn poll_for(replica: &Replica, job: Option<&Job>) {
     if let Some(time) = replica.layer::<Time>() {
         time.poll_before_every_write(job.is_some_and(|job| job.dates.is_some()));
+    }
+}
+
+impl Backups {
+    /// Until a node that has just started has read the plan, such a backup may be running.
+    pub(super) async fn poll_until_plan_is_read(&self) {
+        let polling = async {
+            let mut hosted = self.node.hosted().subscribe();
+            loop {
+                let times = self.node.replicas().into_iter().filter_map(|it| it.layer::<Time>());
+                times.for_each(|time| time.poll_before_every_write(true));
+                let _ = hosted.changed().await;
+            }
+        };
+        let reading = async {
+            while self.node.meta().read(PLAN).await.is_err() {
+                self.node.host().sleep(RETRY_PAUSE).await;
+            }
+        };
+        let mut register = self.node.meta().watch(PLAN);
+        tokio::select! {
+            biased;
+            () = polling => {}
+            () = reading => {}
+            Ok(()) = async { register.wait_for(|it| it.version > Version::ZERO).await.map(drop) } => {}
+        }
     }
 }
 

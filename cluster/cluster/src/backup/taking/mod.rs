@@ -39,6 +39,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// many of the time.
 const REST_PER_ALERT: u32 = 20;
 const INTERVAL_MAX: Duration = Duration::from_secs(4);
+/// A drop's point stores the whole map. With more datasets than this, a run of drops gets one point for each interval.
+const DATASETS_FOR_EACH_DROP_MAX: usize = 1000;
 const LEADER_CHECK: Duration = Duration::from_millis(250);
 
 /// Has a point taken and stored at once, with its logs.
@@ -53,7 +55,7 @@ impl Request for StorePoint {
     type Reply = Result<SavedPoint, String>;
 }
 
-/// Has a point taken at once, to be stored with the others. A run of these gets one for each interval.
+/// Has a point taken at once, to be stored with the others.
 #[derive(Serialize, Deserialize)]
 pub(super) struct TakePoint;
 
@@ -118,7 +120,7 @@ impl Backups {
         let _serving = self.serve_requests(&requests);
         let mut taker = Taker::new(self.node.clone(), alerts.clone(), vault.clone());
         let (mut round_due, mut patient_due) = (host.now(), host.now() + schedule.ship_every);
-        let (mut was_complete, mut complaint) = (true, None);
+        let (mut was_complete, mut shard_count, mut complaint) = (true, 0, None);
         unstored.begin_term(host.now());
         loop {
             let began = host.now();
@@ -141,11 +143,16 @@ impl Backups {
             match taken {
                 Ok(taken) => {
                     was_complete = taken.as_ref().is_none_or(Taken::is_complete);
+                    let shards = taken.as_ref().map_or(shard_count, |taken| taken.cuts.len());
                     taken.into_iter().for_each(|taken| unstored.add(taken));
                     if shipping != Shipping::NotYet {
                         round_due = began + schedule.ship_every;
                         unstored.store_for(to_store);
+                    } else if shards > shard_count {
+                        // A new child shard is of no use until its parent's fork is shipped.
+                        round_due = began;
                     }
+                    shard_count = shards;
                 }
                 Err(why) => {
                     if complaint.replace(why.clone()).as_ref() != Some(&why) {
@@ -167,14 +174,17 @@ impl Backups {
 
     fn serve_requests(&self, requests: &Arc<Requests>) -> [Handler; 2] {
         let (for_storing, for_taking) = (requests.clone(), requests.clone());
-        let host = self.node.host().clone();
+        let node = self.node.clone();
         let storing = self.node.peers().serve(move |_, StorePoint, asker| {
             for_storing.askers.lock().to_store.push(asker);
             for_storing.came.notify_one();
         });
         let taking = self.node.peers().serve(move |_, TakePoint, asker| {
-            let askers = &mut *for_taking.askers.lock();
-            if askers.last_to_take.is_some_and(|last| host.now() - last < INTERVAL) {
+            let datasets: usize = node.map().datasets.values().map(|by_name| by_name.len()).sum();
+            let (askers, host) = (&mut *for_taking.askers.lock(), node.host());
+            if datasets > DATASETS_FOR_EACH_DROP_MAX
+                && askers.last_to_take.is_some_and(|last| host.now() - last < INTERVAL)
+            {
                 return asker.reply(&());
             }
             askers.last_to_take = Some(host.now());

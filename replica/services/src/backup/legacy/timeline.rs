@@ -150,9 +150,11 @@ impl Timeline {
         let is_earlier = |reach: &Reach| WallTime::default() < reach.time && reach.time < time;
         let earlier = run.shipments.iter().map(|shipment| shipment.reach).filter(is_earlier);
         let until = earlier.map(|it| it.until).fold(next.until, Ord::max);
-        // One more than is needed, for the entries that were on their way at that time.
+        // One more than is needed, for the entries that were on their way at that time. Not so one from
+        // after the last dated round: its entries may bear any earlier time, with no note of that.
         let needed = run.shipments.partition_point(|shipment| shipment.reach.until <= until);
-        run.shipments.truncate(needed + 1);
+        let is_dated = run.shipments[needed..].iter().any(|it| it.reach.time > WallTime::default());
+        run.shipments.truncate(needed + usize::from(is_dated));
         Ok(Recipe {
             shard: self.catalog.shard,
             start: Start::Base(base),

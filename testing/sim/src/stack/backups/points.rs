@@ -3,7 +3,8 @@
 use stratum_cluster::Node;
 use stratum_cluster::backup::Wanted;
 use stratum_host::sim::Sim;
-use stratum_services::backup::{Archive, Schedule};
+use stratum_services::backup::legacy::Timeline;
+use stratum_services::backup::{Archive, Schedule, Vault};
 use stratum_stack::Format;
 use stratum_types::{LogId, NodeId};
 
@@ -210,6 +211,36 @@ pub fn an_upgrade_leaves_no_hole_and_the_moments_expire_after_it(sim: &Sim) -> R
         sim.sleep(keep + ms(20_000)).await;
         assert!(head().is_none() && archive.list("map").await.expect("it is up").is_empty());
         assert!(scene.latest().await.expect("points go on") > later + keep);
+    })
+}
+
+/// While no such backup runs, a write may bear an earlier time than its own.
+pub fn a_moment_has_nothing_that_was_shipped_only_for_points(sim: &Sim) -> Result<(), String> {
+    Scene::quietly(sim, Format::Seventh, FOR_EVER, async |scene| {
+        let moment = scene.moment_amid(ms(3000)).await;
+        let vault = Vault::find(scene.archiver.0.objects.clone()).await.expect("it is up");
+        let end = async || {
+            Timeline::read(&vault, LogId(1))
+                .await
+                .and_then(|it| it.recipe(moment))
+                .expect("it is offered")
+                .end()
+        };
+        let archiver = scene.archiver.clone();
+        scene
+            .call(COMMAND_WAIT, async move |node| archiver.of(&node).stop().await.ok())
+            .await
+            .expect("nothing has failed");
+        sim.sleep(ms(2000)).await;
+        let before = end().await;
+        scene.upgrade().await;
+        sim.sleep(ms(5000)).await;
+        scene
+            .plan(Schedule { ship_every: ms(1000), snapshot_every: FOR_EVER, keep: FOR_EVER })
+            .await;
+        scene.clone().write_in_turn(ms(100)).await;
+        scene.wait_for_point().await.expect("nothing has failed");
+        assert_eq!(end().await, before);
     })
 }
 

@@ -14,6 +14,6 @@
 | `tables_come_back_as_they_were_between_two_rounds_of_shipping` | It waits for a point before each time that it notes, where it slept 0.2 s. | The same tables, rows and indexes are wanted. |
 | `the_loss_of_any_object_that_the_latest_moment_needs_is_noticed` | It passes over `end`, which no moment needs. | |
 | the simulation's stories of the map's copies | Their clusters stay in format 7. | They are otherwise the same. |
-| the simulation `backups` | Two in three begin in format 8. A point must have all that was acknowledged before any call that it has was sent, and a printed one all from before its wait. | That allows no error, where moments have 0.1 s. A printed time must now also lead to itself. **Looser:** with points, `NoHole` is not asked after an outage or with wrong clocks, since an outage is now a gap. It is asked after a split. |
+| the simulation `backups` | Two in three begin in format 8. A point must have all that was acknowledged before any call that it has was sent, a printed one all from before its wait, and with right clocks all from 2 s before its label. | That allows no error, where moments have 0.1 s. A printed time must now also lead to itself. **Looser:** with points, `NoHole` is not asked after an outage or with wrong clocks, since an outage is now a gap. It is asked after a split. |
 | its check `Latest` | It is not asked of a cluster that ends waiting for `stratum resume`. | Seed 168 did, after two recoveries that missed each other and a power cut. No backup can go on then, and it was not asked of other clusters that are down. |
 | the Go audit's restores | They restore the label that `verify` names. | **Looser:** a write may be lacking if it ended within 2 s of the label, for 25 ms. `testing/promises/restore_points.py` compares the writes with each other, and allows nothing. |

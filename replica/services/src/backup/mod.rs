@@ -189,7 +189,19 @@ impl Backup {
             let is_salted = self.context.log().mark_at(shipped).is_some_and(Mark::is_salted);
             let needed = if is_salted { shipped } else { just_before(shipped) };
             let _pin = applied.map(|_| self.context.pin(needed.max(self.context.log().trimmed())));
-            self.context.host().sleep(TICK).await;
+            // A child shard may be trimmed just after it begins to play, and needs its log from the start.
+            let mut status = self.context.status();
+            let begins_to_play = status.wait_for(|now| now.served_view().is_ok());
+            match applied {
+                Some(_) => self.context.host().sleep(TICK).await,
+                None => {
+                    _ = self
+                        .context
+                        .host()
+                        .timeout(TICK, async { begins_to_play.await.is_ok() })
+                        .await
+                }
+            }
         }
     }
 

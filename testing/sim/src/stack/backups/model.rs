@@ -12,6 +12,8 @@ use crate::stack::history::CallId;
 
 /// How far a right clock may be from the true time.
 const CLOCK_ERROR: Duration = ms(100);
+/// A label is no later than this after its instant.
+const LABEL_DELAY_MAX_MS: u64 = 2000;
 
 /// A point, or a moment from before the first.
 #[derive(Clone, Copy, Debug)]
@@ -82,6 +84,8 @@ pub(super) struct Model {
     pub asked: BTreeMap<u64, WallTime>,
     /// Most clocks may be wrong, so a label says nothing.
     pub has_wrong_labels: bool,
+    /// Some are, so a label may be far ahead.
+    pub has_wrong_clocks: bool,
 }
 
 impl Model {
@@ -96,7 +100,9 @@ impl Model {
         };
         let writes = state.rows.iter().flatten().map(|&id| self.writes[id].sent);
         let tables = state.tables.iter().filter_map(|name| Some(self.tables.get(name)?.0.sent));
-        let earliest = writes.chain(tables).chain(self.asked.get(&point).copied()).max();
+        let by_label = (!self.has_wrong_clocks).then(|| WallTime(time.0 - LABEL_DELAY_MAX_MS));
+        let earliest =
+            writes.chain(tables).chain(by_label).chain(self.asked.get(&point).copied()).max();
         Bounds { earliest: earliest.unwrap_or_default(), latest }
     }
 

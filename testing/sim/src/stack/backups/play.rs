@@ -246,6 +246,7 @@ impl Scene {
     fn set_clocks_apart(&self) {
         let is_majority = self.sim.chance(0.3);
         self.model.lock().has_wrong_labels |= is_majority;
+        self.model.lock().has_wrong_clocks = true;
         let count = if is_majority { self.cluster.nodes.len() } else { 2 };
         for &node in &self.cluster.nodes[..count] {
             self.cluster.machine(node).step_wall_clock(HOUR_MS * (self.sim.below(7) as i64 - 3));

@@ -32,3 +32,4 @@
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
 - [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)
 - [The audit log is lines in each node's own log](audit-log.md)
+- [Rules have names, and code counts on format 7](features-and-one-release.md)

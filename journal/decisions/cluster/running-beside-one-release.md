@@ -1,5 +1,7 @@
 # A release runs only beside the one before it
 
+*Replaced in part by [a table of features, and a floor at format 7](features-and-one-release.md).*
+
 **The problem.** About twenty places asked whether a peer might still run e51ed8b. Frontends chose an older command, cursors were
 padded by 6 KiB so that the old program would refuse them, a watch kept track of which spans came from its client, and one check of
 rights was racy for the old format's sake. A third format would have added a second layer of these.

@@ -65,6 +65,7 @@ slow-lint: tools $(if $(filter test ci,$(MAKECMDGOALS)),alone-tests)
 	$(IDLE) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
 
 built-tests: compilers
+	mkdir -p target
 	$(BUILD_TESTS) >target/tests.json
 
 # They need an idle machine, so what came before has ended, and the rest waits.

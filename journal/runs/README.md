@@ -22,3 +22,4 @@ Measurements and checks of earlier builds. [The benchmarks](../../docs/benchmark
 - [What the fixes of format 7 cost](cost-of-the-fixes-of-format-7.md)
 - [The promises at c6f276d1](promises-at-c6f276d1.md)
 - [The promises under load, at c0048f6c and 136dcfb3](promises-at-136dcfb3.md)
+- [The main job and a thousand nodes at 64851bdd](main-job-and-a-thousand-nodes-at-64851bdd.md), the first in turn with 97c10ed1

@@ -53,3 +53,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A stopping relay's GOAWAY overtook its answers](goaway-overtook-answers.md)
 - [Settings were misread in silence](settings-were-misread.md)
 - [Status invited a rollback during an outage](status-invited-a-rollback.md)
+- [A stopping relay reset a client that was still reading](relay-reset-a-slow-client.md)

@@ -23,8 +23,8 @@ const DRAIN_WAIT: Duration = Duration::from_millis(250);
 const LAST_ANSWER_WAIT: Duration = Duration::from_millis(600);
 /// How much longer they are passed on to a frontend that drains, which may hold GOAWAY back for 500 ms.
 const GOAWAY_WAIT: Duration = Duration::from_millis(500);
-/// How long a client gets to close its side. To drop a socket with input unread resets it, and loses
-/// what the kernel has yet to deliver.
+/// How long an idle client gets to close its side. One that has lately sent a request gets `ANSWER_WAIT`.
+/// To drop a socket that is still written to resets it, and loses the answers that are not read yet.
 const LINGER: Duration = Duration::from_millis(100);
 
 /// Ends when the frontend closes, or either side fails. Once this node is `leaving`, a frontend that
@@ -76,7 +76,8 @@ pub(super) async fn copy_both_ways(
         to_client.shutdown().await?;
         copy(from_client, tokio::io::sink(), account, || ()).await
     };
-    let _ = host.timeout(LINGER, closing).await;
+    let is_idle = host.now() - *last_request.lock() >= ANSWER_WAIT;
+    let _ = host.timeout(if is_idle { LINGER } else { ANSWER_WAIT }, closing).await;
 }
 
 /// Unlike `tokio::io::copy`, it yields on any executor, and its buffer is charged and shrinks again.

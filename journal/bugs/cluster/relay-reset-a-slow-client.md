@@ -12,4 +12,4 @@ to read them all, wrote to a dropped socket. That reset the connection.
 
 ## The fix
 A client that has sent a request in the last 750 ms gets 750 ms to close. An idle one still gets 100 ms, so that idle connections do not slow a restart.
-`stopping_relay_resets_slow_client` shows it. A relay with a busy client that never closes now takes about 0.85 s to stop, and not 0.26.
+`stopping_relay_resets_slow_client` shows it, and failed in four of five runs on 97c10ed1. A relay with a busy client that never closes now takes about 0.85 s to stop, and not 0.26.

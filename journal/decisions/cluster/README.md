@@ -33,3 +33,4 @@
 - [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)
 - [The audit log is lines in each node's own log](audit-log.md)
 - [Rules have names, and code counts on format 7](features-and-one-release.md)
+- [Quotas and `stratum top` are ported, and held back](quotas-held-back.md)

@@ -15,6 +15,7 @@ use crate::admission::CostlyCalls;
 use crate::counters::Counters;
 use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
+use crate::floors::BeginAbove;
 use crate::forward::{Channels, Outages};
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
@@ -104,6 +105,7 @@ impl<D: Database> Served<D> {
         };
         served.accept::<Write<D>>();
         served.accept::<OnSlice<Delivery>>();
+        served.accept::<BeginAbove>();
         served
     }
 
@@ -159,6 +161,11 @@ impl<D: Database> Served<D> {
         let Hosts { readers, writers } = directory.hosts(shard);
         let of = |all: Vec<_>| all.into_iter().filter_map(|it| directory.frontend_of(it)).collect();
         Frontends { readers: of(readers), writers: of(writers) }
+    }
+
+    /// Whether a client that turns from node to node would have them all forward to each other.
+    pub fn is_cluster_large(&self) -> bool {
+        self.shared.peers.is_cluster_large()
     }
 
     /// This node's replica of the home shard, in whatever condition. It is for a frontend whose

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -24,6 +24,7 @@ use crate::patience::Patience;
 use crate::protocol::{Answer, Changes, Operation};
 use crate::recovery_survey::RecoverySurvey;
 use crate::registers::{Keys, Revision, Roster, Write};
+use crate::stalls::{self, BehindSince, STALL_MIN};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
@@ -41,9 +42,13 @@ pub struct Meta {
     client: Client,
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
+    tells_peers: AtomicBool,
+    behind_since: Arc<BehindSince>,
     _relaying: Handler,
     _proxying: [Handler; 2],
-    _tasks: [Task; 6],
+    _hearing: Handler,
+    _telling_stalls: Handler,
+    _tasks: [Task; 7],
 }
 
 impl Meta {
@@ -63,17 +68,34 @@ impl Meta {
         let relay = Relay::new(watches.clone(), client.directory.clone());
         let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
         let _proxying = client.serve_as_proxy(relay.clone());
+        let (_hearing, tells_peers) = (client.hear_of_writes(watches.clone()), false.into());
+        let behind_since = Arc::<BehindSince>::default();
         let polling =
             keep_polling(client.clone(), watches.clone(), relay, slots.current().standing());
         let _tasks = [
             host.spawn(polling),
+            host.spawn(behind_since.clone().follow(host.clone(), slots.current().standing())),
             host.spawn(history_file::keep_saving(client.peers.clone(), saved_history)),
             host.spawn(slots.clone().keep_healing()),
             host.spawn(growth.intent.clone().mark_once_leading(slots.current().standing())),
             host.spawn(growth.clone().keep_file(client.directory.changes())),
             host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
-        Ok(Arc::new(Self { client, watches, slots, _relaying, _proxying, _tasks }))
+        Ok(Arc::new_cyclic(|this| {
+            let _telling_stalls = stalls::listen(&client.peers, this.clone());
+            Self {
+                client,
+                watches,
+                slots,
+                tells_peers,
+                behind_since,
+                _relaying,
+                _proxying,
+                _hearing,
+                _telling_stalls,
+                _tasks,
+            }
+        }))
     }
 
     /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
@@ -203,6 +225,22 @@ impl Meta {
         }
     }
 
+    /// What this node has long awaited, as a member or as the leader. It reads on from the node's name.
+    pub fn stall(&self) -> Option<String> {
+        let is_long = |since| self.client.peers.host().now() - since >= STALL_MIN;
+        let change = self.slots.current().member().and_then(|member| member.pending_change());
+        if let Some(change) = change.filter(|it| is_long(it.since)) {
+            return Some(format!("cannot change the members: it awaits {}", change.awaited));
+        }
+        self.behind_since.get().filter(|&since| is_long(since))?;
+        self.status().awaiting.map(|awaited| format!("takes no part: it awaits {awaited}"))
+    }
+
+    /// The [`stall`](Self::stall) of each of `members` that has one, and answers within `wait`.
+    pub async fn stalls(&self, members: &[NodeId], wait: Duration) -> BTreeMap<NodeId, String> {
+        stalls::gather(&self.client.peers, members, wait).await
+    }
+
     /// Why this node does not trust its data folder yet, if that makes it the only member.
     pub fn doubt(&self) -> Option<&'static str> {
         self.growth().doubt()
@@ -277,6 +315,7 @@ impl Meta {
     /// fetches only what they had not heard.
     pub async fn catch_up(&self, prefix: &str) -> Result<(), MetaError> {
         let keys = Keys::Prefix(prefix.to_owned());
+        self.client.until_fed_by_relay(&self.watches).await?;
         let heard = |generation| self.watches.complete_to(generation, &keys);
         let (generation, seen, changes) = self.read_since(&keys, heard).await?;
         self.watches.absorb(generation, &[(keys, seen)], changes);
@@ -287,6 +326,11 @@ impl Meta {
     /// A relay must watch all that this node does, and must never in turn be fed by it.
     pub fn prefer_relays(&self, relays: Relays) {
         self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
+    }
+
+    /// Until this is called, [`swap_and_tell`](MetaStore::swap_and_tell) leaves it to the watches.
+    pub fn start_telling_peers(&self) {
+        self.tells_peers.store(true, Relaxed);
     }
 
     /// Whether a relay stands between this node and the members just now.
@@ -366,6 +410,23 @@ impl MetaStore for Meta {
         };
         let (Swap::Done(current) | Swap::Lost(current)) = &swap;
         self.learn(key, current);
+        Ok(swap)
+    }
+
+    async fn swap_and_tell(
+        &self,
+        key: &str,
+        expected: Version,
+        value: Bytes,
+        nodes: &[NodeId],
+    ) -> Result<Swap, MetaError> {
+        let generation = self.client.directory.generation();
+        let swap = self.swap(key, expected, value).await?;
+        if let Swap::Done(written) = &swap
+            && self.tells_peers.load(Relaxed)
+        {
+            self.client.tell(nodes, generation, key, written);
+        }
         Ok(swap)
     }
 

@@ -24,6 +24,7 @@ use crate::instances::Ports;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 use crate::stalls::Stalls;
+use crate::usage::Usage;
 use crate::{ControllerSettings, FrontendHealth, Stores};
 
 pub struct Settings {
@@ -64,6 +65,7 @@ struct Inner {
     stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
+    usage: Usage,
     frontend_health: Mutex<FrontendHealth>,
     ports: Ports,
     loglets: Arc<Loglets>,
@@ -136,6 +138,7 @@ impl Node {
             relays_departure: watch::Sender::new(false),
             refusal: watch::Sender::default(),
             gate: Gate::default(),
+            usage: Usage::default(),
             frontend_health: Mutex::default(),
             ports: Ports::default(),
             storage,
@@ -165,6 +168,7 @@ impl Node {
             self.stamp_folder(),
             self.register(),
             self.measure_loads(),
+            self.track_usage(),
             self.disk_budget().run(self.peers()),
             self.share_logical_time(),
             self.host_shards(),
@@ -239,6 +243,10 @@ impl Node {
     /// What status says of this node's ports. Whoever serves them keeps it up to date.
     pub fn frontend_health(&self) -> MutexGuard<'_, FrontendHealth> {
         self.0.frontend_health.lock()
+    }
+
+    pub(crate) fn usage(&self) -> &Usage {
+        &self.0.usage
     }
 
     pub(crate) fn ports(&self) -> &Ports {

@@ -14,6 +14,7 @@
 //! gateway    bringing such a frontend the connections of nodes that have no replica
 //! calls      commands and queries for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
+//! metering   sampling clients' calls, and holding them to their quotas
 //! datasets   creating and listing them
 //! configure  a dataset's settings on every shard, and dropping it
 //! read_all   a whole dataset in pages
@@ -40,6 +41,7 @@ pub mod hub;
 mod job;
 mod limits;
 mod lookup;
+mod metering;
 mod pinned;
 mod propose;
 mod read;
@@ -57,6 +59,10 @@ pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
 pub use gateway::Gateway;
 pub use limits::{PATIENCE, over_budget};
+pub use metering::{
+    Allowance, CALL_UNIT_BYTES, Call, Collection, Demand, Effect, Limiter, Limits, Meters, Outcome,
+    Rate, SAMPLED_KEY_BYTES_MAX, Sample, Ticket,
+};
 pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;

@@ -77,6 +77,11 @@ impl<D: Database> Pinned<D> {
         Self { served: self.served.by(account), shared: self.shared.clone() }
     }
 
+    /// The same, for a client that has [logged in](Served::for_user).
+    pub fn for_user(&self, user: &str) -> Self {
+        Self { served: self.served.clone().for_user(user), shared: self.shared.clone() }
+    }
+
     /// For the same client's calls that any replica may do.
     pub fn served(&self) -> &Served<D> {
         &self.served

@@ -5,10 +5,11 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{Answer, Attachment, Attachments, Caller, Database, Failure, Handle};
+use stratum_types::wire;
 
 use crate::job::Job;
 use crate::limits::{SMALL_BYTES_MAX, unconfirmed};
-use crate::{Kind, Served};
+use crate::{Effect, Kind, Served};
 
 /// A command that has not been sent yet. Commands that are in flight together may take effect in
 /// any order, so await one before proposing another that depends on it.
@@ -55,18 +56,23 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
     fn into_future(self) -> Self::IntoFuture {
         let Self { served, write } = self;
         Box::pin(async move {
+            let place = D::SHARDING.place_of(&write.command);
+            let (effect, bytes) = (Effect::of::<D>(&write.command), || wire::size(&write.command));
+            let ticket = served.meter_at(place, effect, bytes)?;
             served.admit(Kind::Write)?;
             served.shared.counters.calls.inc();
             if served.awaits_delivery(&write) {
                 return Box::pin(served.write_after_delivery(write)).await;
             }
-            let place = D::SHARDING.place_of(&write.command);
             let home = place.is_none().then(|| served.fit_replica(served.known_shard_of(None)?));
-            let Some(replica) = home.flatten() else { return served.perform(place, &write).await };
+            let Some(replica) = home.flatten() else {
+                return ticket.end_with(served.perform(place, &write).await);
+            };
             // No split can send it elsewhere, so the proposal is the only copy that need be kept.
             let answering = write.send(served, &replica);
             drop(write);
-            served.host().timeout(served.patience, answering).await.map_err(|_| unconfirmed())?
+            let answer = served.host().timeout(served.patience, answering).await;
+            ticket.end_with(answer.map_err(|_| unconfirmed())?)
         })
     }
 }

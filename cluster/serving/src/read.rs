@@ -9,7 +9,7 @@ use stratum_types::wire::Wire;
 use crate::executor::{Closure, Source};
 use crate::job::Job;
 use crate::limits::overloaded;
-use crate::{Kind, Served};
+use crate::{Effect, Kind, Served};
 
 /// A read, as a value. A closure could not go to a node that has a replica.
 pub trait Query: Wire + Clone + Sync {
@@ -57,9 +57,10 @@ impl<D: Database> Served<D> {
     pub async fn read<Q: Query<Database = D>>(&self, query: Q) -> Result<Q::Answer, Failure> {
         // Even where the replica is here, or the mistake would show only in a large cluster.
         self.channel::<Reading<Q>>()?;
+        let ticket = self.meter_at(query.place(), Effect::Read, || 0)?;
         self.admit(Kind::of_read(query.is_large()))?;
         self.shared.counters.calls.inc();
-        self.perform(query.place(), &Reading(query)).await
+        ticket.end_with(self.perform(query.place(), &Reading(query)).await)
     }
 
     /// A linearizable view of one of this node's replicas, for a frontend that is tied to it. One

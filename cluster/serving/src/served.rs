@@ -18,6 +18,7 @@ use crate::fan_out::OnSlice;
 use crate::forward::{Channels, Outages};
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
+use crate::metering::{Labels, Meter};
 use crate::propose::Write;
 use crate::run_queue::RunQueue;
 use crate::warming::Warming;
@@ -36,6 +37,7 @@ pub struct Served<D: Database> {
     /// Whose turn the calls take at a replica.
     pub(crate) client: ClientId,
     pub(crate) patience: Duration,
+    pub(crate) labels: Labels,
     /// For the calls that name no place, if that is not the home shard.
     pub(crate) instance_shard: Option<LogId>,
     /// See [`Self::if_revision`].
@@ -58,13 +60,15 @@ pub(crate) struct Shared<D: Database> {
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
+    pub meter: Meter,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), account: self.account.clone(), ..*self }
+        let (shared, labels) = (self.shared.clone(), self.labels.clone());
+        Self { shared, account: self.account.clone(), labels, ..*self }
     }
 }
 
@@ -87,6 +91,7 @@ impl<D: Database> Served<D> {
             run_queue: RunQueue::default(),
             costly_calls: CostlyCalls::default(),
             counters: Counters::new(&host, D::NAME),
+            meter: directory.meters().of(D::NAME, &host),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
@@ -99,6 +104,7 @@ impl<D: Database> Served<D> {
             account,
             client,
             patience: PATIENCE,
+            labels: Labels::default(),
             instance_shard: None,
             if_revision: None,
         };
@@ -111,7 +117,7 @@ impl<D: Database> Served<D> {
     /// Calls that name no client count as one client's, and have no limit on their memory.
     pub fn by(&self, account: &Account) -> Self {
         let (shared, client) = (self.shared.clone(), account.client());
-        Self { shared, account: account.clone(), client, ..*self }
+        Self { shared, account: account.clone(), client, labels: self.labels.clone(), ..*self }
     }
 
     /// The same, with calls that give up after `patience`, in place of [`PATIENCE`].

@@ -30,3 +30,5 @@
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
 - [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)
 - [The audit log is lines in each node's own log](audit-log.md)
+- [Finding hot keys from a sample](finding-hot-keys.md)
+- [Quotas at the frontends, shared once a second](quotas.md)

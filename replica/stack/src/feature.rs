@@ -117,6 +117,8 @@ features! {
         OperationsByRelay,
         /// A node asks the only member of the MetaStore whether its cluster may grow.
         GrowthIntent,
+        /// Nodes ask each other what their clients use, and the map has quotas.
+        Usage,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.

@@ -20,8 +20,15 @@ pub trait Sharded: Database {
     fn is_untouched(_view: &View, _dataset: DatasetId) -> Result<bool, Fault> {
         Ok(false)
     }
+
+    /// What all keys of a dataset begin with, and no others. Without it, the dataset's size is not
+    /// known, and a quota of space does not hold for it.
+    fn prefix_of(_dataset: DatasetId) -> Option<Vec<u8>> {
+        None
+    }
 }
 
+type BytesHeld = fn(&View) -> Result<u64, Fault>;
 type HashInKey = fn(&[u8]) -> Option<(DatasetId, usize)>;
 
 /// A database's [`Sharded`] methods, for code that takes any database.
@@ -30,6 +37,8 @@ pub struct Sharding<Command> {
     place_of: fn(&Command) -> Option<Place>,
     hash_in_key: HashInKey,
     is_untouched: fn(&View, DatasetId) -> Result<bool, Fault>,
+    prefix_of: fn(DatasetId) -> Option<Vec<u8>>,
+    bytes_held: Option<BytesHeld>,
 }
 
 impl<Command> Sharding<Command> {
@@ -39,6 +48,8 @@ impl<Command> Sharding<Command> {
         place_of: |_| None,
         hash_in_key: |_| None,
         is_untouched: |_, _| Ok(false),
+        prefix_of: |_| None,
+        bytes_held: None,
     };
 
     pub const fn of<D: Sharded<Command = Command>>() -> Self {
@@ -47,7 +58,19 @@ impl<Command> Sharding<Command> {
             place_of: D::place_of,
             hash_in_key: D::hash_in_key,
             is_untouched: D::is_untouched,
+            prefix_of: D::prefix_of,
+            bytes_held: None,
         }
+    }
+
+    /// Like [`NONE`](Self::NONE), for a database that keeps track of what counts against a quota of
+    /// space. The rows of any other are read and added up.
+    pub const fn none_with_size(bytes_held: BytesHeld) -> Self {
+        Self { bytes_held: Some(bytes_held), ..Self::NONE }
+    }
+
+    pub(crate) fn bytes_held(&self, view: &View) -> Result<Option<u64>, Fault> {
+        self.bytes_held.map(|it| it(view)).transpose()
     }
 
     pub const fn is_sharded(&self) -> bool {
@@ -62,6 +85,10 @@ impl<Command> Sharding<Command> {
     #[inline]
     pub fn hash_in_key(&self, key: &[u8]) -> Option<(DatasetId, usize)> {
         (self.hash_in_key)(key)
+    }
+
+    pub(crate) fn prefix_of(&self, dataset: DatasetId) -> Option<Vec<u8>> {
+        (self.prefix_of)(dataset)
     }
 
     pub(crate) fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {

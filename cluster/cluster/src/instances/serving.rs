@@ -100,7 +100,7 @@ impl<F: InstanceFrontend> Instances<F> {
         shard: LogId,
         instance: Instance,
     ) -> (Gateway<F::Database>, Vec<Task>) {
-        let served = self.node.serve(&self.host, None).on_shard(shard);
+        let served = self.node.serve(&self.host, None).on_shard(shard).named(name_of(&instance));
         let departure = self.node.relays_departure().clone();
         let (gateway, relaying) = Gateway::start(served.clone(), shard, departure, |listener| {
             self.entrance(&instance, listener)
@@ -149,7 +149,7 @@ impl<F: InstanceFrontend> Instances<F> {
 
     fn entrance(&self, instance: &Instance, listener: Box<dyn Listener>) -> Entrance {
         let mut entrance = self.frontend.entrance(listener);
-        entrance.instance = (!instance.is_default()).then(|| instance.qualified_name().into());
+        entrance.instance = name_of(instance);
         entrance
     }
 
@@ -167,4 +167,8 @@ impl<F: InstanceFrontend> Instances<F> {
         }
         gateway
     }
+}
+
+fn name_of(instance: &Instance) -> Option<Arc<str>> {
+    (!instance.is_default()).then(|| instance.qualified_name().into())
 }

@@ -198,6 +198,7 @@ pub(crate) enum Key<'a> {
     /// Of the last recovery or restore.
     TokenFloor,
     Restore,
+    Quotas,
     /// A random number that the latest `stratum recover` drew.
     RecoveryAttempt,
     /// Of the layers, for new shards.
@@ -223,6 +224,7 @@ impl<'a> Key<'a> {
             ["last-skipped-shard-id"] => Some(Self::LastSkippedShardId),
             ["logical-time"] => Some(Self::LogicalTime),
             ["recovery-attempt"] => Some(Self::RecoveryAttempt),
+            ["quotas"] => Some(Self::Quotas),
             ["token-floor"] => Some(Self::TokenFloor),
             ["restore"] => Some(Self::Restore),
             ["switches"] => Some(Self::Switches),
@@ -247,6 +249,7 @@ impl fmt::Display for Key<'_> {
             Self::Dropped => f.write_str("dropped-datasets"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
             Self::RecoveryAttempt => write!(f, "{RECORDS}recovery-attempt"),
+            Self::Quotas => write!(f, "{RECORDS}quotas"),
             Self::TokenFloor => write!(f, "{RECORDS}token-floor"),
             Self::Restore => write!(f, "{RECORDS}restore"),
             Self::Switches => write!(f, "{RECORDS}switches"),

@@ -30,7 +30,7 @@ use crate::forward::Detour;
 use crate::limits::{is_turn_full, late};
 use crate::propose::Write;
 use crate::read::Reading;
-use crate::{Query, Served};
+use crate::{Call, Query, Served};
 
 /// No more room than this is made for the reads of a turn before they come.
 const USUAL_READS_MAX: usize = 64;
@@ -132,7 +132,13 @@ impl<Q: Query> Calls<Q> {
     /// Lets in a call that takes about `bytes` of memory, unless the stream or its client holds too
     /// much already. Then shed it. Give the result to `read`, `propose` or `withdraw`.
     pub fn admit(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
-        self.debts.owe(tag, bytes, is_write)
+        self.debts.owe(tag, bytes, is_write, self.served.ticket())
+    }
+
+    /// As [`Served::meter`]. Withdraw the call if it fails.
+    #[inline]
+    pub fn meter(&self, owed: &mut Owed, call: Call) -> Result<(), Failure> {
+        self.served.meter(&mut owed.ticket, call)
     }
 
     /// For a call that the frontend answers itself after all. It gives back the tag.

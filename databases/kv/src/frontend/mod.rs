@@ -20,6 +20,7 @@ mod lease_rights;
 mod leases;
 mod listings;
 mod locks;
+mod metering;
 mod pages;
 mod probes;
 mod queries;
@@ -143,6 +144,10 @@ impl Frontend {
     /// The same frontend, at a client's expense.
     pub fn for_client(&self, account: Account) -> Arc<Self> {
         Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.by(&account) })
+    }
+
+    fn for_user(&self, user: &str) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.for_user(user) })
     }
 
     fn served(&self) -> &Served<Kv> {

@@ -35,7 +35,7 @@ use stratum_layers::liveness::Liveness;
 use stratum_serving::{Pinned, Served};
 use stratum_stack::{Database, Handle};
 
-pub use self::browse::{Look, Sight};
+pub use self::browse::{IsListed, Look, Sight};
 use self::hub::Hub;
 use self::outlines::SharedOutlines;
 pub use self::servers::keep_listing_servers;

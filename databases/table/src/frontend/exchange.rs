@@ -8,15 +8,16 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
-use stratum_serving::{Calls, Owed, Replies, Served};
+use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
 use stratum_stack::Dataset;
 use stratum_table_api::pb::Failure;
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::mutation::Change;
 
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
-use super::{Frontend, checks, find, rights, writes};
+use super::{Frontend, checks, find, rights, translate, writes};
 use crate::Table;
 
 const MUTATION_BYTES: usize = 512;
@@ -36,7 +37,7 @@ pub(super) struct Exchange {
     pub arrived: Instant,
 }
 
-type Stranger = (Owed, Request, Result<Arc<Dataset>, Failure>);
+type Stranger = (Owed, Request, usize, Result<Arc<Dataset>, Failure>);
 
 impl Exchange {
     pub fn new(frontend: Arc<Frontend>, permit: Permit) -> Self {
@@ -69,10 +70,10 @@ impl Exchange {
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
         let checked = checks::request(&request).and_then(|()| rights::call(&self.permit, &request));
         if let Err(failure) = checked {
-            return self.outbox.refuse(tag, failure);
+            return self.refuse(tag, failure);
         }
-        let bytes = bytes + decoded_bytes(&request);
-        let Some(owed) = self.calls.admit(tag, bytes, request.is_write()) else {
+        let held = bytes + decoded_bytes(&request);
+        let Some(owed) = self.calls.admit(tag, held, request.is_write()) else {
             return self.outbox.shed(tag);
         };
         let owed = owed.arrived_at(self.arrived);
@@ -80,10 +81,10 @@ impl Exchange {
             let served = self.served().clone();
             return self.strangers.push(Box::pin(async move {
                 let table = find(&served, request.table()).await;
-                (owed, request, table)
+                (owed, request, bytes, table)
             }));
         };
-        self.begin(owed, request, &table);
+        self.begin(owed, request, bytes, &table);
     }
 
     /// The same, if the get is sound and its table is known. Says whether it took the call.
@@ -94,11 +95,37 @@ impl Exchange {
         if !may_read || checks::key_parts(partition, sort).is_err() {
             return false;
         }
-        match self.calls.admit(tag, bytes, false).map(|owed| owed.arrived_at(self.arrived)) {
-            Some(owed) => self.calls.read(owed, Read::get(table, partition, sort)),
-            None => self.outbox.shed(tag),
+        let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
+            self.outbox.shed(tag);
+            return true;
+        };
+        let call = Call {
+            effect: Effect::Read,
+            table: &self.last_name,
+            key: partition,
+            row: sort,
+            bytes,
+            more_rows: 0,
+        };
+        match self.calls.meter(&mut owed, call) {
+            Ok(()) => {
+                self.calls.read(owed.arrived_at(self.arrived), Read::get(table, partition, sort))
+            }
+            Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), translate(failure)),
         }
         true
+    }
+
+    /// For a call that has not been admitted.
+    pub fn refuse(&mut self, tag: u64, failure: Failure) {
+        self.served().count_refusal();
+        self.outbox.refuse(tag, failure);
+    }
+
+    /// The same, as overloaded.
+    pub fn shed(&mut self, tag: u64) {
+        self.served().count_refusal();
+        self.outbox.shed(tag);
     }
 
     fn known(&mut self, name: &[u8]) -> Option<&Arc<Dataset>> {
@@ -114,18 +141,21 @@ impl Exchange {
     /// woken when there is more.
     pub fn advance(&mut self, context: &mut Context) -> bool {
         self.last_table = None;
-        while let Poll::Ready(Some((owed, request, table))) =
+        while let Poll::Ready(Some((owed, request, bytes, table))) =
             self.strangers.poll_next_unpin(context)
         {
             match table {
-                Ok(table) => self.begin(owed, request, &table),
+                Ok(table) => self.begin(owed, request, bytes, &table),
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             }
         }
         self.calls.advance(context, &mut self.outbox)
     }
 
-    fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
+    fn begin(&mut self, mut owed: Owed, request: Request, bytes: usize, table: &Dataset) {
+        if let Err(failure) = self.calls.meter(&mut owed, call_of(&request, bytes)) {
+            return self.outbox.refuse(self.calls.withdraw(owed), translate(failure));
+        }
         let permit = &self.permit;
         match request {
             Request::Get(get) => {
@@ -139,6 +169,27 @@ impl Exchange {
             },
         }
     }
+}
+
+fn call_of(request: &Request, bytes: usize) -> Call<'_> {
+    let (effect, key) = match request {
+        Request::Get(get) => (Effect::Read, get.key.as_ref()),
+        Request::Scan(_) => (Effect::Read, None),
+        Request::Write(write) => {
+            let changes = || write.mutations.iter().filter_map(|it| it.change.as_ref());
+            let effect = match changes().any(|it| !matches!(it, Change::Delete(_))) {
+                true => Effect::Write,
+                false => changes().next().map_or(Effect::Read, |_| Effect::Delete),
+            };
+            (effect, write.mutations.first().and_then(|it| it.key.as_ref()))
+        }
+    };
+    let row = key.map_or(&[][..], |key| &key.sort);
+    let more_rows = match request {
+        Request::Write(write) => write.mutations.len().saturating_sub(1),
+        Request::Get(_) | Request::Scan(_) => 0,
+    };
+    Call { effect, table: request.table(), key: request.partition(), row, bytes, more_rows }
 }
 
 /// About what a request takes in memory besides its bytes: most for many small columns.

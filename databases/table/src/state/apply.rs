@@ -116,6 +116,10 @@ impl Sharded for Table {
         super::keys::hash_in_key(key)
     }
 
+    fn prefix_of(table: DatasetId) -> Option<Vec<u8>> {
+        Some(table.0.to_be_bytes().into())
+    }
+
     fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
         Ok(Head::read(view, table)?.is_unwritten())
     }

@@ -183,6 +183,14 @@ impl<D: Database> Machine for Served<D> {
         Finding::of::<D>(ownership, key)
     }
 
+    fn prefix_of(&self, dataset: DatasetId) -> Option<Vec<u8>> {
+        D::SHARDING.prefix_of(dataset)
+    }
+
+    fn bytes_held(&self, view: &View) -> Result<Option<u64>, Fault> {
+        D::SHARDING.bytes_held(view)
+    }
+
     fn job_filter(&self, step: &[u8]) -> Result<JobFilter, Fault> {
         let step = wire::decode_as::<D::Command, D::Command>(step).map_err(unreadable)?;
         Ok(Box::new(move |key, value| D::job_wants(&step, key, value)))

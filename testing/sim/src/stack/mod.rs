@@ -75,6 +75,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+pub mod usage;
 mod wide;
 mod workload;
 

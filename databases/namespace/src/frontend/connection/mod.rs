@@ -9,6 +9,7 @@ mod barriers;
 mod congestion;
 mod exchange;
 mod growth;
+mod metering;
 mod parked;
 mod reads;
 mod recording;
@@ -73,8 +74,7 @@ pub(super) struct Connection<'a> {
     begun: u64,
     answered: u64,
     barriers: Barriers,
-    /// The request that is being timed, and when it arrived.
-    timed: Option<(u64, Instant)>,
+    tickets: metering::Tickets,
     /// Since when it has had the thread.
     turn_began: Option<Instant>,
     must_yield: bool,
@@ -124,7 +124,7 @@ impl<'a> Connection<'a> {
             begun: 0,
             answered: 0,
             barriers: Barriers::default(),
-            timed: None,
+            tickets: Default::default(),
             turn_began: None,
             must_yield: false,
             takes_event_zxids: false,
@@ -196,7 +196,8 @@ impl<'a> Connection<'a> {
         let frame = self.take_request();
         self.adopt_subject(permit);
         let may_write = kind == Kind::Write && permit.check(Right::Write, WHOLE).is_ok();
-        let Tagged { xid, request } = Tagged::decode(&frame, may_write)?;
+        let Tagged { xid, mut request } = Tagged::decode(&frame, may_write)?;
+        self.meter(&mut request, frame.len());
         match request {
             Request::Write(steps, shape) => {
                 self.write(xid, frame.into_boxed_slice(), shape, Some(steps));

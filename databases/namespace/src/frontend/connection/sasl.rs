@@ -80,6 +80,7 @@ impl Connection<'_> {
 
     pub fn adopt_login(&mut self, login: Login) {
         self.credentials.sasl = Some(login.user.as_str().into());
+        self.pinned = self.pinned.for_user(&login.user);
         self.sasl = Sasl::LoggedIn(login.until_ended().boxed());
     }
 }

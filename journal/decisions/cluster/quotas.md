@@ -1,0 +1,56 @@
+# Quotas at the frontends, shared once a second
+
+**The problem.** Fair queues keep one client from stopping a node, but not from taking most of a cluster, or from filling every disk.
+
+## Rate
+
+| option | why not |
+| --- | --- |
+| A layer, in apply | It is exact for one shard's writes. It sees no read, and the flood has been logged before it is refused. |
+| The limit at each node | A client of 400 nodes would get 400 times its quota. |
+| The limit divided by the nodes | A client of one node would get a 400th. |
+| **Each node takes its part of the whole demand** | |
+
+Only the last was built. The MetaStore's leader collects each node's demand once a second, and sends back the totals. A node lets in whatever the others leave of the limit, or its
+proportional part if that is more. So a client within its quota may move to another node at once. The leader keeps no state, and without one each node falls back to the whole limit.
+
+In the simulator an uneven flood gets within 5% of its limit, also after the leader is killed. On three real nodes, with 26,000 calls a second against a limit of 5,000,
+`top` showed 4,893, 5,054, 4,871 and 5,088 let in.
+
+## Space
+
+| option | why not |
+| --- | --- |
+| A total kept in apply | A blind put would have to read the row that it replaces. |
+| RocksDB's estimate | It is free, and the metrics use it. But it falls only at a compaction, so a user who deleted everything could stay locked out. |
+| **Reading the rows, only where there is a quota** | |
+
+Two things went wrong with that.
+
+- **A writer outran the count.** With a twentieth of a thread (60ff12bb), a bulk load put 1.83 GiB into a quota of 200 MiB and was never refused: 50 s after it began, no pass had
+  ended. Counting now rests unless the shard has played enough to fill the quota (1ad8262b). The same load was then stopped after 5 s, at 782 MiB, which is about three seconds
+  of its writes. A pass that has found more than the last total now also counts before it ends.
+- **An etcd store stayed full for good.** Its test deleted the only key and compacted. A compaction keeps what its own revision replaced, for watches, and no put could make a later revision.
+  The store now reports its own total, less those values, and so needs no scan either.
+
+**A client's space** has no natural meaning, since rows have no owner, and giving them one would change every stored row. It is the sum of what the client is granted to write.
+Clients that share a table by prefixes are each charged for all of it. Charging by prefix would need each database to parse its stored keys.
+
+## After ec261224: bytes, and a bound on space
+
+All of the above was built in ec261224. Two things were wrong with it.
+
+**A rate counted calls**, and the flood that users reported was 52 MB/s in few of them. A call now costs one more token for each 4 KiB of its request or answer, as in
+DynamoDB. A second limit in bytes would be one more thing to forget. An answer's size is known only afterwards, so the bucket may go into debt. `top` ranks by the same sum.
+
+**782 MiB went into 200**, since a count is seconds old however fast it runs.
+
+| option | why not |
+| --- | --- |
+| Refuse as full once the count and the bytes let in since reach the quota | Overwrites would be told that a table is full when it is not. |
+| Give each node an even part of the room | One writer on 400 nodes gets a 400th. |
+| **Pace writes by the room below 9/8 of the quota, less all that no count has yet** | |
+
+Only the last was built. A node hears of the others' writes within three ticks, so each tick gives out a third of that room: half by demand, and half evenly.
+A count now hurries when the uncounted bytes pass a quarter of the room. It went by all that the shard had played, which other tables' writes inflated.
+With no count for ten seconds the pace ends. Otherwise an outage of the MetaStore would stop the writes of a table that is only overwritten.

@@ -28,14 +28,10 @@ fn every_stored_type_reads_what_it_once_wrote() {
         // No simulation has backups, recoveries, imports or hot shards, nor a log on etcd.
         declare_json::<Option<bool>>("true");
         declare_json::<Option<TokenFloor>>(r#"{"value":2000,"raised_at":2}"#);
-<<<<<<< o
         stratum_namespace::testing::declare_watch_rows();
-||||||| b
-=======
         declare_json::<Vec<stratum_cluster::Quota>>(
             r#"[{"subject":{"client":"c"},"calls_per_second":5,"bytes":null},{"subject":{"collection":{"database":"table","table":"t"}},"calls_per_second":null,"bytes":9}]"#,
         );
->>>>>>> t
         declare_stored::<BackupId>();
         declare_stored::<Reach>();
         declare_stored::<Progress>();

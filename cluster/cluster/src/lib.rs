@@ -56,5 +56,5 @@ pub use placement::{Location, Placement};
 pub use recovery::{Consent, Recovered};
 pub use shard::{LayerSettings, ShardLoad, Stores, standard_layers};
 pub use usage::{
-    Gathered, HotKey, Quota, Subject, TOP_WINDOW, TRAFFIC_STEP, Tally, Top, TrafficPoint, Used,
+    Gathered, HotKey, Quota, QuotaSubject, TOP_WINDOW, TRAFFIC_STEP, Tally, Top, TrafficPoint, Used,
 };

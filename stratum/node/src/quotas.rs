@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use stratum_cluster::{AdminError, Node, Quota, Subject, Used};
+use stratum_cluster::{AdminError, Node, Quota, QuotaSubject, Used};
 use stratum_types::Principal;
 
 use super::http::{Refusal, Reply, reply};
@@ -27,7 +27,7 @@ async fn list(State(node): State<Node>) -> Reply<Vec<QuotaInUse>> {
 }
 
 async fn set(State(node): State<Node>, Json(quota): Json<Quota>) -> Reply<Quota> {
-    if let Subject::Client(name) = &quota.subject
+    if let QuotaSubject::Client(name) = &quota.subject
         && quota.bytes.is_none()
         && !may_call(&node, name).await?
     {
@@ -48,6 +48,6 @@ async fn may_call(node: &Node, name: &str) -> Result<bool, Refusal> {
         || node.users().await.map_err(super::grants::refusal)?.users.contains_key(name))
 }
 
-async fn remove(State(node): State<Node>, Json(subject): Json<Subject>) -> Reply<bool> {
+async fn remove(State(node): State<Node>, Json(subject): Json<QuotaSubject>) -> Reply<bool> {
     reply(node.remove_quota(&subject).await)
 }

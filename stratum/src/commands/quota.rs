@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
-use stratum_cluster::{Instance, Quota, Subject};
+use stratum_cluster::{Instance, Quota, QuotaSubject};
 use stratum_serving::Collection;
 
 use super::columns;
@@ -48,19 +48,19 @@ struct Words {
 }
 
 impl Words {
-    fn parse(self) -> anyhow::Result<Subject> {
+    fn parse(self) -> anyhow::Result<QuotaSubject> {
         let Self { kind, name } = self;
         let instance =
-            |database| Subject::Collection(Collection { database, table: String::new() });
+            |database| QuotaSubject::Collection(Collection { database, table: String::new() });
         Ok(match (&*kind, name.as_deref()) {
             ("kv" | "namespace", None | Some(Instance::DEFAULT)) => instance(kind),
             ("kv" | "namespace", Some(name)) => instance(format!("{kind}/{name}")),
             ("client" | "table", None) => anyhow::bail!("name the {kind}"),
-            ("client", Some(name)) => Subject::Client(name.into()),
+            ("client", Some(name)) => QuotaSubject::Client(name.into()),
             // As it is listed.
             ("instance", Some(name)) | (name, None) => instance(name.into()),
             (_, Some(name)) => {
-                Subject::Collection(Collection { database: kind, table: name.into() })
+                QuotaSubject::Collection(Collection { database: kind, table: name.into() })
             }
         })
     }

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use stratum_serving::Meters;
 
 pub use self::gather::Gathered;
-pub use self::quotas::{Quota, Subject, Used};
+pub use self::quotas::{Quota, QuotaSubject, Used};
 pub use self::tally::Tally;
 pub use self::top::{HotKey, TOP_WINDOW, Top};
 pub use self::traffic::{TRAFFIC_STEP, TrafficPoint};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_cluster::{Node, Quota, Subject};
+use stratum_cluster::{Node, Quota, QuotaSubject};
 use stratum_host::sim::Sim;
 use stratum_serving::{CALL_UNIT_BYTES, Call, Collection, Effect, Served};
 use stratum_stack::FailureKind;
@@ -40,7 +40,7 @@ pub fn find_a_hot_key(sim: &Sim) -> Result<(), String> {
 pub fn flood_past_a_rate(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, GROUP, async |scene| {
         for client in ["greedy", "polite"] {
-            let subject = Subject::Client(client.into());
+            let subject = QuotaSubject::Client(client.into());
             let quota = Quota { subject, calls_per_second: Some(200), bytes: None };
             scene.node(NodeId(1)).set_quota(quota).await.expect("it is healthy");
         }
@@ -83,8 +83,11 @@ pub fn fill_a_table(sim: &Sim) -> Result<(), String> {
         };
         let limit_to = async |bytes| {
             let collection = Collection { database: "table".into(), table: table::NAME.into() };
-            let quota =
-                Quota { subject: Subject::Collection(collection), calls_per_second: None, bytes };
+            let quota = Quota {
+                subject: QuotaSubject::Collection(collection),
+                calls_per_second: None,
+                bytes,
+            };
             node.set_quota(quota).await.expect("it is healthy");
         };
         let settled_bytes = async || {
@@ -123,7 +126,7 @@ pub fn fill_a_table(sim: &Sim) -> Result<(), String> {
 pub fn flood_with_large_calls(sim: &Sim) -> Result<(), String> {
     const BYTES: usize = 9 * CALL_UNIT_BYTES;
     Scene::play(sim, GROUP, async |scene| {
-        let subject = Subject::Client("greedy".into());
+        let subject = QuotaSubject::Client("greedy".into());
         let quota = Quota { subject, calls_per_second: Some(1000), bytes: None };
         scene.node(NodeId(1)).set_quota(quota).await.expect("it is healthy");
         for (effect, bytes, answer_bytes) in [(Effect::Write, BYTES, 0), (Effect::Read, 0, BYTES)] {
@@ -157,7 +160,7 @@ pub fn outrun_the_count(sim: &Sim) -> Result<(), String> {
         };
         let limit = 200 * wire::size(&put(0)) as u64;
         let collection = Collection { database: "table".into(), table: table::NAME.into() };
-        let subject = Subject::Collection(collection);
+        let subject = QuotaSubject::Collection(collection);
         let quota = Quota { subject, calls_per_second: None, bytes: Some(limit) };
         node.set_quota(quota).await.expect("it is healthy");
         sim.sleep(SETTLING_TIME).await;

@@ -28,7 +28,7 @@ const CLIENT_BYTES_MAX: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Subject {
+pub enum QuotaSubject {
     /// Its space is that of the collections which its grants let it write.
     Client(String),
     Collection(Collection),
@@ -37,13 +37,13 @@ pub enum Subject {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Quota {
-    pub subject: Subject,
+    pub subject: QuotaSubject,
     /// A large call counts as several: see [`stratum_serving::CALL_UNIT_BYTES`].
     pub calls_per_second: Option<u64>,
     pub bytes: Option<u64>,
 }
 
-impl fmt::Display for Subject {
+impl fmt::Display for QuotaSubject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Client(name) => write!(f, "client {name:?}"),
@@ -86,7 +86,7 @@ impl Node {
     }
 
     /// Says whether there was one.
-    pub async fn remove_quota(&self, subject: &Subject) -> Result<bool, AdminError> {
+    pub async fn remove_quota(&self, subject: &QuotaSubject) -> Result<bool, AdminError> {
         self.refresh_own_map().await?;
         let remove = |quotas: Option<Vec<Quota>>| {
             let mut quotas = quotas?;
@@ -104,14 +104,14 @@ impl Node {
         let has_no_data = self.parts_charged_to(subject).is_empty();
         let why = match subject {
             _ if calls_per_second.or(*bytes).is_none() => "give a rate, a space, or both".into(),
-            Subject::Client(name) if !(1..=CLIENT_BYTES_MAX).contains(&name.len()) => {
+            QuotaSubject::Client(name) if !(1..=CLIENT_BYTES_MAX).contains(&name.len()) => {
                 format!("a client's name has 1 to {CLIENT_BYTES_MAX} bytes")
             }
-            Subject::Client(_) if bytes.is_some() && has_no_data => format!(
+            QuotaSubject::Client(_) if bytes.is_some() && has_no_data => format!(
                 "a client's space is that of the tables and instances which it is granted to write, \
                  and {subject} has none; grant it one first, or give the table a quota"
             ),
-            Subject::Collection(_) if has_no_data => {
+            QuotaSubject::Collection(_) if has_no_data => {
                 format!("there is no {subject}; check the name, or create it")
             }
             _ => return Ok(()),
@@ -119,12 +119,12 @@ impl Node {
         Err(AdminError::Invalid(why))
     }
 
-    fn parts_charged_to(&self, subject: &Subject) -> BTreeSet<Part> {
+    fn parts_charged_to(&self, subject: &QuotaSubject) -> BTreeSet<Part> {
         match subject {
-            Subject::Collection(Collection { database, table }) => {
+            QuotaSubject::Collection(Collection { database, table }) => {
                 self.parts_of(database, Some(table)).into_iter().collect()
             }
-            Subject::Client(client) => {
+            QuotaSubject::Client(client) => {
                 let grants = self.map().grants_of(client);
                 let to_write = grants.iter().filter(|grant| grant.right >= Right::Write);
                 to_write.flat_map(|grant| self.parts_of(&grant.on, grant.name.as_deref())).collect()

@@ -10,7 +10,7 @@ use stratum_serving::{Collection, Limiter, Limits, Rate};
 use stratum_types::LogId;
 
 use super::space::{Count, Space, Writes};
-use super::{Quota, Subject};
+use super::{Quota, QuotaSubject};
 use crate::Node;
 use crate::usage::TICK;
 use crate::usage::gather::{Merge, NodeQuery};
@@ -29,7 +29,7 @@ pub struct Used {
 }
 
 /// Without the subjects of which there is nothing to say.
-type Totals = BTreeMap<Subject, Total>;
+type Totals = BTreeMap<QuotaSubject, Total>;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Total {
@@ -41,7 +41,7 @@ pub(super) struct Total {
 /// This node's part in each quota.
 #[derive(Default)]
 pub(in crate::usage) struct Shares {
-    by_subject: BTreeMap<Subject, Share>,
+    by_subject: BTreeMap<QuotaSubject, Share>,
     renewed_at: Instant,
     told_at: Instant,
     /// Of the shards that this node leads.
@@ -77,8 +77,8 @@ impl Shares {
             share.enforce(quota, nodes, now);
             let limiter = share.limiter.clone();
             match quota.subject.clone() {
-                Subject::Client(client) => limits.clients.insert(client, limiter),
-                Subject::Collection(Collection { database, table }) => {
+                QuotaSubject::Client(client) => limits.clients.insert(client, limiter),
+                QuotaSubject::Collection(Collection { database, table }) => {
                     limits.collections.entry(database).or_default().insert(table, limiter)
                 }
             };
@@ -87,7 +87,7 @@ impl Shares {
         limits
     }
 
-    pub(super) fn space_of(&self, subject: &Subject) -> Option<&Space> {
+    pub(super) fn space_of(&self, subject: &QuotaSubject) -> Option<&Space> {
         self.by_subject.get(subject)?.space.as_ref()
     }
 
@@ -135,8 +135,8 @@ pub(in crate::usage) struct AskUse {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::usage) struct Seen {
-    calls_per_second: BTreeMap<Subject, u64>,
-    writes: BTreeMap<Subject, Writes>,
+    calls_per_second: BTreeMap<QuotaSubject, u64>,
+    writes: BTreeMap<QuotaSubject, Writes>,
     counts: BTreeMap<(Collection, LogId), Count>,
 }
 

@@ -11,7 +11,7 @@ use stratum_host::Instant;
 use stratum_serving::{Allowance, Demand};
 use stratum_stack::FailureKind;
 
-use super::Subject;
+use super::QuotaSubject;
 use super::shares::TOTALS_LAST;
 use crate::usage::gather::Merge;
 
@@ -102,7 +102,7 @@ impl Space {
     /// For the next tick. There is no limit while no count comes, since writes would stop for good.
     pub fn allowance(
         &self,
-        subject: &Subject,
+        subject: &QuotaSubject,
         limit: u64,
         nodes: usize,
         now: Instant,

@@ -37,6 +37,8 @@ pub(super) struct SavedMap {
     pub datasets: BTreeMap<String, BTreeMap<String, Dataset>>,
     pub dropped: Dropped,
     pub last_dataset_id: u32,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub quotas: Vec<crate::Quota>,
     /// By client.
     pub grants: BTreeMap<String, Vec<Grant>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -324,6 +326,7 @@ impl Backups {
         let dropped = self.node.read_record(Key::Dropped).await.map_err(unavailable)?;
         let last_id = self.node.read_record(Key::LastDatasetId).await.map_err(unavailable)?;
         let (dropped, last_dataset_id) = (dropped.unwrap_or_default(), last_id.unwrap_or(0));
+        let quotas = self.node.read_record(Key::Quotas).await.map_err(unavailable)?;
         let grants = self.node.grants().await;
         let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
         let users = self.node.users_for_backup().await;
@@ -335,6 +338,7 @@ impl Backups {
             datasets,
             dropped,
             last_dataset_id,
+            quotas: quotas.unwrap_or_default(),
             grants,
             users: Some(users).filter(|it| !it.is_unused()),
             token_floor,
@@ -376,6 +380,7 @@ mod tests {
                     datasets,
                     dropped,
                     last_dataset_id,
+                    quotas: Vec::new(),
                     grants,
                     users: None,
                     shards_dropped: None,

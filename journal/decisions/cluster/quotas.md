@@ -49,8 +49,11 @@ DynamoDB. A second limit in bytes would be one more thing to forget. An answer's
 | --- | --- |
 | Refuse as full once the count and the bytes let in since reach the quota | Overwrites would be told that a table is full when it is not. |
 | Give each node an even part of the room | One writer on 400 nodes gets a 400th. |
-| **Pace writes by the room below 9/8 of the quota, less all that no count has yet** | |
+| **Pace writes by the room below 7/6 of the quota, less all that no count has yet** | |
 
 Only the last was built. A node hears of the others' writes within three ticks, so each tick gives out a third of that room: half by demand, and half evenly.
 A count now hurries when the uncounted bytes pass a quarter of the room. It went by all that the shard had played, which other tables' writes inflated.
 With no count for ten seconds the pace ends. Otherwise an outage of the MetaStore would stop the writes of a table that is only overwritten.
+
+The first version took a row to be as large as its request, below 9/8 of the quota. On three real nodes, 150 MB/s of offered writes stopped at 202.7 MiB of 200.
+But the simulation's keys of zeros take twice their size, and it let in 2.1 times the quota. Indexes would do the same. Uncounted bytes now count four times.

@@ -11,7 +11,8 @@ const FIGURES = [">Calls/s", ">Bytes/s", ">Writes/s", ">Errors/s", ">Read p99", 
 const rate = (number) => (number > 0 && number < 10 ? number.toFixed(1) : roughly(number));
 /** As a quota counts it. */
 const load = ({ calls, bytes }) => calls + bytes / 4096;
-const name = (text) => h("bdi.name", text);
+const escaped = (letter) => `\\x${letter.charCodeAt(0).toString(16).padStart(2, "0")}`;
+const name = (text) => h("bdi.name", text.replace(/\p{Cc}/gu, escaped));
 const collection = ({ database, table }) => [h("span.quiet", database), " ", name(table)];
 
 function figures({ calls, bytes, writes, errors, read_p99, write_p99 }) {

@@ -191,7 +191,12 @@ fn decode(exchange: &mut Exchange, call: Bytes) -> Result<(), DecodeError> {
             exchange.admit(tag, call.len(), request);
             return Ok(());
         }
-        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan or write"),
+        // Clients ping so, and it counts as no error.
+        Ok(Call { tag, request: None }) => {
+            let why = "the call is empty; set its get, scan or write";
+            exchange.outbox.refuse(tag, Code::Invalid.because(why));
+            return Ok(());
+        }
         Err(error) => Failure::malformed(&error),
     };
     turn_away(exchange, failure, &call)

@@ -1,7 +1,7 @@
 //! Pacing the writes under a quota of space, so that they cannot outrun the count.
 //!
-//! Whatever was let in since the last count began is taken to be new data. The nodes share the room
-//! that would then be left below a ceiling, which is a little above the quota.
+//! Whatever was let in since the last count began is taken to be new data, and to grow in the store.
+//! The nodes share the room that would then be left below a ceiling, which is a little above the quota.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +16,9 @@ use super::shares::TOTALS_LAST;
 use crate::usage::gather::Merge;
 
 /// The ceiling is above the quota by one part in so many, so that what is nearly full can be overwritten.
-const SLACK_PARTS: u64 = 8;
+const SLACK_PARTS: u64 = 6;
+/// A row may take so many times its request, by its indexes or the escapes in its key.
+const GROWTH_MAX: u64 = 4;
 /// A node hears of another's write within so many ticks, so each tick gives out that part of the room.
 const TICKS_UNHEARD: f64 = 3.0;
 /// For a count to reach a node, and for a write that was let in to be applied.
@@ -96,7 +98,7 @@ impl Space {
 
     /// Whether writers will soon wait for a count.
     pub fn needs_count(&self, limit: u64) -> bool {
-        self.all_uncounted() > ceiling(limit).saturating_sub(self.counted) / 4
+        self.all_uncounted() > self.uncounted_max(limit) / 4
     }
 
     /// For the next tick. There is no limit while no count comes, since writes would stop for good.
@@ -118,7 +120,7 @@ impl Space {
         if self.heard_at.is_some_and(|at| now - at > TOTALS_LAST) {
             return None;
         }
-        let room = ceiling(limit).saturating_sub(self.counted + self.all_uncounted());
+        let room = self.uncounted_max(limit).saturating_sub(self.all_uncounted());
         // Half goes by demand. The rest is even, so that a writer can begin at any node.
         let by_demand = self.offered as f64 / (self.offered + self.others.offered).max(1) as f64;
         let part = (by_demand + 1.0 / nodes.max(1) as f64) / 2.0;
@@ -132,8 +134,9 @@ impl Space {
     fn all_uncounted(&self) -> u64 {
         self.own().uncounted + self.others.uncounted
     }
-}
 
-fn ceiling(limit: u64) -> u64 {
-    limit.saturating_add(limit / SLACK_PARTS)
+    fn uncounted_max(&self, limit: u64) -> u64 {
+        let ceiling = limit.saturating_add(limit / SLACK_PARTS);
+        ceiling.saturating_sub(self.counted).div_ceil(GROWTH_MAX)
+    }
 }

@@ -108,6 +108,8 @@ features! {
         NoRoomKeepsNoAnswer,
     }
     Eighth {
+        /// Backups are restored to points. Entries are stamped while one is taken, and each fork leaves a row.
+        RestorePoints,
         /// No shard gets replicas by the cluster's size, a large cluster dedicates nodes to the MetaStore
         /// and to instances, and a new dataset begins on few shards.
         FiveReplicas,

@@ -22,7 +22,7 @@ is_throttling, throttled = False, []
 
 class Throttling(Handler):
     def do_GET(self):
-        if is_throttling and os.path.exists(f"{builder.data}/stores/s3") and "/s2/head" in self.key():
+        if is_throttling and os.path.exists(f"{builder.data}/stores/s3") and "/s2/end" in self.key():
             throttled.append(self.key())
             return self.reply(503)
         super().do_GET()

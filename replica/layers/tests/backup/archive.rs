@@ -147,7 +147,7 @@ fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
         (1..=3).for_each(|node| rig.shard.machine(node).kill());
         let (whole, last) = (rig.archive.objects.lock().clone(), rig.rung[49]);
         let check = async || {
-            let catalog = Catalog::read(&rig.vault, SHARD).await?;
+            let catalog = Timeline::read(&rig.vault, SHARD).await?;
             catalog.check_end()?;
             catalog.recipe(last)?.verify(&rig.vault).await
         };
@@ -156,8 +156,8 @@ fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
         for name in whole.keys().filter(|name| name.starts_with("s1/")) {
             rig.archive.objects.lock().clone_from(&whole);
             rig.archive.objects.lock().remove(name);
-            // No moment needs the head's copy while the head is there.
-            if name.starts_with("s1/heads/") {
+            // No moment needs the head's copy while the head is there, nor the end, which is for points.
+            if name.starts_with("s1/heads/") || name == "s1/end" {
                 check().await.unwrap();
                 assert_eq!(rig.catalog().await.windows(), windows);
                 continue;

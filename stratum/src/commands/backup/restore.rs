@@ -1,9 +1,9 @@
 //! `stratum restore`.
 
 use anyhow::ensure;
-use stratum_cluster::backup::{Restoration, Restored};
+use stratum_cluster::backup::{Restorable, Restoration, Restored};
 
-use super::place::{Moment, shown};
+use super::place::{Consent, Moment, shown};
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Identity;
 use crate::commands::access::tell_of_sealed_passwords;
@@ -15,6 +15,8 @@ use crate::commands::up;
 pub struct Args {
     #[command(flatten)]
     moment: Moment,
+    #[command(flatten)]
+    consent: Consent,
     /// The HTTP address of one of --nodes empty nodes that you have started, as for `stratum init`.
     /// Without it, the cluster is made on this machine, as by `stratum up`
     #[arg(long, value_name = "ADDRESS", requires = "nodes")]
@@ -33,12 +35,14 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let (source, contents) = (self.moment.place.destination()?, self.moment.place.read()?);
-        let (time, has_certs) = (self.moment.verify_in(&contents)?, self.identity.certs.is_some());
+        let (source, allow_behind) = (self.moment.place.destination()?, self.moment.allow_behind);
+        let (chosen, has_certs) =
+            (self.moment.verify(None, self.consent.yes)?, self.identity.certs.is_some());
         // A backup from before format 8 does not tell, but the operator's certificates do.
-        let needs_tls = (contents.has_had_tls() || has_certs) && !self.insecure;
-        let restoration =
-            Restoration { source, time, nodes: self.local.node_count(), floor: self.tokens.floor };
+        let needs_tls = (chosen.has_had_tls() || has_certs) && !self.insecure;
+        let Restorable { time, point, .. } = chosen;
+        let (nodes, floor) = (self.local.node_count(), self.tokens.floor);
+        let restoration = Restoration { source, time, point, allow_behind, nodes, floor };
         let Some(node) = self.node else { return self.local.restore(restoration, needs_tls) };
         ensure!(
             has_certs || !needs_tls,

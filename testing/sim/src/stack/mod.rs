@@ -90,6 +90,7 @@ use stratum_host::sim::{DiskCopy, Sim};
 use stratum_host::{Host, Task};
 use stratum_layers::lease::Lease;
 use stratum_log::MetaStore;
+use stratum_stack::Format;
 use stratum_stack::Layer;
 use stratum_types::NodeId;
 
@@ -136,6 +137,8 @@ struct StackSystem {
     read_hangs: Mutex<BTreeMap<NodeId, Arc<AtomicBool>>>,
     /// The nodes that will announce only the first format when they start.
     not_upgraded: Mutex<BTreeSet<NodeId>>,
+    /// The newest that any other node will.
+    announced_format: Mutex<Format>,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -353,6 +356,7 @@ impl StackSystem {
             restarts_one: false,
             upkeep: None,
             not_upgraded: Mutex::default(),
+            announced_format: Mutex::new(Format::NEWEST),
             read_hangs: Mutex::default(),
             is_wide: false,
         }

@@ -57,3 +57,7 @@ With no count for ten seconds the pace ends. Otherwise an outage of the MetaStor
 
 The first version took a row to be as large as its request, below 9/8 of the quota. On three real nodes, 150 MB/s of offered writes stopped at 202.7 MiB of 200.
 But the simulation's keys of zeros take twice their size, and it let in 2.1 times the quota. Indexes would do the same. Uncounted bytes now count four times.
+That has a price: the same real load then wrote 4 to 10 MB a second, and had 149 MiB after 30 s.
+
+**A write that is rejected uses the allowance too.** `stratum ns set` sets a node, and creates it if it is missing. Under a quota of 10 KB its first write took each
+allowance, and the second was refused for ever. One more write to the same key is now let in. A refund would be exact, but needs each frontend to report rejections.

@@ -88,6 +88,9 @@ pub struct Limiter(Mutex<State>);
 struct State {
     bucket: Option<TokenBucket>,
     allowance: Option<Allowance>,
+    /// Of the write that used the allowance up. One more to it is let in, or a client that sets a key,
+    /// and creates it if that fails, would never get to its second write.
+    last_key: Option<Vec<u8>>,
     demand: Demand,
 }
 
@@ -127,7 +130,7 @@ impl Limiter {
         let mut state = self.0.lock();
         let tokens = state.bucket.as_mut().map_or(f64::MAX, |old| old.fill(now));
         state.bucket = rate.map(|rate| TokenBucket { tokens, filled_at: now, rate });
-        state.allowance = allowance;
+        (state.allowance, state.last_key) = (allowance, None);
     }
 
     /// Since it was last asked.
@@ -137,12 +140,14 @@ impl Limiter {
 
     /// One token lets a call of any size in, so that none is refused for ever. The rest is owed.
     fn admit(&self, host: &Host, call: Call) -> Result<(), Failure> {
-        let State { bucket, allowance, demand } = &mut *self.0.lock();
+        let State { bucket, allowance, last_key, demand } = &mut *self.0.lock();
         let is_write = call.effect == Effect::Write;
         let added = ROW_OVERHEAD_BYTES + call.more_rows * (ROW_OVERHEAD_BYTES + call.key.len());
         let stored = if is_write { (call.bytes + added) as u64 } else { 0 };
         demand.bytes_offered += stored;
-        if let (Some(Allowance { bytes: 0, refusal }), true) = (&allowance, is_write) {
+        if let (Some(Allowance { bytes: 0, refusal }), true) = (&allowance, is_write)
+            && last_key.take_if(|it| it == call.key).is_none()
+        {
             return Err(refusal.clone());
         }
         if let Some(bucket) = bucket {
@@ -154,8 +159,9 @@ impl Limiter {
             bucket.tokens -= units as f64;
         }
         demand.bytes_written += stored;
-        if let Some(Allowance { bytes, .. }) = allowance {
+        if let Some(Allowance { bytes: bytes @ 1.., .. }) = allowance {
             *bytes = bytes.saturating_sub(stored);
+            *last_key = (*bytes == 0 && !call.key.is_empty()).then(|| call.key.into());
         }
         Ok(())
     }

@@ -30,7 +30,12 @@ Chromium showed the Top page of one of five nodes, under Kestrel's mix at 150,00
 20,000 calls a second, 90% of them to one path. In three tries, the page listed the path with that client after 2.2, 2.8 and 1.2 s, and had it first after
 4.3, 4.8 and 5.3 s. It settled at 18,200 a second, for a true 18,000.
 
+After the port, a flood of 300 puts of 100 KB a second was the page's first row after 2.4 and 2.7 s, with its table, key and client.
+
 ## The cost
+
+After the port, functions of `metering` and `usage` had 0.22% of the samples of three nodes at 20,000 ops/s, with a quota on another client. That was one profile of five seconds,
+in a build with `opt-level = 1`, and it misses what was inlined. The rest of this section is from before.
 
 Shares of the servers' CPU in a profile, under Kestrel's mix at 150,000 ops/s on five nodes. They count our own functions and threads, and so miss
 what those spend in the allocator and the clock, and whatever was inlined.

@@ -61,3 +61,16 @@ That has a price: the same real load then wrote 4 to 10 MB a second, and had 149
 
 **A write that is rejected uses the allowance too.** `stratum ns set` sets a node, and creates it if it is missing. Under a quota of 10 KB its first write took each
 allowance, and the second was refused for ever. One more write to the same key is now let in. A refund would be exact, but needs each frontend to report rejections.
+
+## A flood of large rows
+
+Three nodes with TLS and both clients shared eight cores of a crowded machine, in a build with `opt-level = 1`. One client offered 300 puts of 100 KB a second, and was then
+given `--rate 500`. Its neighbour made 1,000 calls a second. Each figure is the p99 of its reads over six seconds, in ms.
+
+| | alone | flooded | with the quota | alone again |
+| --- | --- | --- | --- | --- |
+| first run | 1.5 | 2.3 | 2.3 | 1.1 |
+| second run | 5.9 | 10.5 | 12.0 | 4.7 |
+
+**The aim was 1.5 times its own alone, and that is missed.** The quota let in 15 to 25 puts a second, as it should. But the Rust client sends a refused call again, ten times on
+average, so the nodes decrypted and decoded 300 MB/s in place of 30. Two cures were not built: a refusal that says how long to wait, and not reading a stream whose client is in debt.

@@ -74,3 +74,9 @@ given `--rate 500`. Its neighbour made 1,000 calls a second. Each figure is the 
 
 **The aim was 1.5 times its own alone, and that is missed.** The quota let in 15 to 25 puts a second, as it should. But the Rust client sends a refused call again, ten times on
 average, so the nodes decrypted and decoded 300 MB/s in place of 30. Two cures were not built: a refusal that says how long to wait, and not reading a stream whose client is in debt.
+
+## Two bugs that a tester found
+
+- **A retry of a write that had filled its table was told `denied`**, since the frontend refused it before the session was asked. Only the shard knows a request's first answer.
+  So such a write now goes to the sessions layer, under a header that applies nothing. It costs an entry, as a write to full disks does, and so the rate is checked first.
+- **A put in a nested etcd transaction counted as a read**, and passed any quota of space.

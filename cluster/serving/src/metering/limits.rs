@@ -145,11 +145,6 @@ impl Limiter {
         let added = ROW_OVERHEAD_BYTES + call.more_rows * (ROW_OVERHEAD_BYTES + call.key.len());
         let stored = if is_write { (call.bytes + added) as u64 } else { 0 };
         demand.bytes_offered += stored;
-        if let (Some(Allowance { bytes: 0, refusal }), true) = (&allowance, is_write)
-            && last_key.take_if(|it| it == call.key).is_none()
-        {
-            return Err(refusal.clone());
-        }
         if let Some(bucket) = bucket {
             let units = 1 + (call.bytes / CALL_UNIT_BYTES) as u64;
             demand.calls += units;
@@ -157,6 +152,11 @@ impl Limiter {
                 return Err(FailureKind::Overloaded.because(&bucket.rate.refusal));
             }
             bucket.tokens -= units as f64;
+        }
+        if let (Some(Allowance { bytes: 0, refusal }), true) = (&allowance, is_write)
+            && last_key.take_if(|it| it == call.key).is_none()
+        {
+            return Err(refusal.clone());
         }
         demand.bytes_written += stored;
         if let Some(Allowance { bytes: bytes @ 1.., .. }) = allowance {

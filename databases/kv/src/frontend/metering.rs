@@ -18,19 +18,18 @@ pub(super) fn delete(request: &pb::DeleteRequest) -> Call<'_> {
     Effect::Delete.on(&request.key)
 }
 
-/// As its first put in either branch, or else its first deletion, or else its first read.
+/// As its first put in either branch, at any depth, or else its first deletion, or else its first read.
 pub(super) fn txn(request: &pb::TxnRequest) -> Call<'_> {
-    let calls = || {
-        operations(request).filter_map(|operation| match operation {
-            Request::Range(it) => Some(range(it)),
-            Request::Put(it) => Some(put(it)),
-            Request::Delete(it) => Some(delete(it)),
-            Request::Txn(_) => None,
-        })
-    };
-    let first = |effect| calls().find(|it| it.effect == effect);
+    let calls = operations(request).map(|operation| match operation {
+        Request::Range(it) => range(it),
+        Request::Put(it) => put(it),
+        Request::Delete(it) => delete(it),
+        Request::Txn(nested) => txn(nested),
+    });
     let compared = Effect::Read.on(request.compare.first().map_or(&[], |it| &it.key));
-    [Effect::Write, Effect::Delete, Effect::Read].into_iter().find_map(first).unwrap_or(compared)
+    calls
+        .min_by_key(|it| (it.effect != Effect::Write, it.effect != Effect::Delete))
+        .unwrap_or(compared)
 }
 
 pub(super) fn grant(_: &pb::GrantRequest) -> Call<'_> {

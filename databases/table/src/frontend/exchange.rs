@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
-use stratum_stack::Dataset;
+use stratum_stack::{Dataset, FailureKind};
 use stratum_table_api::pb::Failure;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::mutation::Change;
@@ -153,9 +153,15 @@ impl Exchange {
     }
 
     fn begin(&mut self, mut owed: Owed, request: Request, bytes: usize, table: &Dataset) {
-        if let Err(failure) = self.calls.meter(&mut owed, call_of(&request, bytes)) {
-            return self.outbox.refuse(self.calls.withdraw(owed), translate(failure));
-        }
+        let may_be_retry = matches!(&request, Request::Write(write) if write.id.is_some());
+        let over_quota = match self.calls.meter(&mut owed, call_of(&request, bytes)) {
+            Ok(()) => None,
+            // That refusal is final, so a write that took effect must get its first answer instead.
+            Err(it) if it.kind == FailureKind::OverQuota && may_be_retry => Some(it.message),
+            Err(failure) => {
+                return self.outbox.refuse(self.calls.withdraw(owed), translate(failure));
+            }
+        };
         let permit = &self.permit;
         match request {
             Request::Get(get) => {
@@ -163,10 +169,12 @@ impl Exchange {
                 self.calls.read(owed, Read::get(table.id, &key.partition, &key.sort));
             }
             Request::Scan(scan) => self.calls.read(owed, Read::scan(table.id, scan)),
-            Request::Write(write) => match writes::prepare(&self.frontend, permit, table, write) {
-                Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
-                Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
-            },
+            Request::Write(write) => {
+                match writes::prepare(&self.frontend, permit, table, write, over_quota) {
+                    Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
+                    Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
+                }
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use stratum_access::Permit;
 use stratum_layers::fencing::{Fence, ShardLocal};
-use stratum_layers::sessions::{SessionId, WriteId};
+use stratum_layers::sessions::{OverQuotaUnlessRetried, SessionId, WriteId};
 use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
 use stratum_table_api::fields;
 use stratum_table_api::pb::{self, Code};
@@ -17,16 +17,21 @@ const RESPONSE_APPLIED: u32 = 1;
 const RESPONSE_VERSION: u32 = 2;
 const RESPONSE_ROW: u32 = 3;
 
-/// The request must have passed [`checks::request`].
+/// The request must have passed [`checks::request`]. If it is `over_quota`, it must have an ID.
 pub(super) fn prepare(
     frontend: &Frontend,
     permit: &Permit,
     dataset: &Dataset,
     write: pb::WriteRequest,
+    over_quota: Option<String>,
 ) -> Result<(Command, Attachments), pb::Failure> {
     let (table, mut attachments) = (dataset.id, Attachments::default());
     if let Some(id) = &write.id {
-        attachments.attach(write_id(frontend, permit, dataset, id)?);
+        let id = write_id(frontend, permit, dataset, id)?;
+        match over_quota {
+            Some(refusal) => attachments.attach(OverQuotaUnlessRetried { id, refusal }),
+            None => attachments.attach(id),
+        }
     }
     if let Some(lock) = &write.fence {
         match lock.is_shard_local {

@@ -326,7 +326,7 @@ fn a_dropped_table_takes_no_write_and_leaves_only_its_tombstone() {
         assert_eq!(rig.tables.drop_table(&rig.table, None).await, Ok(true));
         let late = rig.replica.propose(&puts(0..1, Kind::Flag(true), 0)).await;
         assert_eq!(late.unwrap_err().kind, FailureKind::Moved);
-        assert_eq!(rig.keys_after_a_while().await, 1, "only the record of its chores is left");
+        assert_eq!(rig.keys_after_a_while().await, 2, "only its chores' record and last version");
         assert_eq!(rig.query().await, Err(Code::NoSuchTable));
     });
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_stack::FailureKind::{DiskFull, Expired, Invalid};
+use stratum_stack::FailureKind::{DiskFull, Expired, Invalid, OverQuota};
 use stratum_stack::{
     Applied, Attachment, Context, Entry, Fault, Feature, Format, Layer, LayerTxn, Outcome,
     Proposal, Roles, Rule, Txn, View, WallTime,
@@ -102,6 +102,25 @@ pub enum Header {
     InOrder(InOrder),
     /// What `wrap` makes of `Once`, from the second format on.
     Digested(Once, Digests),
+    /// See [`OverQuotaUnlessRetried`]. It is from format 8 on, as quotas are.
+    Recall(Once, Digests, String),
+}
+
+/// In place of a [`WriteId`], for a write that a quota of space refuses. It is never applied. It gets
+/// the request's first answer if there is one, and otherwise fails with `refusal`.
+pub struct OverQuotaUnlessRetried {
+    pub id: WriteId,
+    pub refusal: String,
+}
+
+impl Attachment for OverQuotaUnlessRetried {
+    type Layer = Sessions;
+
+    fn into_header(self) -> Header {
+        let WriteId { session, request, settled_below } = self.id;
+        let once = Once { name: session.name, request, settled_below };
+        Header::Recall(once, Digests::default(), self.refusal)
+    }
 }
 
 impl Attachment for WriteId {
@@ -147,7 +166,7 @@ impl Sessions {
     /// of its client's digest, so a window keeps all of that, to tell apart those who share them.
     fn try_wrap(&self, proposal: &mut Proposal, format: Format) -> bool {
         let Some(mut header) = proposal.detach::<Self>() else { return true };
-        if let Header::Once(once) = header {
+        if let Header::Once(once) | Header::Recall(once, ..) = header {
             let is_named = self.settings.is_for_one_sender && !proposal.sender().is_empty();
             let sender = if is_named { digest_of(proposal.sender()) } else { 0 };
             if is_named && Owner::of(sender) != once.name.owner() {
@@ -155,7 +174,11 @@ impl Sessions {
             }
             if format.has(Feature::SessionsKeepDigests) {
                 let command = proposal.digest().unwrap_or(0);
-                header = Header::Digested(once, Digests { command, sender });
+                let digests = Digests { command, sender };
+                header = match header {
+                    Header::Recall(_, _, refusal) => Header::Recall(once, digests, refusal),
+                    _ => Header::Digested(once, digests),
+                };
             }
         }
         proposal.wrap::<Self>(&header);
@@ -339,6 +362,10 @@ impl Layer for Sessions {
         match header {
             Header::Once(once) => self.apply_once(table, txn, once, Digests::default(), rest),
             Header::Digested(once, digests) => self.apply_once(table, txn, once, digests, rest),
+            Header::Recall(once, digests, refusal) => {
+                Ok(Self::recall(table, txn, once, digests)
+                    .unwrap_or(Err(OverQuota.because(refusal))))
+            }
             Header::InOrder(order) => self.apply_in_order(table, txn, order, rest),
         }
     }

@@ -34,3 +34,4 @@
 - [The audit log is lines in each node's own log](audit-log.md)
 - [Finding hot keys from a sample](finding-hot-keys.md)
 - [Quotas at the frontends, shared once a second](quotas.md)
+- [Rules have names, and code counts on format 7](features-and-one-release.md)

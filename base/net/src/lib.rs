@@ -19,6 +19,7 @@ mod message;
 mod pace;
 mod peers;
 mod pings;
+mod silence;
 mod strand;
 mod strangers;
 mod tunnel;

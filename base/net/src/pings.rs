@@ -20,14 +20,11 @@ use crate::frame::Envelope;
 use crate::health::Vitals;
 use crate::link::Link;
 use crate::pace::{IDLE_TICKS_SLOW, Lateness, TICKS_TO_LATE};
+use crate::silence::{SilenceTimeout, TICKS_TO_SILENT};
 use crate::strand::{STRANDS, Strand};
 use crate::{Health, Peers};
 
 pub(crate) const TICK: Duration = Duration::from_millis(50);
-/// Silence is counted in our own ticks, not in time, so that a node which was itself paused or
-/// starved does not blame its peers.
-const TICKS_TO_SILENT: u32 = 10;
-const TICKS_TO_REPEAT: u32 = TICKS_TO_SILENT / 2;
 pub(crate) const IDLE_TICK: Duration = Duration::from_secs(1);
 /// A watch ends this long after the last question, so that former peers do not add up.
 const IDLE_TICKS_WATCHED: u32 = 15;
@@ -100,6 +97,7 @@ pub(crate) struct Pings {
     heard_at: Option<Instant>,
     /// The longest that a pong has lately taken. It fades.
     pub round_trip_max: Duration,
+    timeout: SilenceTimeout,
     /// Since the last idle tick.
     lateness: Lateness,
     /// How many more idle ticks it counts as slow for, since it was not prompt.
@@ -172,7 +170,7 @@ impl Vitals {
                 sought > 0
             }
             _ if self.health == Health::Gone => take(&mut pings.ticks_sought) > 0 || is_used,
-            Some((_, ticks)) => ticks.is_multiple_of(TICKS_TO_REPEAT),
+            Some((_, ticks)) => ticks.is_multiple_of(pings.timeout.ticks() / 2),
             None => {
                 pings.is_put_off = is_used;
                 is_used && (pings_idle || !was_heard)
@@ -183,7 +181,7 @@ impl Vitals {
             && link.is_connected()
             && !pings.ticks_unanswered().is_multiple_of(TICKS_TO_SILENT);
         if is_due || is_idle_due {
-            if pings.ticks_unanswered() >= TICKS_TO_SILENT {
+            if pings.ticks_unanswered() >= pings.timeout.ticks() {
                 link.reset();
                 if !self.health.is_down() {
                     self.health = Health::Silent;
@@ -290,6 +288,9 @@ impl Peers {
     pub(crate) fn hear_pong(&self, link: &Link, (incarnation, has_bad_disk, in_doubt): Pong) {
         self.update(link, |vitals| {
             let (now, pings) = (self.host().now(), &mut vitals.pings);
+            if let Some((_, ticks)) = pings.unanswered {
+                pings.timeout.note_pong(ticks, vitals.health == Health::Silent);
+            }
             let (sent, ticks) = pings.unanswered.take().unwrap_or((now, 0));
             pings.lateness = pings.lateness.max(match vitals.health {
                 Health::Silent => Lateness::Returned,
@@ -370,6 +371,7 @@ impl Peers {
             link.traffic.note_idle_tick();
             let pings = &mut link.vitals.lock().pings;
             pings.round_trip_max = crate::pace::faded(pings.round_trip_max);
+            pings.timeout.note_idle_tick();
             pings.idle_ticks_routine = pings.idle_ticks_routine.saturating_sub(1);
             pings.idle_ticks_watched = pings.idle_ticks_watched.saturating_sub(1);
             pings.idle_ticks_briefly_watched = pings.idle_ticks_briefly_watched.saturating_sub(1);

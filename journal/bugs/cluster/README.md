@@ -54,3 +54,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Settings were misread in silence](settings-were-misread.md)
 - [Status invited a rollback during an outage](status-invited-a-rollback.md)
 - [A stopping relay reset a client that was still reading](relay-reset-a-slow-client.md)
+- [Peers over half a second away were found silent after each ping](far-peers-flapped.md)

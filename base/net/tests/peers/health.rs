@@ -1,6 +1,6 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
 use stratum_net::Health::{Gone, Silent, Unknown, Up};
@@ -113,6 +113,45 @@ fn a_distant_node_stays_up() {
         let changes = n1.peers.health_changes();
         sim.sleep(ms(5000)).await;
         assert!(!changes.has_changed().unwrap());
+    });
+}
+
+#[test]
+fn a_node_whose_round_trip_grows_past_half_a_second_soon_keeps_its_calls() {
+    pair(async |sim, n1, n2| {
+        let one_way = sim.between(ms(250)..ms(420));
+        sim.set_latency(one_way..one_way + ms(20));
+        let call_for = async |node: &Node, to, time| {
+            let (end, mut failures) = (sim.elapsed() + time, 0);
+            while sim.elapsed() < end {
+                failures += u32::from(node.echo(to).await.is_err());
+                failures += u32::from(node.peers.health(to) != Up);
+                sim.sleep(sim.between(ms(0)..ms(1000))).await;
+            }
+            failures
+        };
+        let both = |time| join(call_for(&n1, N2, time), call_for(&n2, N1, time));
+        both(ms(10_000)).await;
+        assert_eq!(both(ms(60_000)).await, (0, 0), "{one_way:?}");
+
+        sim.set_latency(ms(0)..ms(1));
+        n1.keep_busy(N2);
+        sim.sleep(ms(20_000)).await;
+        sim.machine("n2").pause();
+        assert!(n1.until(N2, Silent).await < ms(610));
+    });
+}
+
+#[test]
+fn one_pause_does_not_put_off_the_finding_of_the_next() {
+    pair(async |sim, n1, _n2| {
+        n1.keep_busy(N2);
+        sim.machine("n2").pause();
+        sim.sleep(sim.between(ms(300)..ms(3000))).await;
+        sim.machine("n2").resume();
+        sim.sleep(ms(200)).await;
+        sim.machine("n2").pause();
+        assert!(n1.until(N2, Silent).await < ms(610));
     });
 }
 

@@ -11,3 +11,8 @@ since that reshuffled the simulator's draws. It was not bisected. Each now waits
 
 `no_database_depends_on_what_is_under_the_stack` failed too, since 3f25a381 added `stratum-import`. That is now an allowed crate.
 It lies in `databases/`, so the same test holds it to the same list.
+
+## A script's first look at status
+
+`restored_kv_overdraws_empty_disks` once had no verdict. Just after it had written 25 MB and begun a backup, it asked once for a lock and for status without findings, and did not say which it missed.
+A finding such as a lagging replica is true for a moment then, and is not what the script is about. It now waits up to 20 s for that scene, and prints what it saw. Its restores and its verdict are as before.

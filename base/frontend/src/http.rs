@@ -52,7 +52,7 @@ impl GuardedRouter {
     }
 
     pub async fn answer(&self, permit: &Permit, request: Request<impl RequestBody>) -> Response {
-        let (mut head, body) = request.into_parts();
+        let (mut head, mut body) = request.into_parts();
         let (need, mut charge) = ((self.needs)(head.uri.path()), permit.account().hold(0));
         let admitting = async {
             check_browser(&head, self.has_tls).map_err(forbidden)?;
@@ -60,7 +60,7 @@ impl GuardedRouter {
                 self.identify.as_ref().and_then(|identify| identify(permit, &head.headers));
             let caller = proven.as_ref().unwrap_or(permit);
             caller.check_need(need).map_err(forbidden)?;
-            let body = read_body(body, caller, need, &mut charge).await?;
+            let body = read_body(&mut body, caller, need, &mut charge).await?;
             // The body may have come long after the head.
             caller.check_need(need).map(|()| body).map_err(forbidden)
         };
@@ -71,7 +71,10 @@ impl GuardedRouter {
                     self.service.call(Request::from_parts(head, Body::from(body))).await;
                 answer
             }
-            Err(refusal) => refusal,
+            Err(refusal) => {
+                discard_if_small(body, &head.headers).await;
+                refusal
+            }
         }
     }
 }
@@ -152,6 +155,17 @@ async fn read_body(
         bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
     }
     Ok(bytes)
+}
+
+/// A request that is answered before it has ended is reset, and curl then drops the answer too.
+/// Whoever has a large body, or waits for leave to send it, is answered at once all the same.
+async fn discard_if_small(mut body: impl RequestBody, headers: &HeaderMap) {
+    let length = headers.get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    if length.is_some_and(|it: usize| it <= SMALL_BYTES_MAX)
+        && !headers.contains_key(header::EXPECT)
+    {
+        while let Some(Ok(_)) = body.frame().await {}
+    }
 }
 
 fn forbidden(why: impl std::fmt::Display) -> Response {

@@ -40,7 +40,7 @@ for first in range(0, 25_000, 125):
     request = wire.txn(map(put, range(first, first + 125)))
     need(wait_for(lambda it=request: etcd.call(wire.TXN, it), 10), "the keys are refused")
 folder = start_backup(cluster)
-need(takes_a_lock() and not cluster.findings(), "the cluster is short of room already")
+need(wait_for(lambda: takes_a_lock() and not cluster.findings(), 20), f"the cluster is in trouble already: {cluster.findings()}, {free_mb()}")
 for offset, name in (12, "y"), (13, "z"):
     say(cluster.cli("instance", "restore", "x", folder, "--to", name, "--port", port + offset, timeout=30))
 time.sleep(3)

@@ -8,3 +8,7 @@
 | `a_read_behind_a_write_sees_no_half_of_a_session_that_came_and_went_meanwhile` | It sets its watch just before it has all writes refused, and not just after. | The write, the read and the verdict are the same. |
 
 The first two's old scene cannot be kept beside `a_watch_past_the_horizon_hears_of_no_deletion_that_never_was`. All three claimed an unknown watch on an absent node, and that one demands the opposite answer.
+
+`past_the_horizon_a_watch_from_before_format_8_hears_of_each_deletion_that_it_may_have_missed` demanded the guess "deleted" in format 8. Its scene and verdict stay for format 7, as
+`until_format_8_a_watch_past_the_horizon_hears_of_each_deletion_that_it_may_have_missed`. In format 8, `past_the_horizon_a_watch_from_before_format_8_is_told_no_guess_and_ends_its_session`
+demands that the client is told of its expiry instead, so the deletion still does not go by in silence. Nobody else has checked that yet.

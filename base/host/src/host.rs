@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct Host {
     /// The logical time, as it would have been when the steady clock began.
     pub(crate) logical_base: Arc<AtomicU64>,
     pub(crate) node_window: Arc<NodeWindow>,
+    /// In nanoseconds. See [`Host::in_order`].
+    highest_reading: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,9 +78,18 @@ pub struct Owner {
 
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        let (metrics, disk_health, logical_base, node_window) = Default::default();
+        let (metrics, disk_health, logical_base, node_window, highest_reading) = Default::default();
         let started = machine.now();
-        Self { machine, started, clients: None, metrics, disk_health, logical_base, node_window }
+        Self {
+            machine,
+            started,
+            clients: None,
+            metrics,
+            disk_health,
+            logical_base,
+            node_window,
+            highest_reading,
+        }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.
@@ -116,6 +127,14 @@ impl Host {
     /// The steady clock.
     pub fn now(&self) -> Instant {
         self.machine.now()
+    }
+
+    /// Raises a reading of the steady clock to the highest that was passed here before. Of two results the
+    /// higher is then the later, even if the clock has gone back. [`now`](Self::now) spares its callers that cost.
+    pub fn in_order(&self, reading: Instant) -> Instant {
+        let nanos = reading.since_boot().as_nanos() as u64;
+        let highest = self.highest_reading.fetch_max(nanos, Ordering::Relaxed);
+        Instant::after_boot(Duration::from_nanos(highest.max(nanos)))
     }
 
     pub fn wall_time(&self) -> WallTime {

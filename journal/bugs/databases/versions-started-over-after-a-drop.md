@@ -23,8 +23,14 @@ With one, it is the floor that a recovery would choose now. A fixed step above t
 ## Cost
 Such a table can be made only while its shards serve.
 
-## What is left
-An instance that is dropped and made again starts its revisions or zxids over, as a new etcd or ZooKeeper does. etcd's clients can tell by `cluster_id`.
+## Instances
+A dropped instance's successor started its revisions or zxids over too. Clients choose an instance by its port, so one with another name on that port is a successor as well.
+It now begins as a restored instance does, from an empty store that has leapt to a new token floor. That needs no command in any database, and an etcd watch from an old revision is told that it is compacted.
+
+The tables' way does not fit. A drop must work while the instance's shard is lost, and clients may write until every node has heard of it, so no highest revision can be collected.
+The price is that the cluster has a token floor from then on, so new tables' versions take eight bytes.
+
+Before format 8 neither can be done, so an upgraded node refuses to make a successor until then.
 
 ## Test
-`stale_version_holds_after_drop`, `versions_start_over_after_old_drop` and `versions_start_over_after_old_restore`.
+`stale_version_holds_after_drop`, `versions_start_over_after_old_drop` and `versions_start_over_after_old_restore`; `remade_instance_reuses_revisions` and `remade_in_upgrade_reuses_versions`.

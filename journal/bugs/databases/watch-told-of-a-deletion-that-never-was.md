@@ -14,11 +14,22 @@ A recursive watch in doubt gets "children changed", which no real change ever se
 From format 8 a persistent watch is recorded in the log before it is set. Each watched path has one row, with a count of its watches and the zxid of its last deletion.
 So a deletion costs one more read, and one write however many watch it, and nothing while there is no such watch. Past the horizon that row gives the answer.
 
-- A session from format 8 has no watch without a record, so it is never told a guess. An older or imported one is, until its watch has been set again once.
+- A session from format 8 has no watch without a record. For an older or imported one, [see below](#watches-with-no-record).
 - To set a watch again reads its record, and writes nothing. So a crowd that reconnects costs the log no more than before.
 - `addWatch` calls that wait on one connection share a command, 256 at most.
 - A client that may only read can now take room on the disks, so it has a share of 256 MB. A session's records go with it, in steps.
-- A removal whose answer is lost may have dropped the record. The watch is recorded again when it is set again, and only a deletion past the horizon in between is missed.
+
+## Watches with no record
+The first version still guessed "deleted" for a watch from before format 8 or an import. And it trusted a session of format 8 to have all its watches on record, which is false
+after a removal whose answer was lost: that watch missed a deletion past the horizon in silence.
+
+- A removal now ends that trust. A watch is then judged by the zxid of its own record.
+- In doubt, the session is *forfeited*: its connection is closed, and no hello takes it again. It ends at its timeout, so its client has heard before its locks pass on.
+  To close it at once would give a lock two holders for a moment. Only to hang up would renew it at each hello, for ever.
+- That costs a live client its session, so it must be rare. A client that only listens names the same old zxid at every reconnect, and its new record would never reach back so far.
+  So once a reconnect has shown that nothing was missed, the record is backdated to that zxid. An imported watch is then exact from its first reconnect, which comes within its timeout.
+
+Not built: recording the watches of open connections when format 8 begins. Nothing shows that a client has read the events that it was sent, so that record would be a guess too.
 
 ## Cost
 One run each, on five nodes of a crowded machine. The new build was less optimised, so compare within a column.
@@ -52,4 +63,4 @@ The argument holds for a server that learns of a watch only when its client retu
 
 ## Tests
 `past_the_horizon_no_deletion_is_guessed_where_there_is_another_answer`, and `a_frontend_remembers_only_so_many_deletions`.
-`a_watch_past_the_horizon_hears_of_no_deletion_that_never_was`, which failed before the records, and those in `recorded_watches.rs`.
+`zk_lost_removal_misses_deletion`, `a_watch_past_the_horizon_hears_of_no_deletion_that_never_was`, which failed before the records, and those in `recorded_watches.rs`.

@@ -125,6 +125,8 @@ features! {
         ClustersShowTheirIds,
         /// A table's versions begin above those of every earlier table of its name.
         VersionsOutliveDrops,
+        /// An instance's revisions or zxids begin above those of every earlier one with its name or port.
+        RevisionsOutliveDrops,
         /// A backup's copies of the map say whether the cluster had TLS.
         BackupsNoteTls,
         /// A node asks the only member of the MetaStore whether its cluster may grow.

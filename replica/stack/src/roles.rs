@@ -223,7 +223,7 @@ impl<L: Layer> Roles<'_, L> {
 /// What some proposals need of the layer that [reads the time](Roles::reads_time).
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TimeNeed {
-    /// When the last command among them was made. Without it the time is read anew.
+    /// When the last command among them was made, [in order](stratum_host::Host::in_order). Without it the time is read anew.
     pub since: Option<Instant>,
     /// Whether they [need a poll](crate::Description::needs_clock_poll) that began after that.
     pub needs_poll: bool,

@@ -1,5 +1,6 @@
 //! What an operator can ask of any node. It does the work itself, or has a node of the shard do it.
 
+mod filling;
 mod founding;
 mod gauges;
 mod health;
@@ -71,6 +72,7 @@ impl Node {
             self.serve_address_lists(),
             self.serve_disk_surveys(),
             self.serve_port_questions(),
+            self.serve_instance_floors(),
             self.lend_map(),
         ]
     }

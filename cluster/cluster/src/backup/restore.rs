@@ -4,16 +4,15 @@
 //! One builds that from the archive, and the others take it as they would any snapshot.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{Catalogs, Vault};
 use stratum_stack::{Condition, Dataset, DatasetId, Format, Mark, Replica, TokenFloor, WallTime};
-use stratum_types::{LogId, NodeId, Position, wire};
+use stratum_types::{LogId, Position, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::saved_map::{SavedMap, SavedShard};
@@ -26,11 +25,7 @@ use crate::{AdminError, Purpose};
 
 /// Room for the entries that a backup which still runs may add between two attempts.
 pub(super) const POSITIONS_SKIPPED: u64 = 1_000_000;
-/// A node that dies is given up on much sooner.
-const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
-const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const SWAPS_AT_ONCE: usize = 32;
-const OPEN_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -211,35 +206,8 @@ impl Backups {
         after.ok_or_else(|| unavailable("the MetaStore has no record of this restore"))
     }
 
-    /// Has one replica build the shard's store. Waits until a majority has that durably, and every
-    /// other that is up.
     pub(super) async fn fill(&self, rebuild: Rebuild) -> Result<(), AdminError> {
-        let replicas = self.node.replicas_of(rebuild.shard).await?;
-        let builder = self.choose_builder(rebuild.shard, &replicas).await?;
-        self.node.peers().call(builder, &rebuild, REBUILD_WAIT).await.map_err(unavailable)??;
-        let settle =
-            async |&node: &NodeId| match self.node.until_settled(rebuild.shard, &[node]).await {
-                Err(why) if self.node.peers().health(node).is_down() => Ok(Some(why)),
-                settled => settled.map(|()| None),
-            };
-        let absent = try_join_all(replicas.iter().map(settle)).await?;
-        let absent_max = (replicas.len() - 1) / 2;
-        absent.into_iter().flatten().nth(absent_max).map_or(Ok(()), Err)
-    }
-
-    /// Shards take turns, and a repeat finds the same builder for as long as that answers.
-    async fn choose_builder(
-        &self,
-        shard: LogId,
-        replicas: &[NodeId],
-    ) -> Result<NodeId, AdminError> {
-        let (before, after) = replicas.split_at(shard.0 as usize % replicas.len());
-        for &node in after.iter().chain(before) {
-            if self.node.is_sound(node, ANSWER_WAIT).await {
-                return Ok(node);
-            }
-        }
-        Err(unavailable(format!("no replica of {shard} answers, and can write")))
+        self.node.fill_shard(rebuild.shard, &rebuild).await
     }
 
     /// Returns where its log begins, which an earlier attempt may have chosen.
@@ -278,9 +246,7 @@ impl Backups {
 
     async fn rebuild(&self, rebuild: Rebuild) -> Result<(), AdminError> {
         let Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark } = rebuild;
-        let opening = self.node.until_replica(shard);
-        let late = |_| unavailable(format!("{} has not opened {shard}", self.node.id()));
-        let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
+        let replica = self.node.replica_to_fill(shard).await?;
         let vault = Vault::find(self.archive(&source)?).await?;
         let recipe = match (saved_shard.unwrap_or(shard), mark) {
             (saved, Some(mark)) => Catalogs::new(vault.clone()).recipe(saved, mark).await?,

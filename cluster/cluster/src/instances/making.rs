@@ -34,7 +34,7 @@ impl Node {
     /// Returns once every node that answers takes its clients.
     pub async fn create_instance(&self, new: NewInstance) -> Result<InstanceChange, AdminError> {
         let instance = self.check_new_instance(new).await?;
-        let shard = self.make_instance(&instance, Position::ZERO, |_| async { Ok(()) }).await?;
+        let shard = self.make_empty_instance(&instance).await?;
         self.announce_instance(shard, &instance).await
     }
 

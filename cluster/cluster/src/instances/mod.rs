@@ -4,12 +4,14 @@
 //!
 //! ```text
 //! making    claiming a name and a port, and opening the shard to clients
+//! floor     beginning above the revisions of one that was dropped
 //! dropping  taking one off the map, and its data off the disks
 //! serving   each node's gateways and frontends
 //! ports     what other nodes are asked about their ports
 //! ```
 
 mod dropping;
+mod floor;
 mod making;
 mod ports;
 mod serving;

@@ -195,6 +195,13 @@ impl Node {
             if let Err(refusal) = check_revision(if_revision, revision_at(register.version)) {
                 return Ok(Err(refusal));
             }
+            let is_successor = register.version > Version::ZERO;
+            if is_successor && !self.can_begin_above_namesakes().await? {
+                return Ok(Err(FailureKind::Invalid.because(
+                    "that name was dropped, and its versions would be given out again; finish the \
+                     upgrade first, or take another name",
+                )));
+            }
             let mut id = 0;
             self.update(Key::LastDatasetId, |last| {
                 id = last.unwrap_or(0) + 1;
@@ -204,7 +211,6 @@ impl Node {
             let admit = |&child| self.delegate(child, Task::Split(SplitStep::Admit(DatasetId(id))));
             let admitting = try_join_all(children.iter().map(admit));
             admitting.await.map_err(|why| MetaError(why.to_string()))?;
-            let is_successor = register.version > Version::ZERO;
             if let Err(why) =
                 self.begin_above_namesakes::<D>(DatasetId(id), &shards, is_successor).await
             {
@@ -221,6 +227,11 @@ impl Node {
         }
         self.absorb([(key, register)]);
         Ok(Ok(is_created))
+    }
+
+    async fn can_begin_above_namesakes(&self) -> Result<bool, MetaError> {
+        let has_feature = || self.format().has(Feature::VersionsOutliveDrops);
+        Ok(has_feature() || self.refresh_map().await.map(|()| has_feature())?)
     }
 
     /// A recovery or a restore may have lost all trace of a namesake, but its floor is above that one too.

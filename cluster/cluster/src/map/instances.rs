@@ -171,18 +171,19 @@ impl Map {
         Ok(())
     }
 
-    /// The instances that have the name of `wanted`, or one of its ports on some machine.
-    pub fn rivals_of(&self, wanted: &Instance) -> Vec<(LogId, Instance, Stage)> {
+    /// Whether they have one name, or one port on some machine.
+    pub fn are_rivals(&self, wanted: &Instance, other: &Instance) -> bool {
+        if wanted.is_default() || other.is_default() {
+            return other == wanted;
+        }
         let peers = || self.nodes.values().map(|record| &*record.peer_address);
         let endpoints = BTreeSet::from_iter(peers().filter_map(|it| wanted.endpoint(it)));
-        let is_rival = |other: &Instance| match wanted.is_default() || other.is_default() {
-            true => other == wanted,
-            false => {
-                other.name == wanted.name
-                    || peers().filter_map(|it| other.endpoint(it)).any(|it| endpoints.contains(&it))
-            }
-        };
-        let rivals = self.instances().filter(|(_, other, _)| is_rival(other));
+        other.name == wanted.name
+            || peers().filter_map(|it| other.endpoint(it)).any(|it| endpoints.contains(&it))
+    }
+
+    pub fn rivals_of(&self, wanted: &Instance) -> Vec<(LogId, Instance, Stage)> {
+        let rivals = self.instances().filter(|(_, other, _)| self.are_rivals(wanted, other));
         rivals.map(|(shard, other, stage)| (shard, other.clone(), stage)).collect()
     }
 }

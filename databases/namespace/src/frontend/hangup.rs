@@ -28,6 +28,8 @@ pub(super) enum Hangup {
     Full,
     /// This replica skipped changes that the client's watches may have been waiting for.
     Gap,
+    /// Nobody can tell whether a persistent watch has missed a deletion, so its session is forfeited.
+    WatchInDoubt,
     /// This node cannot keep the session alive. Another may.
     CutOff,
     /// This replica is out of order, or a write failed with an outcome that may be unknown.
@@ -51,6 +53,7 @@ impl Hangup {
             Self::NoRoom => "namespace.no_room",
             Self::Full => "namespace.full",
             Self::Gap => "namespace.gap",
+            Self::WatchInDoubt => "namespace.watch_in_doubt",
             Self::CutOff => "namespace.cut_off",
             Self::Unavailable => "namespace.unavailable",
         }

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use stratum_stack::{Fault, View};
+use stratum_stack::{Fault, Feature, View};
 
 use super::outlines::{Outlines, Walk};
 use crate::machine::{Notice, planted_children};
@@ -33,9 +33,12 @@ pub(super) struct Absence {
     pub outlines: Arc<Outlines>,
 }
 
+/// A persistent watch may have missed its node's deletion, and the protocol has no event that says so.
+pub(super) struct Untold;
+
 impl Absence {
     /// In the order of the changes, so a parent is made before its child, and deleted after it.
-    pub fn missed(&self, view: &View, now: Zxid) -> Result<Vec<Missed>, Fault> {
+    pub fn missed(&self, view: &View, now: Zxid) -> Result<Result<Vec<Missed>, Untold>, Fault> {
         let mut missed = self.deleted(view)?;
         match Node::load(view, &self.path)?.filter(|node| !self.is_new_and_hidden(node)) {
             Some(node) => {
@@ -46,10 +49,13 @@ impl Absence {
                 }
             }
             None if self.deletions.iter().any(|it| it.path == self.path) => {}
-            None => missed.extend(self.perhaps_deleted(view)?),
+            None => match self.perhaps_deleted(view)? {
+                Ok(deletion) => missed.extend(deletion),
+                Err(untold) => return Ok(Err(untold)),
+            },
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
-        Ok(missed)
+        Ok(Ok(missed))
     }
 
     fn compare_below(
@@ -145,15 +151,26 @@ impl Absence {
 
     /// The watched node is not there, and its deletion may have been forgotten. A persistent
     /// watch's record says whether there was one.
-    fn perhaps_deleted(&self, view: &View) -> Result<Option<Missed>, Fault> {
+    fn perhaps_deleted(&self, view: &View) -> Result<Result<Option<Missed>, Untold>, Fault> {
+        let event = |zxid, change| Ok(Ok(Some((zxid, change, self.path.clone()))));
         if self.has_all_deletions {
-            return Ok(None);
+            return Ok(Ok(None));
         }
-        if self.is_recursive() || !self.was_recorded(view)? {
-            return self.doubt_of_deletion(view);
+        if !self.is_recursive() {
+            let deleted = watches::last_deletion(view, &self.path)?;
+            if deleted > self.since {
+                return event(deleted, Change::Deleted);
+            } else if self.was_recorded(view)? {
+                return Ok(Ok(None));
+            }
         }
-        let deleted = watches::last_deletion(view, &self.path)?;
-        Ok((deleted > self.since).then(|| (deleted, Change::Deleted, self.path.clone())))
+        match self.latest_possible_deletion(view)? {
+            None => Ok(Ok(None)),
+            Some(zxid) if self.is_recursive() => event(zxid, Change::Children),
+            Some(_) if view.has(Feature::PersistentWatchesAreRecorded) => Ok(Err(Untold)),
+            // Until then no command can refuse a session.
+            Some(zxid) => event(zxid, Change::Deleted),
+        }
     }
 
     /// Whether the watch has been on record for as long as it has been missing changes.
@@ -162,16 +179,13 @@ impl Absence {
             || Session::load(view, self.session)?.is_some_and(|it| it.is_fully_recorded))
     }
 
-    /// There is none if the nearest node above shows that it has lost no child. A persistent watch
-    /// from before format 8 or an import has no event for a doubt, so it is told "deleted".
-    fn doubt_of_deletion(&self, view: &View) -> Result<Option<Missed>, Fault> {
+    /// There is none if the nearest node above shows that it has lost no child.
+    fn latest_possible_deletion(&self, view: &View) -> Result<Option<Zxid>, Fault> {
         let mut above = path::lineage(&self.path);
         let nearest = above.find_map(|path| Some((path, Node::load(view, path).transpose()?)));
         let Some((path, node)) = nearest else { return Ok(None) };
         let node = node?;
-        let change = if self.is_recursive() { Change::Children } else { Change::Deleted };
-        let is_in_doubt = self.may_have_lost_children(path, &node, true);
-        Ok(is_in_doubt.then(|| (node.children_changed, change, self.path.clone())))
+        Ok(self.may_have_lost_children(path, &node, true).then_some(node.children_changed))
     }
 
     /// The client is not told that such a node was made, so it must hear if another went before it.

@@ -48,6 +48,8 @@ pub enum Command {
         epoch: ConnectionEpoch,
         client: String,
         paths: Vec<String>,
+        /// For watches that are on record: they have missed no deletion from this zxid until then.
+        quiet_since: Option<Zxid>,
     },
     Unwatch {
         epoch: ConnectionEpoch,
@@ -58,6 +60,8 @@ pub enum Command {
         session: SessionId,
         from: String,
     },
+    /// From format 8: nobody can tell what a persistent watch has missed, so its session may not go on.
+    Forfeit(ConnectionEpoch),
 }
 
 /// The limits are a node's settings, so they come with the command.

@@ -166,7 +166,11 @@ impl Edit<'_> {
             Command::Reap(path) => self.reap(&path),
             Command::EndLife { path, modified } => self.end_life(&path, modified),
             Command::Clear { session, from } => self.clear(session, &from),
-            Command::Watch { epoch, client, paths } => self.watch(epoch, &client, &paths),
+            Command::Watch { epoch, paths, quiet_since: Some(zxid), .. } => {
+                self.backdate_watches(epoch, &paths, zxid)
+            }
+            Command::Watch { epoch, client, paths, .. } => self.watch(epoch, &client, &paths),
+            Command::Forfeit(epoch) => self.forfeit(epoch),
             Command::Unwatch { epoch, path } => self.unwatch(epoch, &path),
             Command::ForgetWatches { session, from } => self.forget_watches(session, &from),
             Command::ListServers(lines) => self.list_servers(lines),

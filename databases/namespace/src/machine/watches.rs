@@ -4,7 +4,7 @@ use stratum_layers::jobs::Job;
 use stratum_stack::Addressed;
 
 use super::{Command, Edit, Namespace, STEP_ALLOWANCE};
-use crate::model::{Checked, Code, ConnectionEpoch, SessionId, path};
+use crate::model::{Checked, Code, ConnectionEpoch, SessionId, Zxid, path};
 use crate::tree::{Session, watches};
 
 /// About a million watches. A client that may only read can take this much of each replica's disk.
@@ -37,8 +37,33 @@ impl Edit<'_> {
         Ok(())
     }
 
-    pub(super) fn unwatch(&mut self, epoch: ConnectionEpoch, path: &str) -> Checked {
+    pub(super) fn backdate_watches(
+        &mut self,
+        epoch: ConnectionEpoch,
+        paths: &[String],
+        since: Zxid,
+    ) -> Checked {
         Session::check(self.txn, epoch)?;
+        for path in paths {
+            self.txn.begin_part(STEP_ALLOWANCE);
+            watches::backdate(self.txn, epoch.session, path, since)?;
+        }
+        Ok(())
+    }
+
+    /// The session outlasts this by its timeout, so its client has let go of its locks before they pass on.
+    pub(super) fn forfeit(&mut self, epoch: ConnectionEpoch) -> Checked {
+        let session = Session::check(self.txn, epoch)?;
+        Session { is_forfeited: true, ..session }.save(self.txn, epoch.session);
+        Ok(())
+    }
+
+    pub(super) fn unwatch(&mut self, epoch: ConnectionEpoch, path: &str) -> Checked {
+        let session = Session::check(self.txn, epoch)?;
+        // The client keeps the watch if the answer is lost.
+        if session.is_fully_recorded {
+            Session { is_fully_recorded: false, ..session }.save(self.txn, epoch.session);
+        }
         Ok(watches::remove(self.txn, &mut self.totals, epoch.session, path)?)
     }
 

@@ -17,8 +17,10 @@ pub struct Session {
     pub owners: Option<Vec<String>>,
     /// Whether it has ever had a [recorded watch](super::watches).
     pub has_recorded_watches: bool,
-    /// Whether it was opened since watches are recorded, so that it has no other persistent ones.
+    /// Whether each of its persistent watches has surely been on record since it was set.
     pub is_fully_recorded: bool,
+    /// No connection may take it, so it ends at its timeout.
+    pub is_forfeited: bool,
 }
 
 impl Session {
@@ -73,7 +75,7 @@ impl Session {
         // As one number, so that the time taken does not tell where they differ.
         let matches =
             |it: &Self| u128::from_le_bytes(it.password) == u128::from_le_bytes(*password);
-        Ok(Self::load(store, id)?.filter(matches))
+        Ok(Self::load(store, id)?.filter(|it| matches(it) && !it.is_forfeited))
     }
 
     /// The client that first resumed this imported session.

@@ -32,7 +32,7 @@ pub fn declare_watch_rows() {
     declare_stored::<WatchedPath>();
 }
 
-/// When the session's watch was recorded, if it was.
+/// From when the record has every deletion, if the session's watch has a record.
 pub fn since(store: &impl Read, session: SessionId, path: &str) -> Result<Option<Zxid>, Fault> {
     Ok(store.get_value::<Watch>(&watch_key(session, path))?.map(|watch| watch.since))
 }
@@ -62,6 +62,13 @@ pub fn add(
     }
     txn.put_value(&watch_key(session, path), &Watch { since: zxid, client: client.into() });
     count(txn, totals, client, path, 1)
+}
+
+pub fn backdate(txn: &mut Txn, session: SessionId, path: &str, since: Zxid) -> Result<(), Fault> {
+    if let Some(watch) = txn.get_value::<Watch>(&watch_key(session, path))? {
+        txn.put_value(&watch_key(session, path), &Watch { since: since.min(watch.since), ..watch });
+    }
+    Ok(())
 }
 
 pub fn remove(

@@ -135,7 +135,7 @@ impl Time {
         let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
         let mut took = Duration::ZERO;
         loop {
-            let (members, began) = (self.context.log().members(), host.now());
+            let (members, began) = (self.context.log().members(), host.in_order(host.now()));
             let log = {
                 let state = &mut *self.state.lock();
                 state.polls_begun += 1;

@@ -1,12 +1,14 @@
 //! Puts a connection's persistent watches [on record](crate::tree::watches), before they are set.
 
+use std::collections::BTreeSet;
+
 use stratum_stack::{FailureKind, Fault, Feature, View};
 
 use super::Connection;
 use super::reads::Disk;
 use crate::frontend::hangup::Hangup;
 use crate::machine::Command;
-use crate::model::{Code, path};
+use crate::model::{Code, Zxid, path};
 use crate::protocol::{AddMode, Request, Tagged, WatchRequest, opcode};
 use crate::tree::watches;
 
@@ -25,24 +27,47 @@ impl Connection<'_> {
         let waiting = self.socket.backlog().map_while(persistent_watch_in);
         let batch = next_batch(&mut [path.to_owned()].into_iter().chain(waiting));
         let is_alone = batch.len() == 1;
-        match self.record(batch).await? {
-            Err(_) if !is_alone => self.record(vec![path.into()]).await,
+        match self.record(batch, None).await? {
+            Err(_) if !is_alone => self.record(vec![path.into()], None).await,
             outcome => Ok(outcome),
         }
     }
 
-    /// For watches that are set again. Only those from before format 8 or an import lack a record.
-    /// They cannot be refused, so if there is no room they stay without one.
-    pub(super) async fn record_restored(&mut self, paths: &[String]) -> Result<(), Hangup> {
-        let mut rest = paths.iter().cloned();
+    /// For watches that are set again. Those from before format 8 or an import lack a record, as does one
+    /// whose removal lost its answer. If there is no room they stay without one. Returns those that got one.
+    pub(super) async fn record_restored(
+        &mut self,
+        paths: &[String],
+    ) -> Result<BTreeSet<String>, Hangup> {
+        let (mut rest, mut recorded) = (paths.iter().cloned(), BTreeSet::new());
         while let batch @ [_, ..] = &next_batch(&mut rest)[..] {
             self.yield_if_turn_is_over().await?;
             let unrecorded = self.having_record(false, batch.into()).await?;
-            if !unrecorded.is_empty() && self.record(unrecorded).await?.is_err() {
+            if !unrecorded.is_empty() && self.record(unrecorded.clone(), None).await?.is_err() {
                 break;
             }
+            recorded.extend(unrecorded);
+        }
+        Ok(recorded)
+    }
+
+    /// Lets new records reach back to `since`, which a client that only listens will name again.
+    pub(super) async fn backdate_records(
+        &mut self,
+        paths: BTreeSet<String>,
+        since: Zxid,
+    ) -> Result<(), Hangup> {
+        let mut rest = paths.into_iter();
+        while let batch @ [_, ..] = &next_batch(&mut rest)[..] {
+            let _then_it_stays_as_it_is = self.record(batch.into(), Some(since)).await?;
         }
         Ok(())
+    }
+
+    /// The client is told at its next hello that its session has expired, and so reads everything anew.
+    pub(super) async fn forfeit_session(&mut self) -> Hangup {
+        let forfeiting = self.commit(Command::Forfeit(self.epoch)).await;
+        forfeiting.err().unwrap_or(Hangup::WatchInDoubt)
     }
 
     pub(super) async fn drop_record(&mut self, path: &str) -> Recorded {
@@ -86,10 +111,10 @@ impl Connection<'_> {
         Ok(found.map_err(|fault| handle.report(fault))?)
     }
 
-    async fn record(&mut self, mut paths: Vec<String>) -> Recorded {
+    async fn record(&mut self, mut paths: Vec<String>, quiet_since: Option<Zxid>) -> Recorded {
         paths.retain(|it| path::validate(it).is_ok());
         let client = self.socket.account().client_name().into();
-        self.commit(Command::Watch { epoch: self.epoch, client, paths }).await
+        self.commit(Command::Watch { epoch: self.epoch, client, paths, quiet_since }).await
     }
 
     /// If the outcome is unknown the connection ends, and its epoch voids a command that lands late.

@@ -1,5 +1,6 @@
 //! The requests that are only about watches.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -10,7 +11,7 @@ use super::reads::Disk;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Clients, Mode, Moment};
 use crate::frontend::mailbox::Mailbox;
-use crate::frontend::missed::{Absence, Missed};
+use crate::frontend::missed::{Absence, Missed, Untold};
 use crate::model::{Change, Code, Zxid, path};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
@@ -83,7 +84,7 @@ impl Connection<'_> {
     async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
         let SetWatches { last_seen, data, absent, children, persistent, mut recursive } = watches;
         let lasting_count = persistent.len() + recursive.len();
-        self.record_restored(&persistent).await?;
+        let mut newly_recorded = self.record_restored(&persistent).await?;
         let mut fired = Vec::new();
         for (watched, paths) in
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
@@ -100,7 +101,7 @@ impl Connection<'_> {
         let persistent = persistent.into_iter().map(|path| (path, AddMode::Persistent));
         let mut lasting = Vec::from_iter(recursive.chain(persistent));
         lasting.retain(|(path, _)| !path::is_too_deep(path));
-        let mut missed = self.restore_lasting(lasting, last_seen).await?;
+        let mut missed = self.restore_lasting(lasting, last_seen, &mut newly_recorded).await?;
         let are_merged = lasting_count + usize::from(!fired.is_empty()) > 1;
         missed.append(&mut fired);
         // A client's library hands each event to every lasting watcher that covers its node.
@@ -108,6 +109,7 @@ impl Connection<'_> {
             missed.sort_by_cached_key(place_in_order);
         }
         self.tell_missed(missed)?;
+        self.backdate_records(newly_recorded, last_seen).await?;
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
         self.acknowledge(xid, Ok(())).await
     }
@@ -146,7 +148,8 @@ impl Connection<'_> {
         }))
     }
 
-    /// Sets persistent and recursive watches again, and says what they have missed.
+    /// Sets persistent and recursive watches again, and says what they have missed. Of `undeleted`, it leaves
+    /// the paths that have missed no deletion.
     ///
     /// Only in its client's turn does a connection keep a long list while it waits to compare. Or else
     /// the lists of a client's sessions would all grow together, and none could be sent.
@@ -154,6 +157,7 @@ impl Connection<'_> {
         &mut self,
         watches: Vec<(String, AddMode)>,
         since: Zxid,
+        undeleted: &mut BTreeSet<String>,
     ) -> Result<Vec<Missed>, Hangup> {
         let (mut missed, mut seen) = (Vec::new(), HashSet::default());
         let (count, mut bytes) = (watches.len(), 0);
@@ -176,8 +180,12 @@ impl Connection<'_> {
                     None => turn = Some(self.take_turn().await?),
                 }
             };
-            more.iter()
-                .for_each(|_| self.frontend.host().mark("namespace.missed_by_lasting_watch"));
+            for (_, change, path) in &more {
+                self.frontend.host().mark("namespace.missed_by_lasting_watch");
+                if *change == Change::Deleted {
+                    undeleted.remove(path);
+                }
+            }
             more.retain(|it| seen.insert(it.clone()));
             bytes += bytes_of(&more);
             self.serving_bytes += 2 * bytes_of(&more);
@@ -289,12 +297,15 @@ impl Connection<'_> {
         let if_it_fits = move |missed: Vec<Missed>| (bytes_of(&missed) <= room).then_some(missed);
         // If there is too much to compare, it is told no more than that something has changed.
         let in_short = if_it_fits(vec![(zxid, Change::Children, absence.path.clone())]);
-        let compare = move |view: &_| absence.missed(view, zxid).map(if_it_fits);
+        let compare = move |view: &_| absence.missed(view, zxid).map(|it| it.map(if_it_fits));
         let comparing = self.query(restored.view.clone(), compare, |found| {
-            found.iter().flatten().map(|missed| bytes_of(missed)).sum()
+            found.iter().flatten().flatten().map(|missed| bytes_of(missed)).sum()
         });
-        let missed = comparing.await?.unwrap_or(Ok(in_short));
-        Ok(missed.map_err(|fault| self.frontend.handle.report(fault))?)
+        let missed = comparing.await?.unwrap_or(Ok(Ok(in_short)));
+        match missed.map_err(|fault| self.frontend.handle.report(fault))? {
+            Ok(missed) => Ok(missed),
+            Err(Untold) => Err(self.forfeit_session().await),
+        }
     }
 }
 

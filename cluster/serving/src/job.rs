@@ -16,8 +16,6 @@ use stratum_types::wire::Wire;
 use crate::Served;
 use crate::limits::{late, unconfirmed};
 
-/// A replica that is further behind its log is passed by, since every call would wait that long.
-const LAG_MAX: Duration = Duration::from_millis(500);
 /// A child shard begins within moments of its parent's refusing, unless it needs a snapshot.
 const CHILD_WAIT_MAX: Duration = Duration::from_millis(200);
 
@@ -150,14 +148,9 @@ impl<D: Database> Served<D> {
         }
     }
 
-    /// This node's replica of a shard, unless calls should go to another. The leader is never
-    /// passed by: if it is behind, the shard is overloaded, and no other will help.
+    /// This node's replica of a shard, unless calls should go to another.
     pub(crate) fn fit_replica(&self, shard: LogId) -> Option<Handle<D>> {
-        self.shared.directory.replica(shard).filter(|handle| {
-            let replica = handle.replica();
-            let leads = || replica.members().leader == replica.node();
-            handle.read_stale().is_ok() && (replica.lag() < LAG_MAX || leads())
-        })
+        self.shared.directory.replica(shard).filter(|handle| handle.replica().takes_calls())
     }
 
     /// This node's replica of the shard to which `parent` has given `place`, once that has begun.

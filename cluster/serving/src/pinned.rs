@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join;
 use stratum_access::Account;
 use stratum_host::{Rounds, Task, Timing, Turns};
 use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, HeldView, Proposing, View};
@@ -65,7 +64,11 @@ impl<D: Database> Served<D> {
         });
         let pinned = Pinned { served: self.clone(), shared: shared.clone() };
         let task = pinned.replica().host().spawn(async move {
-            join(shared.keep_retrying(), shared.keep_checking_isolation(cutting_off)).await;
+            futures::join!(
+                shared.keep_retrying(),
+                shared.keep_sensing_staleness(&cutting_off),
+                shared.keep_sending_watchers_away(&cutting_off)
+            );
         });
         (pinned, task)
     }
@@ -217,27 +220,37 @@ impl<D: Database> Shared<D> {
         }
     }
 
-    async fn keep_checking_isolation(&self, cut_off: watch::Sender<()>) {
-        let host = self.replica.host();
-        let until_stale = || async {
+    /// The sensor of [staleness](stratum_stack::ReplicaSymptoms::is_stale). It works while anyone watches.
+    async fn keep_sensing_staleness(&self, cut_off: &watch::Sender<()>) {
+        let (host, replica) = (self.replica.host(), self.replica.replica());
+        loop {
+            host.tick(ISOLATION_CHECK_INTERVAL).await;
+            // One receiver is only for making others.
+            if cut_off.receiver_count() > 1
+                && host.timeout(STALE_FOR_MAX, self.retries.join()).await.is_err()
+            {
+                let _until_fresh = Task::stopped_by({
+                    let replica = replica.clone();
+                    move || replica.set_stale(false)
+                });
+                replica.set_stale(true);
+                self.retries.join().await;
+            }
+        }
+    }
+
+    async fn keep_sending_watchers_away(&self, cut_off: &watch::Sender<()>) {
+        let (host, replica) = (self.replica.host(), self.replica.replica());
+        loop {
+            replica.until_found(|it| it.watches.is_err()).await;
+            // Without a cut the whole shard may be down, so those who come back may stay for a while.
             loop {
-                host.tick(ISOLATION_CHECK_INTERVAL).await;
-                // One receiver is only for making others.
-                if cut_off.receiver_count() > 1
-                    && host.timeout(STALE_FOR_MAX, self.retries.join()).await.is_err()
-                {
-                    return;
+                host.mark("serving.cut_off");
+                cut_off.send_replace(());
+                if host.timeout(STALE_FOR_MAX, replica.until_cut_off()).await.is_err() {
+                    break;
                 }
             }
-        };
-        loop {
-            tokio::select! {
-                biased;
-                () = self.replica.replica().until_cut_off() => {}
-                () = until_stale() => {}
-            }
-            host.mark("serving.cut_off");
-            cut_off.send_replace(());
         }
     }
 }

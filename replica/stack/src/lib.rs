@@ -28,6 +28,7 @@ mod log;
 mod ownership;
 mod proposal;
 mod query;
+mod readiness;
 mod replica;
 mod review;
 mod roles;
@@ -60,6 +61,7 @@ pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
+pub use readiness::{Ability, LogSymptoms, Readiness, ReplicaSymptoms, Symptoms};
 pub use replica::{
     Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState, SnapshotCause,
     Status, StoredState, StuckEntry, Sweep,

@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_types::{Entries, Mark, NodeId, Position};
 
-use crate::{Failure, Format, Skip};
+use crate::{Failure, Format, LogSymptoms, Skip};
 
 #[async_trait]
 pub trait Log: Send + Sync {
@@ -63,10 +63,16 @@ pub trait Log: Send + Sync {
     /// Says why an append would be refused just now, if it would.
     fn check(&self) -> Result<(), Failure>;
 
-    /// Waits until most of the log's servers have been silent for a moment. More likely than not they
-    /// are well, and this node's clients would be served there.
-    async fn until_cut_off(&self) {
-        std::future::pending().await
+    fn symptoms(&self) -> LogSymptoms {
+        let (committed, trimmed) = (self.committed(), self.trimmed());
+        let outage = self.check().err().map(|why| why.message);
+        LogSymptoms { outage, committed, trimmed, ..LogSymptoms::default() }
+    }
+
+    /// Whether most of its servers do not answer this node. Servers that are gone are gone for every
+    /// node, so they do not count.
+    fn is_majority_silent(&self) -> bool {
+        false
     }
 
     async fn trim(&self, before: Position) -> Result<(), Failure>;

@@ -49,7 +49,7 @@ impl Node {
         if !is_replica && !hosted.log.chain().home().config.servers.contains(&self.id()) {
             return self.loglets().backlog(shard).map_or(Ok(()), Err);
         }
-        hosted.outage().map_or(Ok(()), Err)?;
+        hosted.readiness().outage().map_or(Ok(()), Err)?;
         self.check_shard(shard, is_replica).await?;
         if is_replica && !self.has_flushed(shard, hosted.log.trimmed()).await {
             return Err("its store has not yet flushed what the log has trimmed".into());
@@ -59,14 +59,10 @@ impl Node {
 
     pub(super) async fn check_shard(&self, shard: LogId, is_replica: bool) -> Result<(), String> {
         let hosted = self.hosted_shard(shard).ok_or("its log is being opened")?;
-        let status = hosted.log.status();
-        if !status.current {
-            return Err(status.awaiting.unwrap_or_default());
-        }
+        hosted.readiness().durable?;
         if is_replica {
             let replica = hosted.replica?.ok_or("its store is being opened")?;
-            let caught_up = self.host().timeout(CATCH_UP_WAIT, replica.catch_up()).await;
-            caught_up.map_err(|_| "its replica is catching up")?.map_err(|why| why.message)?;
+            replica.confirm_reads(CATCH_UP_WAIT).await?;
         }
         Ok(())
     }

@@ -218,7 +218,8 @@ impl Node {
                 let hosted = self.hosted_shard(shard).ok_or_else(|| not_here("log"))?;
                 let writer = self.runs_stack(shard).then(replica).transpose()?;
                 let probed = self.host().timeout(PROBE_WAIT, hosted.probe(writer.as_ref())).await;
-                let late = |_| Err(hosted.outage().unwrap_or("a probe gets no answer".into()));
+                let late =
+                    |_| Err(hosted.readiness().outage().unwrap_or("a probe gets no answer".into()));
                 probed.unwrap_or_else(late).map_err(unavailable)?;
             }
             Task::Retired5 | Task::Retired6 => {

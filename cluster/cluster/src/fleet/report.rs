@@ -134,7 +134,7 @@ impl Report {
 }
 
 fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
-    let outage = hosted.outage();
+    let outage = hosted.readiness().outage();
     let Hosted { log, quota, replica, load, stall } = hosted;
     let state = replica.iter().flatten().next().map(|it| it.status().borrow().state());
     let has_no_store = replica.is_err() || state == Some(ReplicaState::NeedsRoom);

@@ -1,13 +1,12 @@
 //! The virtual log, as a stack sees it.
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_log::{AppendError, Chain, Unavailable, VirtualLog};
 use stratum_net::{Health, Peers};
 use stratum_stack::{
-    DiskQuota, Failure, FailureKind, Format, Log, Members, QuotaGroups, Skip, Trimmed, Urgency,
+    DiskQuota, Failure, FailureKind, Format, Log, LogSymptoms, Members, QuotaGroups, Skip, Trimmed,
+    Urgency,
 };
 use stratum_types::{Entries, LogId, Mark, NodeId, Position};
 use tokio::sync::watch;
@@ -15,10 +14,6 @@ use tokio::sync::watch;
 use crate::Node;
 use crate::placement::{COPIES, majority};
 use crate::recovery::GAP;
-
-/// Clients that are sent away all connect again at once, so a cut must have lasted this much longer
-/// than it takes to notice.
-const CUT_OFF_AFTER: Duration = Duration::from_millis(250);
 
 pub(super) struct ShardLog {
     pub node: Node,
@@ -100,15 +95,17 @@ impl Log for ShardLog {
         self.log.outage().map_or(Ok(()), |why| Err(unavailable(why)))
     }
 
-    async fn until_cut_off(&self) {
-        let until = async |wanted: bool| {
-            let mut changes = self.peers.health_changes();
-            while self.is_majority_silent() != wanted && changes.changed().await.is_ok() {}
-        };
-        until(true).await;
-        while self.peers.host().timeout(CUT_OFF_AFTER, until(false)).await.is_ok() {
-            until(true).await;
-        }
+    fn symptoms(&self) -> LogSymptoms {
+        let stall = self.node.hosted().borrow().get(&self.shard).and_then(|it| it.stall.clone());
+        symptoms_of(&self.log, stall)
+    }
+
+    fn is_majority_silent(&self) -> bool {
+        let chain = self.log.chain();
+        let servers = &chain.live().config.servers;
+        let silent =
+            servers.iter().filter(|&&it| self.peers.health_if_watched(it) == Health::Silent);
+        silent.count() > servers.len() / 2
     }
 
     async fn trim(&self, before: Position) -> Result<(), Failure> {
@@ -154,14 +151,14 @@ impl Log for ShardLog {
     }
 }
 
-impl ShardLog {
-    /// Servers that are gone are gone for every node, so they are no sign of a cut.
-    fn is_majority_silent(&self) -> bool {
-        let chain = self.log.chain();
-        let servers = &chain.live().config.servers;
-        let silent =
-            servers.iter().filter(|&&it| self.peers.health_if_watched(it) == Health::Silent);
-        silent.count() > servers.len() / 2
+pub(super) fn symptoms_of(log: &VirtualLog, stall: Option<String>) -> LogSymptoms {
+    let status = log.status();
+    LogSymptoms {
+        outage: log.outage().map(|why| why.0),
+        stall,
+        backlog: (!status.current).then(|| status.awaiting.unwrap_or_default()),
+        committed: log.committed(),
+        trimmed: log.trimmed(),
     }
 }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 use stratum_host::{DiskRetry, Task};
 use stratum_log::VirtualLog;
 use stratum_services::snapshot::Snapshot;
-use stratum_stack::{DiskQuota, Parts, Priority, Replica};
+use stratum_stack::{DiskQuota, Parts, Priority, Readiness, Replica, ReplicaSymptoms, Symptoms};
 use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
@@ -47,6 +47,16 @@ pub(crate) struct Hosted {
 }
 
 impl Hosted {
+    pub fn readiness(&self) -> Readiness {
+        let unopened =
+            |why: &String| ReplicaSymptoms { stopped: Some(why.clone()), ..Default::default() };
+        if let Ok(Some(replica)) = &self.replica {
+            return replica.readiness();
+        }
+        let log = log::symptoms_of(&self.log, self.stall.clone());
+        Readiness::of(Symptoms { log, replica: self.replica.as_ref().err().map(unopened) })
+    }
+
     fn is_rebuilding(&self) -> bool {
         matches!(&self.replica, Ok(Some(replica)) if replica.status().borrow().view().is_err())
     }

@@ -1,4 +1,4 @@
-//! Whether this node can serve a shard, judged by progress and not by who answers pings.
+//! The sensor of [stalls](stratum_stack::LogSymptoms::stall), which goes by progress and not by who answers pings.
 //!
 //! A shard that moves on is serving. So is one that finished all that it was given, while its log
 //! has no complaint: that takes a look each second, and no message. Any other is probed, and has
@@ -26,8 +26,6 @@ const TICKS_TO_ALARM: u32 = 10;
 const TICKS_TO_STALL: u32 = 20;
 /// If only this node is in trouble, each time costs the shard an empty entry from each replica.
 const TICKS_BETWEEN_ALARMS: u32 = 100;
-/// Reads are refused by a replica that takes two seconds to catch up.
-const LAG_MAX: Duration = Duration::from_secs(5);
 
 /// The sender cannot get its appends committed. An idle replica would not know of that.
 #[derive(Serialize, Deserialize)]
@@ -39,27 +37,6 @@ impl Message for Alarm {
 }
 
 impl Hosted {
-    /// Why this node cannot serve the shard, as a replica or else as a log server, if it cannot.
-    pub fn outage(&self) -> Option<String> {
-        let is_far_behind =
-            |(replica, _): (&Replica, _)| replica.lag() >= LAG_MAX && self.has_unapplied();
-        let trimmed = self.log.trimmed();
-        let of_replica = match &self.replica {
-            Err(why) => Some(why.clone()),
-            Ok(None) => None,
-            Ok(Some(replica)) => match replica.status().borrow().view() {
-                Err(why) => Some(why.message),
-                // A replica that has just started finds this out only when it reads the log.
-                Ok(view) => (view.position() < trimmed)
-                    .then(|| "its replica is behind the log's trim point".into()),
-            },
-        };
-        let of_lag = || {
-            self.playing().is_some_and(is_far_behind).then(|| "its replica is far behind".into())
-        };
-        self.log.outage().map(|why| why.0).or(of_replica).or(self.stall.clone()).or_else(of_lag)
-    }
-
     /// Succeeds if a read could be answered, and if `writer` has taken a write. Where there is none
     /// to try that, nothing may be waiting to be committed.
     pub async fn probe(&self, writer: Option<&Replica>) -> Result<(), String> {

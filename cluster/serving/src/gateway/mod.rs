@@ -179,7 +179,7 @@ impl<D: Database> Shared<D> {
 
     /// The frontend here, unless its replica is loading, rebuilding or halted.
     fn serving_frontend(&self) -> Option<Arrivals> {
-        self.served.shared.directory.replica(self.shard)?.read_stale().ok()?;
+        self.served.shared.directory.replica(self.shard)?.replica().readiness().views.ok()?;
         self.frontend()
     }
 }

@@ -52,7 +52,7 @@ pub(super) fn take_tunnels<D: Database>(
     relays: Relays,
 ) -> TunnelHandler {
     peers.on_tunnel(move |relay, RelayedClient { principal, address }, mut stream, ration| {
-        if replica.read_stale().is_ok() && !replica.replica().is_leaving() {
+        if replica.replica().readiness().new_clients.is_ok() {
             let accepting =
                 async move { stream.write_u8(ACCEPTED).await.map(|()| (stream, principal)) };
             let (handshake, drain) = (Box::pin(accepting), relays.drain_of(relay));

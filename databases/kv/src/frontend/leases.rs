@@ -98,7 +98,7 @@ impl Frontend {
                 let first = tokio::select! {
                     biased;
                     first = requests.try_next() => first?,
-                    () = frontend.next_cut_off() => return Err(no_leader()),
+                    () = frontend.handle.replica().until_cut_off() => return Err(no_leader()),
                 };
                 let Some(first) = first else { return Ok::<_, Status>(None) };
                 let (mut leases, mut charge) = (vec![first], frontend.account().hold(0));
@@ -140,7 +140,7 @@ impl Frontend {
         self.pinned.read_stale(Totals::load).await.map_err(translate)?.check_is_open()?;
         let ids = Vec::from_iter(leases.iter().map(|lease| lease.id.cast_unsigned()));
         let renewing = self.liveness.keep_all_alive_confirmed::<Kv>(&ids);
-        let is_cut_off = *self.is_cut_off.borrow();
+        let is_cut_off = self.handle.replica().was_found(|it| it.in_touch.is_err());
         let wait = if is_cut_off { RENEWAL_WAIT_WHEN_CUT_OFF } else { RENEWAL_WAIT_MAX };
         let renewed = self.host.timeout(wait, renewing).await;
         let renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;

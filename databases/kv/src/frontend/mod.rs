@@ -98,8 +98,7 @@ pub struct Shared {
     key_orders: watch::KeyOrders,
     listings: Listings,
     token_clock: token_clock::TokenClock,
-    /// It is sent again for as long as it holds, and outlasts the cut by some seconds.
-    is_cut_off: tokio::sync::watch::Sender<bool>,
+    /// It outlasts the cut by some seconds.
     is_long_cut_off: AtomicBool,
     calls: Counter,
 }
@@ -118,7 +117,6 @@ impl Frontend {
             key_orders: Default::default(),
             listings: Listings::default(),
             token_clock: Default::default(),
-            is_cut_off: Default::default(),
             is_long_cut_off: AtomicBool::default(),
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,

@@ -29,7 +29,8 @@ impl Frontend {
     /// Whether this replica can answer a linearizable read, and is not about to stop. A node
     /// refuses calls until it has heard who the users are.
     pub(super) async fn is_serving(self: Arc<Self>) -> bool {
-        !self.handle.replica().is_leaving()
+        let readiness = self.handle.replica().readiness();
+        readiness.new_clients.and(readiness.reads).is_ok()
             && self.settings.auth.as_ref().is_none_or(|it| it.gate.are_users_enabled().is_some())
             && matches!(self.host.timeout(READ_WAIT, self.fresh_view()).await, Ok(Ok(_)))
     }

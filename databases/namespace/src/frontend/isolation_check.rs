@@ -36,7 +36,7 @@ impl Frontend {
         let patience_min = patience(self.settings.session_timeout_min);
         loop {
             let (confirmed, now) = (self.liveness.confirmed(), self.host().now());
-            if self.handle.read_stale().is_err() {
+            if self.handle.replica().was_found(|it| it.views.is_err()) {
                 self.hub.dismiss(Hangup::Unavailable, |_| true);
             } else if now - confirmed >= patience_min {
                 self.hub.dismiss(Hangup::CutOff, |client| {

@@ -30,11 +30,6 @@ impl Replica {
         }
     }
 
-    /// See [`Log::until_cut_off`](crate::Log::until_cut_off).
-    pub async fn until_cut_off(&self) {
-        self.shared.log.until_cut_off().await;
-    }
-
     /// Refuses new commands for good, and waits until those that it has taken are answered.
     pub async fn finish_commands(&self) {
         self.shared.inbox.stop_admitting();

@@ -33,6 +33,7 @@ mod step_down;
 mod stuck;
 mod sweep;
 mod switches;
+mod symptoms;
 mod trimmed;
 mod unpolled;
 
@@ -89,6 +90,7 @@ impl Replica {
             host.for_clients().spawn(replica.clone().keep_answering()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
+            host.spawn(replica.clone().keep_looking_out()),
         ];
         tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {
             let levels = replica.levels.clone();

@@ -21,6 +21,7 @@ use super::load::Counts;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
 use super::stuck::Stuck;
+use super::symptoms::Lookout;
 use crate::held_view::HeldViews;
 use crate::query::ReadTurns;
 use crate::state::Leftovers;
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     pub(super) shortcut: Shortcut,
     pub pins: Mutex<Vec<Position>>,
     pub left: Notify,
+    pub(super) lookout: Lookout,
     /// Whether it has read entries from below the log's trim point since it started.
     pub(super) has_played_trimmed: AtomicBool,
     pub disk_failed: Notify,
@@ -99,6 +101,7 @@ impl Shared {
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
             left: Notify::new(),
+            lookout: Lookout::default(),
             has_played_trimmed: AtomicBool::new(false),
             disk_failed: Notify::new(),
             no_donor: Notify::new(),
@@ -126,7 +129,9 @@ impl Shared {
     }
 
     pub fn tell(&self, event: Event) {
-        self.status.send_if_modified(|status| status.handle(event));
+        if self.status.send_if_modified(|status| status.handle(event)) {
+            self.lookout.changed.notify_one();
+        }
     }
 
     /// The newest view, for a read that was to have one at `position`.

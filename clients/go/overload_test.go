@@ -27,6 +27,17 @@ func TestOnlyAWriteInDoubtWaitsOutOverloadOnceManyCallsDo(t *testing.T) {
 	expect(t, client.backingOff.Load(), backingOffMax-1)
 }
 
+func TestALargeWriteCountsAsManyCallsThatWaitOutOverload(t *testing.T) {
+	client := must(New(Config{Nodes: []string{"n1.invalid:1"}, Timeout: time.Hour}))
+	defer client.Close()
+	client.backingOff.Store(backingOffMax - 6)
+	large := client.retry(t.Context(), changes, callPatience)
+	large.requestBytes = 200_000
+	expectError(t, large.after(client.nodes.known[0], &pb.Failure{Code: pb.Code_CODE_OVERLOADED}), ErrOverloaded)
+	large.end()
+	expect(t, client.backingOff.Load(), backingOffMax-6)
+}
+
 func TestAStreamIsCloggedOnlyWhileItBringsMuchThatNobodyAwaits(t *testing.T) {
 	s := &stream{link: newLink(t.Context(), nil)}
 	late := func(bytes int) {

@@ -21,6 +21,7 @@ const (
 	// triedMax failed nodes are avoided. After that, the first is worth another try.
 	triedMax = 4
 	// backingOffMax calls may wait out overload at once, so that retries cannot swamp a cluster.
+	// A large write counts as one call for each smallBytesMax, since a node must read it to refuse it.
 	backingOffMax = 1024
 )
 
@@ -44,8 +45,11 @@ type retry struct {
 	tried    []*node
 	failures int
 	// unanswered counts the attempts that may have taken effect.
-	unanswered   int
-	isBackingOff bool
+	unanswered int
+	// requestBytes is zero for a call that is never large.
+	requestBytes int
+	// backingOff is what the call has added to its client's count.
+	backingOff int64
 }
 
 func (c *Client) retry(ctx context.Context, effect effect, patience time.Duration) retry {
@@ -57,8 +61,8 @@ func (c *Client) retry(ctx context.Context, effect effect, patience time.Duratio
 }
 
 func (r *retry) end() {
-	if r.isBackingOff {
-		r.client.backingOff.Add(-1)
+	if r.backingOff > 0 {
+		r.client.backingOff.Add(-r.backingOff)
 	}
 }
 
@@ -105,9 +109,9 @@ func (r *retry) after(node *node, failure *pb.Failure) error {
 		}
 	case pb.Code_CODE_OVERLOADED:
 		// A write in doubt goes on regardless, since only an answer can settle it.
-		if !r.isBackingOff {
-			r.isBackingOff = true
-			if r.client.backingOff.Add(1) > backingOffMax && !r.mayHaveChanged() {
+		if r.backingOff == 0 {
+			r.backingOff = int64(max(1, (r.requestBytes+smallBytesMax-1)/smallBytesMax))
+			if r.client.backingOff.Add(r.backingOff) > backingOffMax && !r.mayHaveChanged() {
 				return fmt.Errorf("%w: %s", ErrOverloaded, why)
 			}
 		}

@@ -154,6 +154,7 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 	if err != nil {
 		return nil, err
 	}
+	r.requestBytes = len(encoded)
 	for {
 		node := t.routes.pick(partition, r.effect, r.tried)
 		link := node.small

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_table_api::Stub;
+use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::{self, Code};
 use stratum_tls::Dialer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -32,7 +33,7 @@ pub struct Settings {
     pub silence_max: Duration,
     /// How many calls may be backing off from overload at once. Any more fail with
     /// [`Error::Overloaded`], so that retries cannot swamp a cluster. A caller that has fewer than
-    /// this in flight is only slowed down.
+    /// this in flight is only slowed down. A large write counts as one call for each 32 KiB.
     pub backing_off_max: usize,
 }
 
@@ -133,8 +134,10 @@ impl Client {
         &self.0.nodes
     }
 
-    pub(crate) fn room_to_back_off(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.backing_off.clone().try_acquire_owned().ok()
+    /// For a call of so many `bytes`, which a node must read again at each retry, if only to refuse it.
+    pub(crate) fn room_to_back_off(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let calls = bytes.div_ceil(SMALL_BYTES_MAX).min(self.settings().backing_off_max).max(1);
+        self.0.backing_off.clone().try_acquire_many_owned(calls as u32).ok()
     }
 
     /// Numbers a write, in a new session if there is no live one.

@@ -32,6 +32,8 @@ pub(crate) struct Retry {
     /// Where a unary call goes first.
     pub preferred: Option<Arc<Node>>,
     effect: Effect,
+    /// Of the request, if it may be large.
+    bytes: usize,
     failures: u32,
     /// How many attempts got no answer.
     unanswered: u32,
@@ -45,15 +47,12 @@ impl Retry {
     }
 
     pub fn until(deadline: Instant, effect: Effect) -> Self {
-        Self {
-            deadline,
-            tried: Vec::new(),
-            preferred: None,
-            effect,
-            failures: 0,
-            unanswered: 0,
-            backing_off: None,
-        }
+        let (tried, preferred, bytes, failures, unanswered, backing_off) = Default::default();
+        Self { deadline, tried, preferred, effect, bytes, failures, unanswered, backing_off }
+    }
+
+    pub fn sending(self, bytes: usize) -> Self {
+        Self { bytes, ..self }
     }
 
     /// When to give up on an attempt that starts now. Each gets longer than the last, so that a
@@ -99,7 +98,7 @@ impl Retry {
             Code::CursorTooOld => return Err(self.give_up(Error::CursorTooOld, failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
             Code::Overloaded if self.backing_off.is_none() => {
-                self.backing_off = client.room_to_back_off();
+                self.backing_off = client.room_to_back_off(self.bytes);
             }
             Code::Refused | Code::Overloaded | Code::SessionExpired => {}
         }
@@ -139,5 +138,24 @@ impl Retry {
         };
         let longest = PAUSE_MAX.min(first.saturating_mul(2u32.saturating_pow(self.failures)));
         rand::random_range(longest / 2..=longest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn fewer_large_writes_than_small_ones_may_wait_out_overload() {
+        let client = Client::new(["n1.invalid:1"]).unwrap();
+        for (bytes, expected) in [(600, 1024), (200_000, 146), (4 << 20, 8)] {
+            let refused = async |_| {
+                let mut retry = Retry::within(FOR_EVER, Effect::Changes).sending(bytes);
+                let (node, failure) = (client.nodes().any(&[]), Code::Overloaded.because("busy"));
+                retry.after(&client, node, failure).await.map(|()| retry)
+            };
+            let retries = futures::future::join_all((0..2000).map(refused)).await;
+            assert_eq!(retries.iter().flatten().count(), expected);
+        }
     }
 }

@@ -256,7 +256,7 @@ impl Table {
     /// A huge request is refused here, since it would end a pipeline that other calls share.
     fn begin(&self, request: &Request, effect: Effect) -> Result<Retry, Error> {
         match request.encoded_len() {
-            ..=WRITE_BYTES_MAX => Ok(Retry::within(self.deadline, effect)),
+            bytes @ ..=WRITE_BYTES_MAX => Ok(Retry::within(self.deadline, effect).sending(bytes)),
             bytes => Err(Error::Invalid(Failure::oversized(bytes).message)),
         }
     }

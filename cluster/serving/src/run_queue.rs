@@ -3,11 +3,13 @@
 //! When overload comes on thousands of streams, or in lone calls, no stream has a backlog. The only
 //! queue is then that of tasks waiting for a thread, so the wait in it is measured.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stratum_host::{Instant, Timing};
 use stratum_stack::{Database, Failure};
+use stratum_types::LogId;
 
 use crate::Served;
 use crate::limits::overloaded;
@@ -46,8 +48,9 @@ impl Kind {
     }
 }
 
+/// By instance, since the tasks of each wait in a queue of their own.
 #[derive(Default)]
-pub(crate) struct RunQueue(Arc<Mutex<Probes>>);
+pub(crate) struct RunQueue(Arc<Mutex<BTreeMap<Option<LogId>, Probes>>>);
 
 #[derive(Default)]
 struct Probes {
@@ -74,16 +77,27 @@ impl<D: Database> Served<D> {
     }
 
     pub(crate) fn sheds(&self, kind: Kind, cost: usize, now: Instant) -> bool {
-        self.is_overloaded(now) && self.shared.run_queue.0.lock().is_heavy(kind, cost)
+        self.is_overloaded(now)
+            && self
+                .shared
+                .run_queue
+                .0
+                .lock()
+                .entry(self.instance_shard)
+                .or_default()
+                .is_heavy(kind, cost)
     }
 
     /// Now and then it queues an empty task, and times it.
     pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
-        let mut probes = self.shared.run_queue.0.lock();
+        let (mut all, instance) = (self.shared.run_queue.0.lock(), self.instance_shard);
+        let probes = all.entry(instance).or_default();
         if !probes.is_one_out && now >= probes.next_due {
             probes.is_one_out = true;
-            let (probes, clock) = (self.shared.run_queue.0.clone(), self.host().clone());
-            self.host().spawn(async move { probes.lock().note_ran(now, clock.now()) }).detach();
+            let (all, clock) = (self.shared.run_queue.0.clone(), self.host().clone());
+            let probe =
+                async move { all.lock().entry(instance).or_default().note_ran(now, clock.now()) };
+            self.host().spawn(probe).detach();
         }
         probes.shed_until.is_some_and(|until| now < until)
     }
@@ -91,7 +105,7 @@ impl<D: Database> Served<D> {
 
 impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
-        let is_late = now - queued > Timing::QUEUE_WAIT_TOLERATED + Timing::QUEUE_WAIT_TARGET;
+        let is_late = now - queued > std::time::Duration::from_millis(stratum_host::knob!("late", 25));
         self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
         let must_shed =
             is_late && (self.late_in_a_row >= LATE_PROBES_MIN || queued < self.overloaded_until);

@@ -127,6 +127,8 @@ features! {
         VersionsOutliveDrops,
         /// An instance's revisions or zxids begin above those of every earlier one with its name or port.
         RevisionsOutliveDrops,
+        /// A follower that lags tells its leader, which paces writes by the lag that a majority has.
+        FollowersReportLag,
         /// A backup's copies of the map say whether the cluster had TLS.
         BackupsNoteTls,
         /// A node asks the only member of the MetaStore whether its cluster may grow.

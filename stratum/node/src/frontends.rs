@@ -65,7 +65,7 @@ async fn serve_grpc(
 ) -> std::io::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
     let routes = routes.add_service(stratum_log_service::frontend::service(BareLogs(node.clone())));
-    stratum_frontend::serve_grpc(host.clone(), listener, routes).await;
+    host.run_as_group(stratum_frontend::serve_grpc(host.clone(), listener, routes)).await;
     Ok(())
 }
 

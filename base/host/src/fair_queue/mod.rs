@@ -67,7 +67,8 @@ pub struct FairQueue<T> {
     cost: usize,
     spared: Spared,
     detector: Detector,
-    lateness: Lateness,
+    /// By kind, since one that overtakes a standing queue is never late.
+    lateness: BTreeMap<u32, Lateness>,
 }
 
 struct Item<T> {
@@ -195,7 +196,9 @@ impl<T> FairQueue<T> {
     /// it also finds the overloads that [only waits show](lateness).
     pub fn pop_stale(&mut self, now: Instant) -> Option<T> {
         let (_, next) = self.items.first_key_value()?;
-        if !self.lateness.stands(next.arrived, now) {
+        if self.lateness.entry(next.flow.kind).or_default().stands(next.arrived, now) {
+            self.detector.note_standing();
+        } else {
             self.detector.overload_at(now)?;
         }
         self.pop_older_than(Timing::STALE, now)

@@ -26,6 +26,7 @@ struct Period {
     served: usize,
     /// The least that waited.
     standing: usize,
+    is_late: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +65,11 @@ impl Detector {
         }
     }
 
+    /// The queue's waits show that it stands, whatever this period's rates are.
+    pub fn note_standing(&mut self) {
+        self.period.iter_mut().for_each(|period| period.is_late = true);
+    }
+
     pub fn note_served(&mut self, cost: usize, waiting: usize, now: Instant) {
         self.overload.take_if(|overload| now >= overload.until);
         if waiting == 0 && self.overload.is_none() {
@@ -78,6 +84,7 @@ impl Detector {
             offered: 0,
             served: 0,
             standing: waiting,
+            is_late: false,
         };
         let period = self.period.get_or_insert(new);
         period.served += cost;
@@ -95,7 +102,8 @@ impl Detector {
             if is_draining { 0 } else { self.standing_periods.saturating_add(1) };
         let is_long =
             period.standing as f64 > cost_per_second * Timing::QUEUE_WAIT_TOLERATED.as_secs_f64();
-        if self.overload.is_none() && self.standing_periods >= STANDING_PERIODS && is_long {
+        let stands = period.is_late || self.standing_periods >= STANDING_PERIODS;
+        if self.overload.is_none() && stands && is_long {
             let (cost_max, until) = (period.served, now + Timing::CALM);
             self.overload =
                 Some(Overload { cost_max, cost_per_second, after: self.latest_arrival, until });

@@ -143,3 +143,23 @@ fn a_long_queue_that_is_refilled_in_clumps_is_shed_unless_it_drains() {
     assert!(refused_with_clumps_of(100) > 2000);
     assert_eq!([0, 50].map(refused_with_clumps_of), [0, 0]);
 }
+
+#[test]
+fn a_kind_that_comes_in_clumps_is_shed_though_another_keeps_overtaking_it() {
+    let (mut queue, mut longest_wait) = (FairQueue::new(SPARED), 0);
+    for millis in 0..4000_u64 {
+        let clump = of_one(if millis.is_multiple_of(50) { 1000 } else { 0 });
+        for flow in clump.into_iter().chain([flow(1, 0)]) {
+            let offer = Offer { flow, cost: 1, arrived: at(millis) };
+            if queue.admits(offer, false) {
+                queue.push(offer, millis);
+            }
+        }
+        for _ in 0..10 {
+            while queue.pop_stale(at(millis)).is_some() {}
+            let arrived = queue.pop(at(millis)).filter(|_| millis > 2000);
+            longest_wait = longest_wait.max(arrived.map_or(0, |arrived| millis - arrived));
+        }
+    }
+    assert!(longest_wait < 100, "{longest_wait}");
+}

@@ -106,7 +106,7 @@ impl<F: InstanceFrontend> Instances<F> {
             self.entrance(&instance, listener)
         });
         let serving = self.clone().serve_replicas(shard, instance.clone(), served, gateway.clone());
-        let mut tasks = vec![relaying, self.host.spawn(serving)];
+        let mut tasks = vec![relaying, self.host.spawn(self.host.run_as_group(serving))];
         if !instance.is_default() {
             let (this, gateway) = (self.clone(), gateway.clone());
             tasks.push(self.host.spawn(async move {

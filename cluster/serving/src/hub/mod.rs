@@ -145,7 +145,8 @@ impl<P: Protocol> Hub<P> {
     /// busy without end.
     pub async fn run(&self, host: &Host) {
         let running = async {
-            let mut wakes = WAKES_PER_TURN;
+            let wakes_per_turn = stratum_host::knob!("wakes", WAKES_PER_TURN as u64) as usize;
+            let mut wakes = wakes_per_turn;
             loop {
                 tokio::select! {
                     biased;
@@ -156,8 +157,8 @@ impl<P: Protocol> Hub<P> {
                 woken.iter().for_each(|mailbox| mailbox.announce());
                 let yielded = host.now();
                 stratum_host::yield_now().await;
-                let due = (host.now() - yielded).div_duration_f32(WAKE_INTERVAL_MAX);
-                wakes = WAKES_PER_TURN.max(due as usize);
+                let due = (host.now() - yielded).div_duration_f32(WAKE_INTERVAL_MAX * stratum_host::knob!("wake_x", 1) as u32);
+                wakes = wakes_per_turn.max(due as usize);
             }
         };
         Budget::default().open_account("hub").schedule(host, running).await

@@ -101,6 +101,18 @@ impl BatchWriter {
         self.framed.len().saturating_sub(PREFIX_BYTES)
     }
 
+    /// Keeps only the items whose tags are wanted.
+    pub fn retain(&mut self, is_wanted: impl Fn(u64) -> bool) {
+        let written = self.take().unwrap_or_default();
+        let mut rest = &written.0[..];
+        while let Some(mut item) = fields::take(ITEMS, &mut rest) {
+            let tag = fields::take_integer(TAG, &mut item).unwrap_or_default();
+            if is_wanted(tag) {
+                self.begin(tag, item.len()).extend_from_slice(item);
+            }
+        }
+    }
+
     /// Takes what was written, if anything was.
     pub fn take(&mut self) -> Option<Batch> {
         let mut framed = Bytes::from(self.take_framed()?);

@@ -15,10 +15,15 @@ const BUSY_SHARE_MAX: f64 = 0.9;
 /// A proposer may take this part of that, however much the others send.
 const OWN_SHARE_MIN: f64 = 0.15;
 const GAP_MAX: Duration = PLAYING_TIME.saturating_mul(8);
+/// Gaps grow with the lag, since the time that applying takes here is only a part of what a batch costs.
+const LAG_THAT_DOUBLES_GAPS: Duration = PLAYING_TIME.saturating_mul(3);
+const STRETCH_MAX: f64 = 16.0;
 
 /// Its sums are over the latest apply batches.
 #[derive(Default)]
 pub(super) struct ApplyPace {
+    /// How long committed entries are waiting to be applied.
+    pub lag: Duration,
     weight: f64,
     seconds: f64,
     bytes: f64,
@@ -48,7 +53,8 @@ impl ApplyPace {
     pub fn note_sent(&mut self, weight: usize, now: Instant) {
         let own_share = (self.own_bytes / self.bytes.max(1.0)).clamp(OWN_SHARE_MIN, 1.0);
         let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
-        let gap = gap.min(GAP_MAX).mul_f64(BUSY_SHARE_MAX / self.busy_share(now));
+        let stretch = STRETCH_MAX.min(stratum_host::knob!("stretch", 16) as f64).min(1.0 + self.lag.saturating_sub(PLAYING_TIME).div_duration_f64(LAG_THAT_DOUBLES_GAPS));
+        let gap = gap.min(GAP_MAX).mul_f64(stretch * BUSY_SHARE_MAX / self.busy_share(now));
         self.played_by = self.played_by.max(now) + gap;
     }
 
@@ -106,5 +112,22 @@ mod tests {
         assert!((224..=226).contains(&batches_sent(0, 0)));
         assert!((44..=46).contains(&batches_sent(4, 0)));
         assert!(batches_sent(0, 1100) > 220);
+    }
+
+    #[test]
+    fn a_player_that_takes_twice_as_long_as_it_seems_to_is_kept_busy_with_a_short_backlog() {
+        let (mut pace, mut idle_from, mut sent) = (ApplyPace::default(), Instant::default(), 0);
+        for millis in 0..2000 {
+            let now = Instant::after_boot(Duration::from_millis(millis));
+            pace.lag = idle_from - now;
+            assert!(pace.lag < 5 * PLAYING_TIME, "{:?} at {millis} ms", pace.lag);
+            if pace.wait_until(now).is_none() {
+                pace.note_sent(1000, now);
+                pace.note_applied(1000, 100, PLAYING_TIME / 2);
+                pace.note_own(100);
+                (idle_from, sent) = (idle_from.max(now) + PLAYING_TIME, sent + 1);
+            }
+        }
+        assert!(sent >= 495, "{sent}");
     }
 }

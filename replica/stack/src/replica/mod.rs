@@ -11,6 +11,7 @@ mod fork;
 mod format;
 mod inbox;
 mod lag;
+mod lag_reports;
 mod lane;
 mod leaving;
 mod levels;
@@ -96,7 +97,7 @@ impl Replica {
             let levels = replica.levels.clone();
             host.spawn(async move { levels.run(index).await })
         }));
-        let serving = replica.serve_layer_checks();
+        let serving = (replica.serve_layer_checks(), replica.hear_lag_reports());
         let shared = replica.shared.clone();
         let running = Task::stopped_by(move || {
             drop((tasks, serving));

@@ -17,6 +17,7 @@ use super::barriers::Behind;
 use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
+use super::lag_reports::LagReports;
 use super::load::Counts;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
+    pub(super) lag_reports: Mutex<LagReports>,
     pub counts: Counts,
     pub postponed: Counter,
     pub work: Counter,
@@ -97,6 +99,7 @@ impl Shared {
             behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            lag_reports: Mutex::default(),
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),

@@ -1,4 +1,4 @@
-//! The order in which clients' tasks run.
+//! The order in which the clients' tasks of one [group](super::groups) run.
 //!
 //! Clients take turns by time, however many tasks each has, and a client's connections take turns by
 //! task. A connection's tasks never run at once, though any loop may run any of them. So what one of
@@ -15,10 +15,11 @@ use foldhash::HashMap;
 use crate::Owner;
 
 /// A client's turn ends with the poll that takes it past this.
-const SLICE: Duration = Duration::from_micros(250);
+pub(super) const SLICE: Duration = Duration::from_micros(250);
 /// A task that its connection wakes follows at once, while their data is in the core's cache. Two
 /// are enough to go from the socket to a stream, and back.
 const FOLLOWERS_MAX: u8 = 2;
+const SPARE_CAPACITY_MAX: usize = 64;
 
 pub(super) struct ClientQueue<T> {
     turns: VecDeque<Turn<T>>,
@@ -28,6 +29,8 @@ pub(super) struct ClientQueue<T> {
     connections: HashMap<u64, Connection<T>>,
     /// By the first client in `turns`, since its turn began.
     spent: Duration,
+    /// Emptied queues of `clients`, so that a turn allocates nothing.
+    spare: Vec<VecDeque<T>>,
 }
 
 enum Turn<T> {
@@ -45,8 +48,8 @@ struct Connection<T> {
 
 impl<T> Default for ClientQueue<T> {
     fn default() -> Self {
-        let (turns, clients, connections, spent) = Default::default();
-        Self { turns, clients, connections, spent }
+        let (turns, clients, connections, spent, spare) = Default::default();
+        Self { turns, clients, connections, spent, spare }
     }
 }
 
@@ -54,6 +57,11 @@ impl<T> ClientQueue<T> {
     /// Whether [`take`](Self::take) would give a task.
     pub fn has_task(&self) -> bool {
         !self.turns.is_empty()
+    }
+
+    /// Whether it has no task, and no connection's task is running.
+    pub fn is_idle(&self) -> bool {
+        self.turns.is_empty() && self.connections.is_empty()
     }
 
     pub fn push(&mut self, task: T, owner: Option<Owner>) {
@@ -68,7 +76,8 @@ impl<T> ClientQueue<T> {
     }
 
     fn offer(&mut self, task: T, client: u64) {
-        let tasks = self.clients.entry(client).or_default();
+        let tasks =
+            self.clients.entry(client).or_insert_with(|| self.spare.pop().unwrap_or_default());
         if tasks.is_empty() {
             self.turns.push_back(Turn::Client(client));
         }
@@ -88,7 +97,8 @@ impl<T> ClientQueue<T> {
         let tasks = self.clients.get_mut(&client).expect("a client with a turn has tasks");
         let task = tasks.pop_front();
         if tasks.is_empty() {
-            self.clients.remove(&client);
+            let emptied = self.clients.remove(&client);
+            self.spare.extend(emptied.filter(|it| it.capacity() <= SPARE_CAPACITY_MAX));
             self.spent = Duration::ZERO;
         } else {
             self.turns.push_front(Turn::Client(client));

@@ -6,14 +6,22 @@ use std::sync::OnceLock;
 use async_task::{Builder, ScheduleInfo, WithInfo};
 use futures::future::BoxFuture;
 
+use crate::task_group::TaskGroup;
 use crate::{Owner, Task};
 
 /// A task that is ready. There is at most one of these for each.
 pub(super) type Ready = async_task::Runnable<Facts>;
 
-#[derive(Default)]
 pub(super) struct Facts {
-    pub owner: OnceLock<Owner>,
+    group: TaskGroup,
+    owner: OnceLock<Owner>,
+}
+
+impl Facts {
+    /// Whose turns the task takes.
+    pub fn place(&self) -> (TaskGroup, Option<Owner>) {
+        (self.group, self.owner.get().copied())
+    }
 }
 
 thread_local! {
@@ -38,7 +46,8 @@ pub(super) fn spawn(
         true => READY_AGAIN.set(Some(task)),
         false => queue(task),
     };
-    let builder = Builder::new().metadata(Facts::default()).propagate_panic(true);
+    let facts = Facts { group: TaskGroup::current(), owner: OnceLock::new() };
+    let builder = Builder::new().metadata(facts).propagate_panic(true);
     let (task, handle) = builder.spawn(|_| work, WithInfo(schedule));
     task.schedule();
     let handle = Detached(Some(handle));
@@ -69,7 +78,7 @@ pub(super) fn poll(task: Ready) -> Option<Ready> {
 /// The same for a client's task, which may [`assign`] itself.
 pub(super) fn poll_client(task: Ready) -> Option<Ready> {
     ASSIGNED.set(task.metadata().owner.get().is_none().then_some(None));
-    let ready_again = poll(task);
+    let ready_again = task.metadata().group.enter(|| poll(task));
     if let (Some(Some(owner)), Some(task)) = (ASSIGNED.take(), &ready_again) {
         task.metadata().owner.get_or_init(|| owner);
     }

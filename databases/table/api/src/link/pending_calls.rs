@@ -17,7 +17,7 @@ use crate::{Batch, BatchWriter};
 const BATCH_BYTES_MAX: usize = 256 << 10;
 const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// While so much waits, and what leaves has waited so long, new calls are refused as overload. They
-/// would otherwise time out in the queue, and be sent all the same, and again to another node.
+/// would otherwise time out in the queue, and join another node's.
 const BACKLOG_BYTES_MIN: usize = 4 << 20;
 const BACKLOG_WAIT_MIN: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(1);
@@ -202,7 +202,7 @@ impl PendingCalls {
     }
 
     /// Loses the overdue calls, and the hasty ones if the node is quiet. One that is still queued
-    /// will be sent all the same.
+    /// is never sent.
     pub fn expire(&mut self, now: Instant, is_quiet: bool) {
         let is_overloaded = self.shed.holds(now) & self.wrote.holds(now);
         let is_over = |_: &u64, Call { patience, .. }: &mut Call| {
@@ -210,13 +210,32 @@ impl PendingCalls {
                 if is_overloaded { patience.deadline_in_overload } else { patience.deadline };
             deadline <= now || (is_quiet && patience.is_hasty)
         };
+        let mut lost_unsent = Vec::new();
         for (tag, call) in self.calls.extract_if(.., is_over) {
-            if let Some(run) = &mut self.unwanted {
+            let may_have_arrived = tag <= self.last_sent;
+            if !may_have_arrived {
+                lost_unsent.push(tag);
+            } else if let Some(run) = &mut self.unwanted {
                 run.has_lost_later_call |= tag > run.last_tag;
             }
-            let lost = Lost { may_have_arrived: true, why: "no reply came in time".into() };
+            let lost = Lost { may_have_arrived, why: "no reply came in time".into() };
             let _ = call.reply_to.send(Err(lost));
         }
+        self.withdraw(&lost_unsent);
+    }
+
+    /// Takes calls out of the queue. Their `tags` are in order.
+    fn withdraw(&mut self, mut tags: &[u64]) {
+        self.unsent.retain_mut(|Unsent { batch, last_tag, .. }| {
+            let own;
+            (own, tags) = tags.split_at(tags.partition_point(|tag| tag <= last_tag));
+            if !own.is_empty() {
+                self.unsent_bytes -= batch.bytes();
+                batch.retain(|tag| own.binary_search(&tag).is_err());
+                self.unsent_bytes += batch.bytes();
+            }
+            batch.bytes() > 0
+        });
     }
 
     /// Loses every call.
@@ -240,6 +259,8 @@ impl PendingCalls {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
+
     use super::*;
     use crate::pb;
 
@@ -275,10 +296,33 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_call_that_is_lost_in_the_queue_is_refused_and_never_sent() {
+        let (mut calls, get) = (PendingCalls::default(), Request::Get(Default::default()));
+        let mut sent = add_get(&mut calls);
+        carry_batch(&mut calls);
+        let mut queued = add_get(&mut calls);
+        calls.ping();
+        let _patient = calls.add(&get, Patience::until(Instant::now() + Duration::from_hours(1)));
+        (0..10).for_each(|_| assert!(!is_shed(&mut calls)));
+        calls.expire(Instant::now(), false);
+        assert!(matches!(sent.try_recv(), Ok(Err(Lost { may_have_arrived: true, .. }))));
+        assert!(matches!(queued.try_recv(), Ok(Err(Lost { may_have_arrived: false, .. }))));
+
+        let Poll::Ready(Some(batch)) = calls.poll_batch(0, &Context::from_waker(Waker::noop()))
+        else {
+            panic!("the patient call is gone too")
+        };
+        let left = Vec::from_iter(batch.map(|it| pb::Call::decode(it.unwrap()).unwrap()));
+        assert_eq!(left, [pb::Call::default(), pb::Call { tag: 3, request: Some(get) }]);
+        assert_eq!((calls.unsent.len(), calls.unsent_bytes), (0, 0));
+    }
+
     /// Loses 100 calls, and then takes a reply of `bytes` after each `gap`, for the first `count`.
     async fn take_late_replies(count: u64, bytes: usize, gap: Duration) -> PendingCalls {
         let mut calls = PendingCalls::default();
         (0..100).for_each(|_| drop(add_get(&mut calls)));
+        carry_batch(&mut calls);
         calls.expire(Instant::now(), false);
         for tag in 1..=count {
             tokio::time::advance(gap).await;
@@ -316,6 +360,7 @@ mod tests {
             let hours = u64::from(tag % patient_one_in == 0);
             drop(calls.add(&get, Patience::until(Instant::now() + Duration::from_hours(hours))));
         }
+        carry_batch(&mut calls);
         calls.expire(Instant::now(), false);
         let mut was_clogged = false;
         for tag in 1..200 {

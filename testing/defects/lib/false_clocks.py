@@ -10,7 +10,7 @@ from . import wire
 from .cluster import Cluster
 from .script import need, sh, wait_for
 
-WALL, STEADY, SINCE, UNTIL, PPM, PID = range(6)
+WALL, STEADY, SINCE, UNTIL, PPM, PID, BOOT = range(7)
 CREATE_TTL, WITH_TTL, NO_NODE = 21, 5, -101
 
 
@@ -22,8 +22,8 @@ class ClockedCluster(Cluster):
         sh("cc", "-O2", "-shared", "-fPIC", "-o", shim, str(Path(__file__).with_suffix(".c")), "-ldl")
         for name in (f"n{i + 1}" for i in range(nodes)):
             with open(f"{self.scratch.name}/{name}", "w+b") as file:
-                file.truncate(48)
-                self.errors[name] = (ctypes.c_int64 * 6).from_buffer(mmap.mmap(file.fileno(), 48))
+                file.truncate(56)
+                self.errors[name] = (ctypes.c_int64 * 7).from_buffer(mmap.mmap(file.fileno(), 56))
             self.errors[name][WALL] = int((ahead or {}).get(name, 0) * 1e9)
         super().__init__(nodes=nodes, env={"LD_PRELOAD": shim, "CLOCKS_DIR": self.scratch.name}, **options)
         need(all(self.errors[node.id][PID] == node.pid for node in self.nodes), "the nodes do not use the false clocks")
@@ -42,6 +42,10 @@ class ClockedCluster(Cluster):
     def leap(self, node, seconds):
         """Its steady clocks jump ahead."""
         self.errors[node.id][STEADY] += int(seconds * 1e9)
+
+    def set_steady_clock_back(self, node, seconds):
+        """Only the one that the program reads. If the one of its timers went back too, every new timer would fire at once."""
+        self.errors[node.id][BOOT] -= int(seconds * 1e9)
 
     def pause(self, node, seconds, with_clocks=True, clocks=(STEADY,)):
         """With `with_clocks` those `clocks` stand still meanwhile. Any other is right again when it wakes."""

@@ -39,6 +39,7 @@ impl Host {
     where
         W: Future<Output: Send> + Send + 'static,
     {
-        (if crate::knob!("groups", 1) == 1 { TaskGroup::new() } else { TaskGroup::default() }).enter(|| self.run(work))
+        (if crate::knob!("groups", 1) == 1 { TaskGroup::new() } else { TaskGroup::default() })
+            .enter(|| self.run(work))
     }
 }

@@ -157,7 +157,8 @@ impl<P: Protocol> Hub<P> {
                 woken.iter().for_each(|mailbox| mailbox.announce());
                 let yielded = host.now();
                 stratum_host::yield_now().await;
-                let due = (host.now() - yielded).div_duration_f32(WAKE_INTERVAL_MAX * stratum_host::knob!("wake_x", 1) as u32);
+                let due = (host.now() - yielded)
+                    .div_duration_f32(WAKE_INTERVAL_MAX * stratum_host::knob!("wake_x", 1) as u32);
                 wakes = wakes_per_turn.max(due as usize);
             }
         };

@@ -143,7 +143,8 @@ impl<P: Protocol> Subscriptions<P> {
     pub(super) fn take_turn(&mut self, mut wakes: usize) -> Vec<Arc<Mailbox<P>>> {
         self.free_abandoned(FREED_PER_TURN);
         let (mut woken, mut held) = (Vec::new(), Vec::new());
-        let is_crowd = P::READS_AFTER_NOTICE && self.line.len() >= wakes + CROWD_MIN * stratum_host::knob!("crowd_x", 1) as usize;
+        let is_crowd = P::READS_AFTER_NOTICE
+            && self.line.len() >= wakes + CROWD_MIN * stratum_host::knob!("crowd_x", 1) as usize;
         while wakes > 0
             && let Some(mailbox) = self.line.pop_front()
         {

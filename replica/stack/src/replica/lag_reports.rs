@@ -70,7 +70,10 @@ impl Replica {
         if is_news {
             shared.inbox.note_lag(heeded);
         }
-        if must_report && shared.log.cluster_format().has(Feature::FollowersReportLag) && stratum_host::knob!("reports", 1) == 1 {
+        if must_report
+            && shared.log.cluster_format().has(Feature::FollowersReportLag)
+            && stratum_host::knob!("reports", 1) == 1
+        {
             let leader = self.members().leader;
             if leader != self.node() {
                 shared.peers.send(leader, &Lagging(lag));
@@ -82,7 +85,8 @@ impl Replica {
         let shared = Arc::downgrade(&self.shared);
         self.shared.peers.on(move |from, Lagging(lag)| {
             if let Some(shared) = shared.upgrade() {
-                let until = shared.peers.host().now() + REPORT_HOLDS_FOR.max(lag.min(REPORT_HOLDS_FOR_MAX));
+                let until =
+                    shared.peers.host().now() + REPORT_HOLDS_FOR.max(lag.min(REPORT_HOLDS_FOR_MAX));
                 shared.lag_reports.lock().heard.insert(from, (lag, until));
             }
         })

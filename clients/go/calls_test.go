@@ -2,6 +2,7 @@ package stratum
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -38,6 +39,19 @@ func TestAWriteIsAllOrNothing(t *testing.T) {
 	expect(t, kept.ExpiresAt.After(time.Now()), true)
 	must(table.Write(ctx, "p", Update("a", nil).TTL(0)))
 	expect(t, must(table.Get(ctx, "p", "a")).ExpiresAt, time.Time{})
+}
+
+func TestAConditionGuardsAWriteAndItsFailureHasTheRow(t *testing.T) {
+	table, ctx := newTable(t), t.Context()
+	debit := []Mutation{Require("lock", Absent("owner")), Add("quota", "left", -1).If(AtLeast("left", 1), Less("left", 2.5))}
+	failure, _ := errors.AsType[*ConditionError](errorOf(table.Write(ctx, "p", debit...)))
+	expect(t, failure, &ConditionError{Mutation: 1})
+	must(table.Put(ctx, "p", "quota", Columns{"left": 1}))
+	written := must(table.Write(ctx, "p", debit...))
+	failure, _ = errors.AsType[*ConditionError](errorOf(table.Write(ctx, "p", debit...)))
+	expect(t, failure, &ConditionError{Mutation: 1, Row: &written.Rows[0]})
+	expectError(t, failure, ErrConditionFailed)
+	expectError(t, errorOf(table.Write(ctx, "p", Require("quota", Equal("left", nil)))), ErrInvalid)
 }
 
 func TestPagesFollowOneAnother(t *testing.T) {

@@ -31,6 +31,9 @@ var (
 	ErrDenied = errors.New("stratum: permission denied")
 	// ErrVersionDiffers means that a row was not at the version that [Mutation.IfVersion] gave.
 	ErrVersionDiffers = errors.New("stratum: a row is not at the expected version")
+	// ErrConditionFailed means that a write had conditions, and that one of them or a version did not
+	// hold. The error is a [ConditionError].
+	ErrConditionFailed = errors.New("stratum: a condition does not hold")
 	// ErrFenced means that a later holder of the lock of [Table.Fenced] has written.
 	ErrFenced = errors.New("stratum: the write was fenced off")
 	// ErrCursorTooOld means that the feed cannot go on from a watch's cursor. Forget what was

@@ -2,6 +2,7 @@ package stratum
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "stratum.example/stratum/tablepb"
@@ -9,12 +10,13 @@ import (
 
 // A Mutation is what [Table.Write] does to the row with one sort key.
 type Mutation struct {
-	change    change
-	sort      string
-	columns   Columns
-	add       *pb.Mutation_Add
-	ttlMs     *uint64
-	ifVersion *uint64
+	change     change
+	sort       string
+	columns    Columns
+	add        *pb.Mutation_Add
+	ttlMs      *uint64
+	ifVersion  *uint64
+	conditions []Condition
 }
 
 type change int
@@ -53,6 +55,17 @@ func Check(sort string, version uint64) Mutation {
 	return Mutation{change: checkOnly, sort: sort, ifVersion: &version}
 }
 
+// Require changes nothing, and only makes the write depend on columns of this row.
+func Require(sort string, conditions ...Condition) Mutation {
+	return Mutation{change: checkOnly, sort: sort}.If(conditions...)
+}
+
+// If fails the whole write with a [ConditionError] unless all of these held before its first change.
+func (m Mutation) If(conditions ...Condition) Mutation {
+	m.conditions = slices.Concat(m.conditions, conditions)
+	return m
+}
+
 // IfVersion fails the whole write unless the row is at this version. Zero stands for no row.
 func (m Mutation) IfVersion(version uint64) Mutation {
 	m.ifVersion = &version
@@ -80,6 +93,13 @@ func (m Mutation) message(partition []byte) (*pb.Mutation, error) {
 		}
 	}
 	message := &pb.Mutation{Key: &pb.Key{Partition: partition, Sort: []byte(m.sort)}, IfVersion: m.ifVersion}
+	for _, condition := range m.conditions {
+		value, err := valueOf(condition.column, condition.value)
+		if err != nil {
+			return nil, err
+		}
+		message.Conditions = append(message.Conditions, &pb.Condition{Column: condition.column, Test: condition.test, Value: value})
+	}
 	switch m.change {
 	case putRow:
 		message.Change = &pb.Mutation_Put_{Put: &pb.Mutation_Put{Columns: update.Columns, TtlMs: update.GetTtlMs()}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,9 @@ const (
 	// foreignSession is what a cluster says of a session from before its secret was changed, or
 	// before it was restored.
 	foreignSession = "did not issue that session"
-	wrongKind      = "a node's reply does not fit the request; check that it runs Stratum"
+	// unknownCall is what a node says of a kind of call that came after its release.
+	unknownCall = "the call is empty"
+	wrongKind   = "a node's reply does not fit the request; check that it runs Stratum"
 )
 
 // errSessionExpired means that no attempt of a write had any effect, and that it needs a new session.
@@ -111,6 +114,9 @@ func (t *Table) Write(ctx context.Context, partition string, mutations ...Mutati
 	if err != nil {
 		return Written{}, err
 	}
+	if response.Unmet != nil {
+		return Written{}, conditionErrorOf(response.Unmet)
+	}
 	if !response.Applied {
 		return Written{}, ErrVersionDiffers
 	}
@@ -129,7 +135,11 @@ func (t *Table) writeInSession(r *retry, partition []byte, write *pb.WriteReques
 	}
 	write.Id = session.begin()
 	defer session.settle(write.Id.Request)
-	reply, err := t.call(r, partition, &pb.Call{Request: &pb.Call_Write{Write: write}}, session)
+	request := &pb.Call{Request: &pb.Call_Write{Write: write}}
+	if slices.ContainsFunc(write.Mutations, func(it *pb.Mutation) bool { return len(it.Conditions) > 0 }) {
+		request.Request = &pb.Call_ConditionalWrite{ConditionalWrite: write}
+	}
+	reply, err := t.call(r, partition, request, session)
 	return reply.GetWrite(), err
 }
 
@@ -171,6 +181,9 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 		if failure.Code == pb.Code_CODE_INVALID && strings.Contains(failure.Message, foreignSession) {
 			failure.Code = pb.Code_CODE_SESSION_EXPIRED
 		}
+		if failure.Code == pb.Code_CODE_INVALID && strings.HasPrefix(failure.Message, unknownCall) {
+			failure = lost(false, "the node is too old for this call; upgrade it")
+		}
 		hasExpired := session != nil && failure.Code == pb.Code_CODE_SESSION_EXPIRED
 		if hasExpired {
 			t.client.opener.Store(node)
@@ -187,5 +200,5 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 func fits(request *pb.Call, reply *pb.Reply) bool {
 	return request.GetGet() != nil && reply.GetGet() != nil ||
 		request.GetScan() != nil && reply.GetScan() != nil ||
-		request.GetWrite() != nil && reply.GetWrite() != nil
+		(request.GetWrite() != nil || request.GetConditionalWrite() != nil) && reply.GetWrite() != nil
 }

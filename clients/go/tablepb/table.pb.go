@@ -105,6 +105,73 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_stratum_table_proto_rawDescGZIP(), []int{0}
 }
 
+type Condition_Test int32
+
+const (
+	Condition_TEST_UNSPECIFIED Condition_Test = 0
+	Condition_TEST_EQUAL       Condition_Test = 1
+	Condition_TEST_NOT_EQUAL   Condition_Test = 2
+	Condition_TEST_LESS        Condition_Test = 3
+	Condition_TEST_AT_MOST     Condition_Test = 4
+	Condition_TEST_GREATER     Condition_Test = 5
+	Condition_TEST_AT_LEAST    Condition_Test = 6
+	Condition_TEST_ABSENT      Condition_Test = 7 // the row lacks the column, or there is no row
+	Condition_TEST_PRESENT     Condition_Test = 8
+)
+
+// Enum value maps for Condition_Test.
+var (
+	Condition_Test_name = map[int32]string{
+		0: "TEST_UNSPECIFIED",
+		1: "TEST_EQUAL",
+		2: "TEST_NOT_EQUAL",
+		3: "TEST_LESS",
+		4: "TEST_AT_MOST",
+		5: "TEST_GREATER",
+		6: "TEST_AT_LEAST",
+		7: "TEST_ABSENT",
+		8: "TEST_PRESENT",
+	}
+	Condition_Test_value = map[string]int32{
+		"TEST_UNSPECIFIED": 0,
+		"TEST_EQUAL":       1,
+		"TEST_NOT_EQUAL":   2,
+		"TEST_LESS":        3,
+		"TEST_AT_MOST":     4,
+		"TEST_GREATER":     5,
+		"TEST_AT_LEAST":    6,
+		"TEST_ABSENT":      7,
+		"TEST_PRESENT":     8,
+	}
+)
+
+func (x Condition_Test) Enum() *Condition_Test {
+	p := new(Condition_Test)
+	*p = x
+	return p
+}
+
+func (x Condition_Test) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Condition_Test) Descriptor() protoreflect.EnumDescriptor {
+	return file_stratum_table_proto_enumTypes[1].Descriptor()
+}
+
+func (Condition_Test) Type() protoreflect.EnumType {
+	return &file_stratum_table_proto_enumTypes[1]
+}
+
+func (x Condition_Test) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Condition_Test.Descriptor instead.
+func (Condition_Test) EnumDescriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{20, 0}
+}
+
 type RowChange_Kind int32
 
 const (
@@ -141,11 +208,11 @@ func (x RowChange_Kind) String() string {
 }
 
 func (RowChange_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_stratum_table_proto_enumTypes[1].Descriptor()
+	return file_stratum_table_proto_enumTypes[2].Descriptor()
 }
 
 func (RowChange_Kind) Type() protoreflect.EnumType {
-	return &file_stratum_table_proto_enumTypes[1]
+	return &file_stratum_table_proto_enumTypes[2]
 }
 
 func (x RowChange_Kind) Number() protoreflect.EnumNumber {
@@ -154,7 +221,7 @@ func (x RowChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RowChange_Kind.Descriptor instead.
 func (RowChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{44, 0}
+	return file_stratum_table_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // Rows with the same partition live on one shard, ordered by `sort`, bytewise.
@@ -1094,7 +1161,7 @@ func (x *WriteRequest) GetFence() *Fence {
 }
 
 // The write fails with CODE_FENCED if its table has seen a higher token for this lock.
-// Otherwise the whole table has now seen this token, even if an `if_version` does not hold.
+// Otherwise the whole table has now seen this token, even if a condition does not hold.
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
@@ -1157,9 +1224,10 @@ func (x *Fence) GetIsShardLocal() bool {
 
 type WriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Applied       bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"` // false: an `if_version` did not hold, and nothing changed
+	Applied       bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"` // false: an `if_version` or a condition did not hold, and nothing changed
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of every row written
 	Rows          []*Row                 `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`        // the rows that `add` mutations produced, in order
+	Unmet         *Unmet                 `protobuf:"bytes,4,opt,name=unmet,proto3" json:"unmet,omitempty"`      // why a ConditionalWrite was not applied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1283,65 @@ func (x *WriteResponse) GetRows() []*Row {
 	return nil
 }
 
+func (x *WriteResponse) GetUnmet() *Unmet {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
+type Unmet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mutation      uint32                 `protobuf:"varint,1,opt,name=mutation,proto3" json:"mutation,omitempty"` // the first whose `if_version` or conditions did not hold, from 0
+	Row           *Row                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`            // that mutation's row; unset: there is none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unmet) Reset() {
+	*x = Unmet{}
+	mi := &file_stratum_table_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unmet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unmet) ProtoMessage() {}
+
+func (x *Unmet) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unmet.ProtoReflect.Descriptor instead.
+func (*Unmet) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Unmet) GetMutation() uint32 {
+	if x != nil {
+		return x.Mutation
+	}
+	return 0
+}
+
+func (x *Unmet) GetRow() *Row {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
 // A write sent again with the same session and request takes effect at most once,
 // and gets the first one's answer.
 type WriteId struct {
@@ -1228,7 +1355,7 @@ type WriteId struct {
 
 func (x *WriteId) Reset() {
 	*x = WriteId{}
-	mi := &file_stratum_table_proto_msgTypes[17]
+	mi := &file_stratum_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1367,7 @@ func (x *WriteId) String() string {
 func (*WriteId) ProtoMessage() {}
 
 func (x *WriteId) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[17]
+	mi := &file_stratum_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1380,7 @@ func (x *WriteId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteId.ProtoReflect.Descriptor instead.
 func (*WriteId) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{17}
+	return file_stratum_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteId) GetSession() []byte {
@@ -1281,6 +1408,8 @@ type Mutation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	IfVersion *uint64                `protobuf:"varint,2,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"` // 0: only if the row does not exist
+	// All must hold. As `if_version` is, they are checked before the write's first change.
+	Conditions []*Condition `protobuf:"bytes,7,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Mutation_Put_
@@ -1294,7 +1423,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_stratum_table_proto_msgTypes[18]
+	mi := &file_stratum_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1435,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[18]
+	mi := &file_stratum_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1448,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{18}
+	return file_stratum_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mutation) GetKey() *Key {
@@ -1334,6 +1463,13 @@ func (x *Mutation) GetIfVersion() uint64 {
 		return *x.IfVersion
 	}
 	return 0
+}
+
+func (x *Mutation) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
 }
 
 func (x *Mutation) GetChange() isMutation_Change {
@@ -1407,6 +1543,69 @@ func (*Mutation_Delete_) isMutation_Change() {}
 
 func (*Mutation_Update_) isMutation_Change() {}
 
+// Compares a column with a value, as in "`left` is at least 1". Integers and reals are compared
+// exactly, text and blobs bytewise, and false is less than true. No comparison holds, not even
+// NOT_EQUAL, if the row or the column is missing, or the column is NaN or of another kind.
+type Condition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Column        string                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	Test          Condition_Test         `protobuf:"varint,2,opt,name=test,proto3,enum=stratum.table.v1.Condition_Test" json:"test,omitempty"`
+	Value         *Value                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"` // unset for ABSENT and PRESENT
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_stratum_table_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Condition) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
+func (x *Condition) GetTest() Condition_Test {
+	if x != nil {
+		return x.Test
+	}
+	return Condition_TEST_UNSPECIFIED
+}
+
+func (x *Condition) GetValue() *Value {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Calls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -1416,7 +1615,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_stratum_table_proto_msgTypes[19]
+	mi := &file_stratum_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1627,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[19]
+	mi := &file_stratum_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1640,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{19}
+	return file_stratum_table_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -1459,6 +1658,7 @@ type Call struct {
 	//	*Call_Get
 	//	*Call_Scan
 	//	*Call_Write
+	//	*Call_ConditionalWrite
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1466,7 +1666,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_stratum_table_proto_msgTypes[20]
+	mi := &file_stratum_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1678,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[20]
+	mi := &file_stratum_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1691,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{20}
+	return file_stratum_table_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -1535,6 +1735,15 @@ func (x *Call) GetWrite() *WriteRequest {
 	return nil
 }
 
+func (x *Call) GetConditionalWrite() *WriteRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ConditionalWrite); ok {
+			return x.ConditionalWrite
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1551,11 +1760,17 @@ type Call_Write struct {
 	Write *WriteRequest `protobuf:"bytes,4,opt,name=write,proto3,oneof"`
 }
 
+type Call_ConditionalWrite struct {
+	ConditionalWrite *WriteRequest `protobuf:"bytes,5,opt,name=conditional_write,json=conditionalWrite,proto3,oneof"` // its reply is a `write`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Scan) isCall_Request() {}
 
 func (*Call_Write) isCall_Request() {}
+
+func (*Call_ConditionalWrite) isCall_Request() {}
 
 type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1566,7 +1781,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_stratum_table_proto_msgTypes[21]
+	mi := &file_stratum_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1793,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[21]
+	mi := &file_stratum_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1806,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{21}
+	return file_stratum_table_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -1617,7 +1832,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_stratum_table_proto_msgTypes[22]
+	mi := &file_stratum_table_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1844,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[22]
+	mi := &file_stratum_table_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1857,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{22}
+	return file_stratum_table_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -1733,7 +1948,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_stratum_table_proto_msgTypes[23]
+	mi := &file_stratum_table_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1960,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[23]
+	mi := &file_stratum_table_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1973,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{23}
+	return file_stratum_table_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Failure) GetCode() Code {
@@ -1783,7 +1998,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_stratum_table_proto_msgTypes[24]
+	mi := &file_stratum_table_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2010,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[24]
+	mi := &file_stratum_table_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2023,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{24}
+	return file_stratum_table_proto_rawDescGZIP(), []int{26}
 }
 
 type ListTablesResponse struct {
@@ -1820,7 +2035,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_stratum_table_proto_msgTypes[25]
+	mi := &file_stratum_table_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2047,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[25]
+	mi := &file_stratum_table_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2060,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{25}
+	return file_stratum_table_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTablesResponse) GetTables() []string {
@@ -1864,7 +2079,7 @@ type DescribeTableRequest struct {
 
 func (x *DescribeTableRequest) Reset() {
 	*x = DescribeTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[26]
+	mi := &file_stratum_table_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2091,7 @@ func (x *DescribeTableRequest) String() string {
 func (*DescribeTableRequest) ProtoMessage() {}
 
 func (x *DescribeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[26]
+	mi := &file_stratum_table_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2104,7 @@ func (x *DescribeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTableRequest.ProtoReflect.Descriptor instead.
 func (*DescribeTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{26}
+	return file_stratum_table_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DescribeTableRequest) GetTable() string {
@@ -1912,7 +2127,7 @@ type DescribeTableResponse struct {
 
 func (x *DescribeTableResponse) Reset() {
 	*x = DescribeTableResponse{}
-	mi := &file_stratum_table_proto_msgTypes[27]
+	mi := &file_stratum_table_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2139,7 @@ func (x *DescribeTableResponse) String() string {
 func (*DescribeTableResponse) ProtoMessage() {}
 
 func (x *DescribeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[27]
+	mi := &file_stratum_table_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2152,7 @@ func (x *DescribeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTableResponse.ProtoReflect.Descriptor instead.
 func (*DescribeTableResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{27}
+	return file_stratum_table_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DescribeTableResponse) GetId() uint32 {
@@ -1985,7 +2200,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_stratum_table_proto_msgTypes[28]
+	mi := &file_stratum_table_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2212,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[28]
+	mi := &file_stratum_table_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2225,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{28}
+	return file_stratum_table_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Index) GetColumn() string {
@@ -2039,7 +2254,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[29]
+	mi := &file_stratum_table_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2266,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[29]
+	mi := &file_stratum_table_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2279,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{29}
+	return file_stratum_table_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -2090,7 +2305,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_stratum_table_proto_msgTypes[30]
+	mi := &file_stratum_table_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2317,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[30]
+	mi := &file_stratum_table_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2330,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{30}
+	return file_stratum_table_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DropTableResponse) GetDropped() bool {
@@ -2138,7 +2353,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[31]
+	mi := &file_stratum_table_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2365,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[31]
+	mi := &file_stratum_table_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2378,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{31}
+	return file_stratum_table_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateIndexRequest) GetTable() string {
@@ -2197,7 +2412,7 @@ type CreateIndexResponse struct {
 
 func (x *CreateIndexResponse) Reset() {
 	*x = CreateIndexResponse{}
-	mi := &file_stratum_table_proto_msgTypes[32]
+	mi := &file_stratum_table_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2424,7 @@ func (x *CreateIndexResponse) String() string {
 func (*CreateIndexResponse) ProtoMessage() {}
 
 func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[32]
+	mi := &file_stratum_table_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2437,7 @@ func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexResponse.ProtoReflect.Descriptor instead.
 func (*CreateIndexResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{32}
+	return file_stratum_table_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateIndexResponse) GetCreated() bool {
@@ -2250,7 +2465,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[33]
+	mi := &file_stratum_table_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2477,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[33]
+	mi := &file_stratum_table_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2490,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{33}
+	return file_stratum_table_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DropIndexRequest) GetTable() string {
@@ -2309,7 +2524,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_stratum_table_proto_msgTypes[34]
+	mi := &file_stratum_table_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2536,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[34]
+	mi := &file_stratum_table_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2549,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{34}
+	return file_stratum_table_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DropIndexResponse) GetDropped() bool {
@@ -2363,7 +2578,7 @@ type ConfigureFeedRequest struct {
 
 func (x *ConfigureFeedRequest) Reset() {
 	*x = ConfigureFeedRequest{}
-	mi := &file_stratum_table_proto_msgTypes[35]
+	mi := &file_stratum_table_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2590,7 @@ func (x *ConfigureFeedRequest) String() string {
 func (*ConfigureFeedRequest) ProtoMessage() {}
 
 func (x *ConfigureFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[35]
+	mi := &file_stratum_table_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2603,7 @@ func (x *ConfigureFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureFeedRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{35}
+	return file_stratum_table_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ConfigureFeedRequest) GetTable() string {
@@ -2421,7 +2636,7 @@ type ConfigureFeedResponse struct {
 
 func (x *ConfigureFeedResponse) Reset() {
 	*x = ConfigureFeedResponse{}
-	mi := &file_stratum_table_proto_msgTypes[36]
+	mi := &file_stratum_table_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2648,7 @@ func (x *ConfigureFeedResponse) String() string {
 func (*ConfigureFeedResponse) ProtoMessage() {}
 
 func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[36]
+	mi := &file_stratum_table_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2661,7 @@ func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureFeedResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{36}
+	return file_stratum_table_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ConfigureFeedResponse) GetOtherRevision() uint64 {
@@ -2467,7 +2682,7 @@ type BatchGetRequest struct {
 
 func (x *BatchGetRequest) Reset() {
 	*x = BatchGetRequest{}
-	mi := &file_stratum_table_proto_msgTypes[37]
+	mi := &file_stratum_table_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2694,7 @@ func (x *BatchGetRequest) String() string {
 func (*BatchGetRequest) ProtoMessage() {}
 
 func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[37]
+	mi := &file_stratum_table_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2707,7 @@ func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{37}
+	return file_stratum_table_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BatchGetRequest) GetTable() string {
@@ -2520,7 +2735,7 @@ type BatchGetResponse struct {
 
 func (x *BatchGetResponse) Reset() {
 	*x = BatchGetResponse{}
-	mi := &file_stratum_table_proto_msgTypes[38]
+	mi := &file_stratum_table_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2747,7 @@ func (x *BatchGetResponse) String() string {
 func (*BatchGetResponse) ProtoMessage() {}
 
 func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[38]
+	mi := &file_stratum_table_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2760,7 @@ func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{38}
+	return file_stratum_table_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BatchGetResponse) GetResults() []*GetResponse {
@@ -2568,7 +2783,7 @@ type ScanTableRequest struct {
 
 func (x *ScanTableRequest) Reset() {
 	*x = ScanTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[39]
+	mi := &file_stratum_table_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2795,7 @@ func (x *ScanTableRequest) String() string {
 func (*ScanTableRequest) ProtoMessage() {}
 
 func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[39]
+	mi := &file_stratum_table_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2808,7 @@ func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTableRequest.ProtoReflect.Descriptor instead.
 func (*ScanTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{39}
+	return file_stratum_table_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ScanTableRequest) GetTable() string {
@@ -2634,7 +2849,7 @@ type QueryIndexRequest struct {
 
 func (x *QueryIndexRequest) Reset() {
 	*x = QueryIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[40]
+	mi := &file_stratum_table_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2861,7 @@ func (x *QueryIndexRequest) String() string {
 func (*QueryIndexRequest) ProtoMessage() {}
 
 func (x *QueryIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[40]
+	mi := &file_stratum_table_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2874,7 @@ func (x *QueryIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryIndexRequest.ProtoReflect.Descriptor instead.
 func (*QueryIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{40}
+	return file_stratum_table_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *QueryIndexRequest) GetTable() string {
@@ -2721,7 +2936,7 @@ type RowsPage struct {
 
 func (x *RowsPage) Reset() {
 	*x = RowsPage{}
-	mi := &file_stratum_table_proto_msgTypes[41]
+	mi := &file_stratum_table_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2948,7 @@ func (x *RowsPage) String() string {
 func (*RowsPage) ProtoMessage() {}
 
 func (x *RowsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[41]
+	mi := &file_stratum_table_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2961,7 @@ func (x *RowsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsPage.ProtoReflect.Descriptor instead.
 func (*RowsPage) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{41}
+	return file_stratum_table_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RowsPage) GetRows() []*Row {
@@ -2780,7 +2995,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_stratum_table_proto_msgTypes[42]
+	mi := &file_stratum_table_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +3007,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[42]
+	mi := &file_stratum_table_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +3020,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{42}
+	return file_stratum_table_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -2856,7 +3071,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_stratum_table_proto_msgTypes[43]
+	mi := &file_stratum_table_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3083,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[43]
+	mi := &file_stratum_table_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3096,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{43}
+	return file_stratum_table_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchResponse) GetChanges() []*RowChange {
@@ -2916,7 +3131,7 @@ type RowChange struct {
 
 func (x *RowChange) Reset() {
 	*x = RowChange{}
-	mi := &file_stratum_table_proto_msgTypes[44]
+	mi := &file_stratum_table_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3143,7 @@ func (x *RowChange) String() string {
 func (*RowChange) ProtoMessage() {}
 
 func (x *RowChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[44]
+	mi := &file_stratum_table_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3156,7 @@ func (x *RowChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
 func (*RowChange) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{44}
+	return file_stratum_table_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RowChange) GetKind() RowChange_Kind {
@@ -2977,7 +3192,7 @@ type Mutation_Put struct {
 
 func (x *Mutation_Put) Reset() {
 	*x = Mutation_Put{}
-	mi := &file_stratum_table_proto_msgTypes[46]
+	mi := &file_stratum_table_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3204,7 @@ func (x *Mutation_Put) String() string {
 func (*Mutation_Put) ProtoMessage() {}
 
 func (x *Mutation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[46]
+	mi := &file_stratum_table_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3217,7 @@ func (x *Mutation_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation_Put.ProtoReflect.Descriptor instead.
 func (*Mutation_Put) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{18, 0}
+	return file_stratum_table_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Mutation_Put) GetColumns() map[string]*Value {
@@ -3036,7 +3251,7 @@ type Mutation_Add struct {
 
 func (x *Mutation_Add) Reset() {
 	*x = Mutation_Add{}
-	mi := &file_stratum_table_proto_msgTypes[47]
+	mi := &file_stratum_table_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3263,7 @@ func (x *Mutation_Add) String() string {
 func (*Mutation_Add) ProtoMessage() {}
 
 func (x *Mutation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[47]
+	mi := &file_stratum_table_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3276,7 @@ func (x *Mutation_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation_Add.ProtoReflect.Descriptor instead.
 func (*Mutation_Add) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{18, 1}
+	return file_stratum_table_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Mutation_Add) GetColumn() string {
@@ -3086,7 +3301,7 @@ type Mutation_Delete struct {
 
 func (x *Mutation_Delete) Reset() {
 	*x = Mutation_Delete{}
-	mi := &file_stratum_table_proto_msgTypes[48]
+	mi := &file_stratum_table_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3313,7 @@ func (x *Mutation_Delete) String() string {
 func (*Mutation_Delete) ProtoMessage() {}
 
 func (x *Mutation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[48]
+	mi := &file_stratum_table_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3326,7 @@ func (x *Mutation_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation_Delete.ProtoReflect.Descriptor instead.
 func (*Mutation_Delete) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{18, 2}
+	return file_stratum_table_proto_rawDescGZIP(), []int{19, 2}
 }
 
 // Leaves the row's other columns as they are. A missing row counts as one with no columns.
@@ -3126,7 +3341,7 @@ type Mutation_Update struct {
 
 func (x *Mutation_Update) Reset() {
 	*x = Mutation_Update{}
-	mi := &file_stratum_table_proto_msgTypes[49]
+	mi := &file_stratum_table_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3353,7 @@ func (x *Mutation_Update) String() string {
 func (*Mutation_Update) ProtoMessage() {}
 
 func (x *Mutation_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[49]
+	mi := &file_stratum_table_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3366,7 @@ func (x *Mutation_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation_Update.ProtoReflect.Descriptor instead.
 func (*Mutation_Update) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{18, 3}
+	return file_stratum_table_proto_rawDescGZIP(), []int{19, 3}
 }
 
 func (x *Mutation_Update) GetColumns() map[string]*Value {
@@ -3248,19 +3463,26 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x05Fence\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12$\n" +
-	"\x0eis_shard_local\x18\x03 \x01(\bR\fisShardLocal\"n\n" +
+	"\x0eis_shard_local\x18\x03 \x01(\bR\fisShardLocal\"\x9d\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.stratum.table.v1.RowR\x04rows\"b\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.stratum.table.v1.RowR\x04rows\x12-\n" +
+	"\x05unmet\x18\x04 \x01(\v2\x17.stratum.table.v1.UnmetR\x05unmet\"L\n" +
+	"\x05Unmet\x12\x1a\n" +
+	"\bmutation\x18\x01 \x01(\rR\bmutation\x12'\n" +
+	"\x03row\x18\x02 \x01(\v2\x15.stratum.table.v1.RowR\x03row\"b\n" +
 	"\aWriteId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12#\n" +
-	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\xdb\x06\n" +
+	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\"\x98\a\n" +
 	"\bMutation\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.stratum.table.v1.KeyR\x03key\x12\"\n" +
 	"\n" +
-	"if_version\x18\x02 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x122\n" +
+	"if_version\x18\x02 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12;\n" +
+	"\n" +
+	"conditions\x18\a \x03(\v2\x1b.stratum.table.v1.ConditionR\n" +
+	"conditions\x122\n" +
 	"\x03put\x18\x03 \x01(\v2\x1e.stratum.table.v1.Mutation.PutH\x00R\x03put\x122\n" +
 	"\x03add\x18\x04 \x01(\v2\x1e.stratum.table.v1.Mutation.AddH\x00R\x03add\x12;\n" +
 	"\x06delete\x18\x05 \x01(\v2!.stratum.table.v1.Mutation.DeleteH\x00R\x06delete\x12;\n" +
@@ -3285,14 +3507,30 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.stratum.table.v1.ValueR\x05value:\x028\x01B\t\n" +
 	"\a_ttl_msB\b\n" +
 	"\x06changeB\r\n" +
-	"\v_if_version\"5\n" +
+	"\v_if_version\"\xb4\x02\n" +
+	"\tCondition\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\tR\x06column\x124\n" +
+	"\x04test\x18\x02 \x01(\x0e2 .stratum.table.v1.Condition.TestR\x04test\x12-\n" +
+	"\x05value\x18\x03 \x01(\v2\x17.stratum.table.v1.ValueR\x05value\"\xa9\x01\n" +
+	"\x04Test\x12\x14\n" +
+	"\x10TEST_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"TEST_EQUAL\x10\x01\x12\x12\n" +
+	"\x0eTEST_NOT_EQUAL\x10\x02\x12\r\n" +
+	"\tTEST_LESS\x10\x03\x12\x10\n" +
+	"\fTEST_AT_MOST\x10\x04\x12\x10\n" +
+	"\fTEST_GREATER\x10\x05\x12\x11\n" +
+	"\rTEST_AT_LEAST\x10\x06\x12\x0f\n" +
+	"\vTEST_ABSENT\x10\a\x12\x10\n" +
+	"\fTEST_PRESENT\x10\b\"5\n" +
 	"\x05Calls\x12,\n" +
-	"\x05calls\x18\x01 \x03(\v2\x16.stratum.table.v1.CallR\x05calls\"\xc2\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x16.stratum.table.v1.CallR\x05calls\"\x91\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x03get\x18\x02 \x01(\v2\x1c.stratum.table.v1.GetRequestH\x00R\x03get\x123\n" +
 	"\x04scan\x18\x03 \x01(\v2\x1d.stratum.table.v1.ScanRequestH\x00R\x04scan\x126\n" +
-	"\x05write\x18\x04 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x05writeB\t\n" +
+	"\x05write\x18\x04 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x05write\x12M\n" +
+	"\x11conditional_write\x18\x05 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x10conditionalWriteB\t\n" +
 	"\arequest\"<\n" +
 	"\aReplies\x121\n" +
 	"\areplies\x18\x01 \x03(\v2\x17.stratum.table.v1.ReplyR\areplies\"\xfe\x01\n" +
@@ -3402,7 +3640,7 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x14CODE_SESSION_EXPIRED\x10\x05\x12\x0f\n" +
 	"\vCODE_FENCED\x10\x0f\x12\x0f\n" +
 	"\vCODE_DENIED\x10\x0e\x12\x17\n" +
-	"\x13CODE_CURSOR_TOO_OLD\x10\x062\x8a\v\n" +
+	"\x13CODE_CURSOR_TOO_OLD\x10\x062\xdf\v\n" +
 	"\n" +
 	"TableStore\x12Z\n" +
 	"\vCreateTable\x12$.stratum.table.v1.CreateTableRequest\x1a%.stratum.table.v1.CreateTableResponse\x12Z\n" +
@@ -3410,7 +3648,8 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x06Routes\x12\x1f.stratum.table.v1.RoutesRequest\x1a .stratum.table.v1.RoutesResponse\x12B\n" +
 	"\x03Get\x12\x1c.stratum.table.v1.GetRequest\x1a\x1d.stratum.table.v1.GetResponse\x12E\n" +
 	"\x04Scan\x12\x1d.stratum.table.v1.ScanRequest\x1a\x1e.stratum.table.v1.ScanResponse\x12H\n" +
-	"\x05Write\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12B\n" +
+	"\x05Write\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12S\n" +
+	"\x10ConditionalWrite\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12B\n" +
 	"\bPipeline\x12\x17.stratum.table.v1.Calls\x1a\x19.stratum.table.v1.Replies(\x010\x01\x12W\n" +
 	"\n" +
 	"ListTables\x12#.stratum.table.v1.ListTablesRequest\x1a$.stratum.table.v1.ListTablesResponse\x12`\n" +
@@ -3439,144 +3678,155 @@ func file_stratum_table_proto_rawDescGZIP() []byte {
 	return file_stratum_table_proto_rawDescData
 }
 
-var file_stratum_table_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_stratum_table_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_stratum_table_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_stratum_table_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_stratum_table_proto_goTypes = []any{
 	(Code)(0),                     // 0: stratum.table.v1.Code
-	(RowChange_Kind)(0),           // 1: stratum.table.v1.RowChange.Kind
-	(*Key)(nil),                   // 2: stratum.table.v1.Key
-	(*Value)(nil),                 // 3: stratum.table.v1.Value
-	(*Row)(nil),                   // 4: stratum.table.v1.Row
-	(*CreateTableRequest)(nil),    // 5: stratum.table.v1.CreateTableRequest
-	(*CreateTableResponse)(nil),   // 6: stratum.table.v1.CreateTableResponse
-	(*OpenSessionRequest)(nil),    // 7: stratum.table.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),   // 8: stratum.table.v1.OpenSessionResponse
-	(*RoutesRequest)(nil),         // 9: stratum.table.v1.RoutesRequest
-	(*RoutesResponse)(nil),        // 10: stratum.table.v1.RoutesResponse
-	(*Route)(nil),                 // 11: stratum.table.v1.Route
-	(*GetRequest)(nil),            // 12: stratum.table.v1.GetRequest
-	(*GetResponse)(nil),           // 13: stratum.table.v1.GetResponse
-	(*ScanRequest)(nil),           // 14: stratum.table.v1.ScanRequest
-	(*ScanResponse)(nil),          // 15: stratum.table.v1.ScanResponse
-	(*WriteRequest)(nil),          // 16: stratum.table.v1.WriteRequest
-	(*Fence)(nil),                 // 17: stratum.table.v1.Fence
-	(*WriteResponse)(nil),         // 18: stratum.table.v1.WriteResponse
-	(*WriteId)(nil),               // 19: stratum.table.v1.WriteId
-	(*Mutation)(nil),              // 20: stratum.table.v1.Mutation
-	(*Calls)(nil),                 // 21: stratum.table.v1.Calls
-	(*Call)(nil),                  // 22: stratum.table.v1.Call
-	(*Replies)(nil),               // 23: stratum.table.v1.Replies
-	(*Reply)(nil),                 // 24: stratum.table.v1.Reply
-	(*Failure)(nil),               // 25: stratum.table.v1.Failure
-	(*ListTablesRequest)(nil),     // 26: stratum.table.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 27: stratum.table.v1.ListTablesResponse
-	(*DescribeTableRequest)(nil),  // 28: stratum.table.v1.DescribeTableRequest
-	(*DescribeTableResponse)(nil), // 29: stratum.table.v1.DescribeTableResponse
-	(*Index)(nil),                 // 30: stratum.table.v1.Index
-	(*DropTableRequest)(nil),      // 31: stratum.table.v1.DropTableRequest
-	(*DropTableResponse)(nil),     // 32: stratum.table.v1.DropTableResponse
-	(*CreateIndexRequest)(nil),    // 33: stratum.table.v1.CreateIndexRequest
-	(*CreateIndexResponse)(nil),   // 34: stratum.table.v1.CreateIndexResponse
-	(*DropIndexRequest)(nil),      // 35: stratum.table.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),     // 36: stratum.table.v1.DropIndexResponse
-	(*ConfigureFeedRequest)(nil),  // 37: stratum.table.v1.ConfigureFeedRequest
-	(*ConfigureFeedResponse)(nil), // 38: stratum.table.v1.ConfigureFeedResponse
-	(*BatchGetRequest)(nil),       // 39: stratum.table.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),      // 40: stratum.table.v1.BatchGetResponse
-	(*ScanTableRequest)(nil),      // 41: stratum.table.v1.ScanTableRequest
-	(*QueryIndexRequest)(nil),     // 42: stratum.table.v1.QueryIndexRequest
-	(*RowsPage)(nil),              // 43: stratum.table.v1.RowsPage
-	(*WatchRequest)(nil),          // 44: stratum.table.v1.WatchRequest
-	(*WatchResponse)(nil),         // 45: stratum.table.v1.WatchResponse
-	(*RowChange)(nil),             // 46: stratum.table.v1.RowChange
-	nil,                           // 47: stratum.table.v1.Row.ColumnsEntry
-	(*Mutation_Put)(nil),          // 48: stratum.table.v1.Mutation.Put
-	(*Mutation_Add)(nil),          // 49: stratum.table.v1.Mutation.Add
-	(*Mutation_Delete)(nil),       // 50: stratum.table.v1.Mutation.Delete
-	(*Mutation_Update)(nil),       // 51: stratum.table.v1.Mutation.Update
-	nil,                           // 52: stratum.table.v1.Mutation.Put.ColumnsEntry
-	nil,                           // 53: stratum.table.v1.Mutation.Update.ColumnsEntry
+	(Condition_Test)(0),           // 1: stratum.table.v1.Condition.Test
+	(RowChange_Kind)(0),           // 2: stratum.table.v1.RowChange.Kind
+	(*Key)(nil),                   // 3: stratum.table.v1.Key
+	(*Value)(nil),                 // 4: stratum.table.v1.Value
+	(*Row)(nil),                   // 5: stratum.table.v1.Row
+	(*CreateTableRequest)(nil),    // 6: stratum.table.v1.CreateTableRequest
+	(*CreateTableResponse)(nil),   // 7: stratum.table.v1.CreateTableResponse
+	(*OpenSessionRequest)(nil),    // 8: stratum.table.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),   // 9: stratum.table.v1.OpenSessionResponse
+	(*RoutesRequest)(nil),         // 10: stratum.table.v1.RoutesRequest
+	(*RoutesResponse)(nil),        // 11: stratum.table.v1.RoutesResponse
+	(*Route)(nil),                 // 12: stratum.table.v1.Route
+	(*GetRequest)(nil),            // 13: stratum.table.v1.GetRequest
+	(*GetResponse)(nil),           // 14: stratum.table.v1.GetResponse
+	(*ScanRequest)(nil),           // 15: stratum.table.v1.ScanRequest
+	(*ScanResponse)(nil),          // 16: stratum.table.v1.ScanResponse
+	(*WriteRequest)(nil),          // 17: stratum.table.v1.WriteRequest
+	(*Fence)(nil),                 // 18: stratum.table.v1.Fence
+	(*WriteResponse)(nil),         // 19: stratum.table.v1.WriteResponse
+	(*Unmet)(nil),                 // 20: stratum.table.v1.Unmet
+	(*WriteId)(nil),               // 21: stratum.table.v1.WriteId
+	(*Mutation)(nil),              // 22: stratum.table.v1.Mutation
+	(*Condition)(nil),             // 23: stratum.table.v1.Condition
+	(*Calls)(nil),                 // 24: stratum.table.v1.Calls
+	(*Call)(nil),                  // 25: stratum.table.v1.Call
+	(*Replies)(nil),               // 26: stratum.table.v1.Replies
+	(*Reply)(nil),                 // 27: stratum.table.v1.Reply
+	(*Failure)(nil),               // 28: stratum.table.v1.Failure
+	(*ListTablesRequest)(nil),     // 29: stratum.table.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 30: stratum.table.v1.ListTablesResponse
+	(*DescribeTableRequest)(nil),  // 31: stratum.table.v1.DescribeTableRequest
+	(*DescribeTableResponse)(nil), // 32: stratum.table.v1.DescribeTableResponse
+	(*Index)(nil),                 // 33: stratum.table.v1.Index
+	(*DropTableRequest)(nil),      // 34: stratum.table.v1.DropTableRequest
+	(*DropTableResponse)(nil),     // 35: stratum.table.v1.DropTableResponse
+	(*CreateIndexRequest)(nil),    // 36: stratum.table.v1.CreateIndexRequest
+	(*CreateIndexResponse)(nil),   // 37: stratum.table.v1.CreateIndexResponse
+	(*DropIndexRequest)(nil),      // 38: stratum.table.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),     // 39: stratum.table.v1.DropIndexResponse
+	(*ConfigureFeedRequest)(nil),  // 40: stratum.table.v1.ConfigureFeedRequest
+	(*ConfigureFeedResponse)(nil), // 41: stratum.table.v1.ConfigureFeedResponse
+	(*BatchGetRequest)(nil),       // 42: stratum.table.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),      // 43: stratum.table.v1.BatchGetResponse
+	(*ScanTableRequest)(nil),      // 44: stratum.table.v1.ScanTableRequest
+	(*QueryIndexRequest)(nil),     // 45: stratum.table.v1.QueryIndexRequest
+	(*RowsPage)(nil),              // 46: stratum.table.v1.RowsPage
+	(*WatchRequest)(nil),          // 47: stratum.table.v1.WatchRequest
+	(*WatchResponse)(nil),         // 48: stratum.table.v1.WatchResponse
+	(*RowChange)(nil),             // 49: stratum.table.v1.RowChange
+	nil,                           // 50: stratum.table.v1.Row.ColumnsEntry
+	(*Mutation_Put)(nil),          // 51: stratum.table.v1.Mutation.Put
+	(*Mutation_Add)(nil),          // 52: stratum.table.v1.Mutation.Add
+	(*Mutation_Delete)(nil),       // 53: stratum.table.v1.Mutation.Delete
+	(*Mutation_Update)(nil),       // 54: stratum.table.v1.Mutation.Update
+	nil,                           // 55: stratum.table.v1.Mutation.Put.ColumnsEntry
+	nil,                           // 56: stratum.table.v1.Mutation.Update.ColumnsEntry
 }
 var file_stratum_table_proto_depIdxs = []int32{
-	2,  // 0: stratum.table.v1.Row.key:type_name -> stratum.table.v1.Key
-	47, // 1: stratum.table.v1.Row.columns:type_name -> stratum.table.v1.Row.ColumnsEntry
-	11, // 2: stratum.table.v1.RoutesResponse.routes:type_name -> stratum.table.v1.Route
-	2,  // 3: stratum.table.v1.GetRequest.key:type_name -> stratum.table.v1.Key
-	4,  // 4: stratum.table.v1.GetResponse.row:type_name -> stratum.table.v1.Row
-	4,  // 5: stratum.table.v1.ScanResponse.rows:type_name -> stratum.table.v1.Row
-	19, // 6: stratum.table.v1.WriteRequest.id:type_name -> stratum.table.v1.WriteId
-	20, // 7: stratum.table.v1.WriteRequest.mutations:type_name -> stratum.table.v1.Mutation
-	17, // 8: stratum.table.v1.WriteRequest.fence:type_name -> stratum.table.v1.Fence
-	4,  // 9: stratum.table.v1.WriteResponse.rows:type_name -> stratum.table.v1.Row
-	2,  // 10: stratum.table.v1.Mutation.key:type_name -> stratum.table.v1.Key
-	48, // 11: stratum.table.v1.Mutation.put:type_name -> stratum.table.v1.Mutation.Put
-	49, // 12: stratum.table.v1.Mutation.add:type_name -> stratum.table.v1.Mutation.Add
-	50, // 13: stratum.table.v1.Mutation.delete:type_name -> stratum.table.v1.Mutation.Delete
-	51, // 14: stratum.table.v1.Mutation.update:type_name -> stratum.table.v1.Mutation.Update
-	22, // 15: stratum.table.v1.Calls.calls:type_name -> stratum.table.v1.Call
-	12, // 16: stratum.table.v1.Call.get:type_name -> stratum.table.v1.GetRequest
-	14, // 17: stratum.table.v1.Call.scan:type_name -> stratum.table.v1.ScanRequest
-	16, // 18: stratum.table.v1.Call.write:type_name -> stratum.table.v1.WriteRequest
-	24, // 19: stratum.table.v1.Replies.replies:type_name -> stratum.table.v1.Reply
-	13, // 20: stratum.table.v1.Reply.get:type_name -> stratum.table.v1.GetResponse
-	15, // 21: stratum.table.v1.Reply.scan:type_name -> stratum.table.v1.ScanResponse
-	18, // 22: stratum.table.v1.Reply.write:type_name -> stratum.table.v1.WriteResponse
-	25, // 23: stratum.table.v1.Reply.failure:type_name -> stratum.table.v1.Failure
-	0,  // 24: stratum.table.v1.Failure.code:type_name -> stratum.table.v1.Code
-	30, // 25: stratum.table.v1.DescribeTableResponse.indexes:type_name -> stratum.table.v1.Index
-	2,  // 26: stratum.table.v1.BatchGetRequest.keys:type_name -> stratum.table.v1.Key
-	13, // 27: stratum.table.v1.BatchGetResponse.results:type_name -> stratum.table.v1.GetResponse
-	3,  // 28: stratum.table.v1.QueryIndexRequest.equals:type_name -> stratum.table.v1.Value
-	3,  // 29: stratum.table.v1.QueryIndexRequest.from:type_name -> stratum.table.v1.Value
-	3,  // 30: stratum.table.v1.QueryIndexRequest.to:type_name -> stratum.table.v1.Value
-	4,  // 31: stratum.table.v1.RowsPage.rows:type_name -> stratum.table.v1.Row
-	46, // 32: stratum.table.v1.WatchResponse.changes:type_name -> stratum.table.v1.RowChange
-	1,  // 33: stratum.table.v1.RowChange.kind:type_name -> stratum.table.v1.RowChange.Kind
-	4,  // 34: stratum.table.v1.RowChange.row:type_name -> stratum.table.v1.Row
-	3,  // 35: stratum.table.v1.Row.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	52, // 36: stratum.table.v1.Mutation.Put.columns:type_name -> stratum.table.v1.Mutation.Put.ColumnsEntry
-	53, // 37: stratum.table.v1.Mutation.Update.columns:type_name -> stratum.table.v1.Mutation.Update.ColumnsEntry
-	3,  // 38: stratum.table.v1.Mutation.Put.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	3,  // 39: stratum.table.v1.Mutation.Update.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	5,  // 40: stratum.table.v1.TableStore.CreateTable:input_type -> stratum.table.v1.CreateTableRequest
-	7,  // 41: stratum.table.v1.TableStore.OpenSession:input_type -> stratum.table.v1.OpenSessionRequest
-	9,  // 42: stratum.table.v1.TableStore.Routes:input_type -> stratum.table.v1.RoutesRequest
-	12, // 43: stratum.table.v1.TableStore.Get:input_type -> stratum.table.v1.GetRequest
-	14, // 44: stratum.table.v1.TableStore.Scan:input_type -> stratum.table.v1.ScanRequest
-	16, // 45: stratum.table.v1.TableStore.Write:input_type -> stratum.table.v1.WriteRequest
-	21, // 46: stratum.table.v1.TableStore.Pipeline:input_type -> stratum.table.v1.Calls
-	26, // 47: stratum.table.v1.TableStore.ListTables:input_type -> stratum.table.v1.ListTablesRequest
-	28, // 48: stratum.table.v1.TableStore.DescribeTable:input_type -> stratum.table.v1.DescribeTableRequest
-	31, // 49: stratum.table.v1.TableStore.DropTable:input_type -> stratum.table.v1.DropTableRequest
-	33, // 50: stratum.table.v1.TableStore.CreateIndex:input_type -> stratum.table.v1.CreateIndexRequest
-	35, // 51: stratum.table.v1.TableStore.DropIndex:input_type -> stratum.table.v1.DropIndexRequest
-	37, // 52: stratum.table.v1.TableStore.ConfigureFeed:input_type -> stratum.table.v1.ConfigureFeedRequest
-	39, // 53: stratum.table.v1.TableStore.BatchGet:input_type -> stratum.table.v1.BatchGetRequest
-	41, // 54: stratum.table.v1.TableStore.ScanTable:input_type -> stratum.table.v1.ScanTableRequest
-	42, // 55: stratum.table.v1.TableStore.QueryIndex:input_type -> stratum.table.v1.QueryIndexRequest
-	44, // 56: stratum.table.v1.TableStore.Watch:input_type -> stratum.table.v1.WatchRequest
-	6,  // 57: stratum.table.v1.TableStore.CreateTable:output_type -> stratum.table.v1.CreateTableResponse
-	8,  // 58: stratum.table.v1.TableStore.OpenSession:output_type -> stratum.table.v1.OpenSessionResponse
-	10, // 59: stratum.table.v1.TableStore.Routes:output_type -> stratum.table.v1.RoutesResponse
-	13, // 60: stratum.table.v1.TableStore.Get:output_type -> stratum.table.v1.GetResponse
-	15, // 61: stratum.table.v1.TableStore.Scan:output_type -> stratum.table.v1.ScanResponse
-	18, // 62: stratum.table.v1.TableStore.Write:output_type -> stratum.table.v1.WriteResponse
-	23, // 63: stratum.table.v1.TableStore.Pipeline:output_type -> stratum.table.v1.Replies
-	27, // 64: stratum.table.v1.TableStore.ListTables:output_type -> stratum.table.v1.ListTablesResponse
-	29, // 65: stratum.table.v1.TableStore.DescribeTable:output_type -> stratum.table.v1.DescribeTableResponse
-	32, // 66: stratum.table.v1.TableStore.DropTable:output_type -> stratum.table.v1.DropTableResponse
-	34, // 67: stratum.table.v1.TableStore.CreateIndex:output_type -> stratum.table.v1.CreateIndexResponse
-	36, // 68: stratum.table.v1.TableStore.DropIndex:output_type -> stratum.table.v1.DropIndexResponse
-	38, // 69: stratum.table.v1.TableStore.ConfigureFeed:output_type -> stratum.table.v1.ConfigureFeedResponse
-	40, // 70: stratum.table.v1.TableStore.BatchGet:output_type -> stratum.table.v1.BatchGetResponse
-	43, // 71: stratum.table.v1.TableStore.ScanTable:output_type -> stratum.table.v1.RowsPage
-	43, // 72: stratum.table.v1.TableStore.QueryIndex:output_type -> stratum.table.v1.RowsPage
-	45, // 73: stratum.table.v1.TableStore.Watch:output_type -> stratum.table.v1.WatchResponse
-	57, // [57:74] is the sub-list for method output_type
-	40, // [40:57] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 0: stratum.table.v1.Row.key:type_name -> stratum.table.v1.Key
+	50, // 1: stratum.table.v1.Row.columns:type_name -> stratum.table.v1.Row.ColumnsEntry
+	12, // 2: stratum.table.v1.RoutesResponse.routes:type_name -> stratum.table.v1.Route
+	3,  // 3: stratum.table.v1.GetRequest.key:type_name -> stratum.table.v1.Key
+	5,  // 4: stratum.table.v1.GetResponse.row:type_name -> stratum.table.v1.Row
+	5,  // 5: stratum.table.v1.ScanResponse.rows:type_name -> stratum.table.v1.Row
+	21, // 6: stratum.table.v1.WriteRequest.id:type_name -> stratum.table.v1.WriteId
+	22, // 7: stratum.table.v1.WriteRequest.mutations:type_name -> stratum.table.v1.Mutation
+	18, // 8: stratum.table.v1.WriteRequest.fence:type_name -> stratum.table.v1.Fence
+	5,  // 9: stratum.table.v1.WriteResponse.rows:type_name -> stratum.table.v1.Row
+	20, // 10: stratum.table.v1.WriteResponse.unmet:type_name -> stratum.table.v1.Unmet
+	5,  // 11: stratum.table.v1.Unmet.row:type_name -> stratum.table.v1.Row
+	3,  // 12: stratum.table.v1.Mutation.key:type_name -> stratum.table.v1.Key
+	23, // 13: stratum.table.v1.Mutation.conditions:type_name -> stratum.table.v1.Condition
+	51, // 14: stratum.table.v1.Mutation.put:type_name -> stratum.table.v1.Mutation.Put
+	52, // 15: stratum.table.v1.Mutation.add:type_name -> stratum.table.v1.Mutation.Add
+	53, // 16: stratum.table.v1.Mutation.delete:type_name -> stratum.table.v1.Mutation.Delete
+	54, // 17: stratum.table.v1.Mutation.update:type_name -> stratum.table.v1.Mutation.Update
+	1,  // 18: stratum.table.v1.Condition.test:type_name -> stratum.table.v1.Condition.Test
+	4,  // 19: stratum.table.v1.Condition.value:type_name -> stratum.table.v1.Value
+	25, // 20: stratum.table.v1.Calls.calls:type_name -> stratum.table.v1.Call
+	13, // 21: stratum.table.v1.Call.get:type_name -> stratum.table.v1.GetRequest
+	15, // 22: stratum.table.v1.Call.scan:type_name -> stratum.table.v1.ScanRequest
+	17, // 23: stratum.table.v1.Call.write:type_name -> stratum.table.v1.WriteRequest
+	17, // 24: stratum.table.v1.Call.conditional_write:type_name -> stratum.table.v1.WriteRequest
+	27, // 25: stratum.table.v1.Replies.replies:type_name -> stratum.table.v1.Reply
+	14, // 26: stratum.table.v1.Reply.get:type_name -> stratum.table.v1.GetResponse
+	16, // 27: stratum.table.v1.Reply.scan:type_name -> stratum.table.v1.ScanResponse
+	19, // 28: stratum.table.v1.Reply.write:type_name -> stratum.table.v1.WriteResponse
+	28, // 29: stratum.table.v1.Reply.failure:type_name -> stratum.table.v1.Failure
+	0,  // 30: stratum.table.v1.Failure.code:type_name -> stratum.table.v1.Code
+	33, // 31: stratum.table.v1.DescribeTableResponse.indexes:type_name -> stratum.table.v1.Index
+	3,  // 32: stratum.table.v1.BatchGetRequest.keys:type_name -> stratum.table.v1.Key
+	14, // 33: stratum.table.v1.BatchGetResponse.results:type_name -> stratum.table.v1.GetResponse
+	4,  // 34: stratum.table.v1.QueryIndexRequest.equals:type_name -> stratum.table.v1.Value
+	4,  // 35: stratum.table.v1.QueryIndexRequest.from:type_name -> stratum.table.v1.Value
+	4,  // 36: stratum.table.v1.QueryIndexRequest.to:type_name -> stratum.table.v1.Value
+	5,  // 37: stratum.table.v1.RowsPage.rows:type_name -> stratum.table.v1.Row
+	49, // 38: stratum.table.v1.WatchResponse.changes:type_name -> stratum.table.v1.RowChange
+	2,  // 39: stratum.table.v1.RowChange.kind:type_name -> stratum.table.v1.RowChange.Kind
+	5,  // 40: stratum.table.v1.RowChange.row:type_name -> stratum.table.v1.Row
+	4,  // 41: stratum.table.v1.Row.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	55, // 42: stratum.table.v1.Mutation.Put.columns:type_name -> stratum.table.v1.Mutation.Put.ColumnsEntry
+	56, // 43: stratum.table.v1.Mutation.Update.columns:type_name -> stratum.table.v1.Mutation.Update.ColumnsEntry
+	4,  // 44: stratum.table.v1.Mutation.Put.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	4,  // 45: stratum.table.v1.Mutation.Update.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	6,  // 46: stratum.table.v1.TableStore.CreateTable:input_type -> stratum.table.v1.CreateTableRequest
+	8,  // 47: stratum.table.v1.TableStore.OpenSession:input_type -> stratum.table.v1.OpenSessionRequest
+	10, // 48: stratum.table.v1.TableStore.Routes:input_type -> stratum.table.v1.RoutesRequest
+	13, // 49: stratum.table.v1.TableStore.Get:input_type -> stratum.table.v1.GetRequest
+	15, // 50: stratum.table.v1.TableStore.Scan:input_type -> stratum.table.v1.ScanRequest
+	17, // 51: stratum.table.v1.TableStore.Write:input_type -> stratum.table.v1.WriteRequest
+	17, // 52: stratum.table.v1.TableStore.ConditionalWrite:input_type -> stratum.table.v1.WriteRequest
+	24, // 53: stratum.table.v1.TableStore.Pipeline:input_type -> stratum.table.v1.Calls
+	29, // 54: stratum.table.v1.TableStore.ListTables:input_type -> stratum.table.v1.ListTablesRequest
+	31, // 55: stratum.table.v1.TableStore.DescribeTable:input_type -> stratum.table.v1.DescribeTableRequest
+	34, // 56: stratum.table.v1.TableStore.DropTable:input_type -> stratum.table.v1.DropTableRequest
+	36, // 57: stratum.table.v1.TableStore.CreateIndex:input_type -> stratum.table.v1.CreateIndexRequest
+	38, // 58: stratum.table.v1.TableStore.DropIndex:input_type -> stratum.table.v1.DropIndexRequest
+	40, // 59: stratum.table.v1.TableStore.ConfigureFeed:input_type -> stratum.table.v1.ConfigureFeedRequest
+	42, // 60: stratum.table.v1.TableStore.BatchGet:input_type -> stratum.table.v1.BatchGetRequest
+	44, // 61: stratum.table.v1.TableStore.ScanTable:input_type -> stratum.table.v1.ScanTableRequest
+	45, // 62: stratum.table.v1.TableStore.QueryIndex:input_type -> stratum.table.v1.QueryIndexRequest
+	47, // 63: stratum.table.v1.TableStore.Watch:input_type -> stratum.table.v1.WatchRequest
+	7,  // 64: stratum.table.v1.TableStore.CreateTable:output_type -> stratum.table.v1.CreateTableResponse
+	9,  // 65: stratum.table.v1.TableStore.OpenSession:output_type -> stratum.table.v1.OpenSessionResponse
+	11, // 66: stratum.table.v1.TableStore.Routes:output_type -> stratum.table.v1.RoutesResponse
+	14, // 67: stratum.table.v1.TableStore.Get:output_type -> stratum.table.v1.GetResponse
+	16, // 68: stratum.table.v1.TableStore.Scan:output_type -> stratum.table.v1.ScanResponse
+	19, // 69: stratum.table.v1.TableStore.Write:output_type -> stratum.table.v1.WriteResponse
+	19, // 70: stratum.table.v1.TableStore.ConditionalWrite:output_type -> stratum.table.v1.WriteResponse
+	26, // 71: stratum.table.v1.TableStore.Pipeline:output_type -> stratum.table.v1.Replies
+	30, // 72: stratum.table.v1.TableStore.ListTables:output_type -> stratum.table.v1.ListTablesResponse
+	32, // 73: stratum.table.v1.TableStore.DescribeTable:output_type -> stratum.table.v1.DescribeTableResponse
+	35, // 74: stratum.table.v1.TableStore.DropTable:output_type -> stratum.table.v1.DropTableResponse
+	37, // 75: stratum.table.v1.TableStore.CreateIndex:output_type -> stratum.table.v1.CreateIndexResponse
+	39, // 76: stratum.table.v1.TableStore.DropIndex:output_type -> stratum.table.v1.DropIndexResponse
+	41, // 77: stratum.table.v1.TableStore.ConfigureFeed:output_type -> stratum.table.v1.ConfigureFeedResponse
+	43, // 78: stratum.table.v1.TableStore.BatchGet:output_type -> stratum.table.v1.BatchGetResponse
+	46, // 79: stratum.table.v1.TableStore.ScanTable:output_type -> stratum.table.v1.RowsPage
+	46, // 80: stratum.table.v1.TableStore.QueryIndex:output_type -> stratum.table.v1.RowsPage
+	48, // 81: stratum.table.v1.TableStore.Watch:output_type -> stratum.table.v1.WatchResponse
+	64, // [64:82] is the sub-list for method output_type
+	46, // [46:64] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_stratum_table_proto_init() }
@@ -3593,36 +3843,37 @@ func file_stratum_table_proto_init() {
 	}
 	file_stratum_table_proto_msgTypes[3].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[13].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[18].OneofWrappers = []any{
+	file_stratum_table_proto_msgTypes[19].OneofWrappers = []any{
 		(*Mutation_Put_)(nil),
 		(*Mutation_Add_)(nil),
 		(*Mutation_Delete_)(nil),
 		(*Mutation_Update_)(nil),
 	}
-	file_stratum_table_proto_msgTypes[20].OneofWrappers = []any{
+	file_stratum_table_proto_msgTypes[22].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Scan)(nil),
 		(*Call_Write)(nil),
+		(*Call_ConditionalWrite)(nil),
 	}
-	file_stratum_table_proto_msgTypes[22].OneofWrappers = []any{
+	file_stratum_table_proto_msgTypes[24].OneofWrappers = []any{
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
 		(*Reply_Write)(nil),
 		(*Reply_Failure)(nil),
 	}
-	file_stratum_table_proto_msgTypes[29].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[31].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[33].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[35].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[41].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[49].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[37].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[43].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stratum_table_proto_rawDesc), len(file_stratum_table_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   52,
+			NumEnums:      3,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

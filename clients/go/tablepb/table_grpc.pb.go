@@ -21,23 +21,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TableStore_CreateTable_FullMethodName   = "/stratum.table.v1.TableStore/CreateTable"
-	TableStore_OpenSession_FullMethodName   = "/stratum.table.v1.TableStore/OpenSession"
-	TableStore_Routes_FullMethodName        = "/stratum.table.v1.TableStore/Routes"
-	TableStore_Get_FullMethodName           = "/stratum.table.v1.TableStore/Get"
-	TableStore_Scan_FullMethodName          = "/stratum.table.v1.TableStore/Scan"
-	TableStore_Write_FullMethodName         = "/stratum.table.v1.TableStore/Write"
-	TableStore_Pipeline_FullMethodName      = "/stratum.table.v1.TableStore/Pipeline"
-	TableStore_ListTables_FullMethodName    = "/stratum.table.v1.TableStore/ListTables"
-	TableStore_DescribeTable_FullMethodName = "/stratum.table.v1.TableStore/DescribeTable"
-	TableStore_DropTable_FullMethodName     = "/stratum.table.v1.TableStore/DropTable"
-	TableStore_CreateIndex_FullMethodName   = "/stratum.table.v1.TableStore/CreateIndex"
-	TableStore_DropIndex_FullMethodName     = "/stratum.table.v1.TableStore/DropIndex"
-	TableStore_ConfigureFeed_FullMethodName = "/stratum.table.v1.TableStore/ConfigureFeed"
-	TableStore_BatchGet_FullMethodName      = "/stratum.table.v1.TableStore/BatchGet"
-	TableStore_ScanTable_FullMethodName     = "/stratum.table.v1.TableStore/ScanTable"
-	TableStore_QueryIndex_FullMethodName    = "/stratum.table.v1.TableStore/QueryIndex"
-	TableStore_Watch_FullMethodName         = "/stratum.table.v1.TableStore/Watch"
+	TableStore_CreateTable_FullMethodName      = "/stratum.table.v1.TableStore/CreateTable"
+	TableStore_OpenSession_FullMethodName      = "/stratum.table.v1.TableStore/OpenSession"
+	TableStore_Routes_FullMethodName           = "/stratum.table.v1.TableStore/Routes"
+	TableStore_Get_FullMethodName              = "/stratum.table.v1.TableStore/Get"
+	TableStore_Scan_FullMethodName             = "/stratum.table.v1.TableStore/Scan"
+	TableStore_Write_FullMethodName            = "/stratum.table.v1.TableStore/Write"
+	TableStore_ConditionalWrite_FullMethodName = "/stratum.table.v1.TableStore/ConditionalWrite"
+	TableStore_Pipeline_FullMethodName         = "/stratum.table.v1.TableStore/Pipeline"
+	TableStore_ListTables_FullMethodName       = "/stratum.table.v1.TableStore/ListTables"
+	TableStore_DescribeTable_FullMethodName    = "/stratum.table.v1.TableStore/DescribeTable"
+	TableStore_DropTable_FullMethodName        = "/stratum.table.v1.TableStore/DropTable"
+	TableStore_CreateIndex_FullMethodName      = "/stratum.table.v1.TableStore/CreateIndex"
+	TableStore_DropIndex_FullMethodName        = "/stratum.table.v1.TableStore/DropIndex"
+	TableStore_ConfigureFeed_FullMethodName    = "/stratum.table.v1.TableStore/ConfigureFeed"
+	TableStore_BatchGet_FullMethodName         = "/stratum.table.v1.TableStore/BatchGet"
+	TableStore_ScanTable_FullMethodName        = "/stratum.table.v1.TableStore/ScanTable"
+	TableStore_QueryIndex_FullMethodName       = "/stratum.table.v1.TableStore/QueryIndex"
+	TableStore_Watch_FullMethodName            = "/stratum.table.v1.TableStore/Watch"
 )
 
 // TableStoreClient is the client API for TableStore service.
@@ -54,6 +55,9 @@ type TableStoreClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// The only write that takes `Mutation.conditions`. A node from before format 8 refuses this call,
+	// where it would pass over a field that it does not know.
+	ConditionalWrite(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// The fast path: many independent calls in flight on one stream, answered in any order.
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// All that follow report a failure as the gRPC status named in `Code`, and are safe to repeat.
@@ -133,6 +137,16 @@ func (c *tableStoreClient) Write(ctx context.Context, in *WriteRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, TableStore_Write_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tableStoreClient) ConditionalWrite(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, TableStore_ConditionalWrite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -275,6 +289,9 @@ type TableStoreServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
+	// The only write that takes `Mutation.conditions`. A node from before format 8 refuses this call,
+	// where it would pass over a field that it does not know.
+	ConditionalWrite(context.Context, *WriteRequest) (*WriteResponse, error)
 	// The fast path: many independent calls in flight on one stream, answered in any order.
 	Pipeline(grpc.BidiStreamingServer[Calls, Replies]) error
 	// All that follow report a failure as the gRPC status named in `Code`, and are safe to repeat.
@@ -317,6 +334,9 @@ func (UnimplementedTableStoreServer) Scan(context.Context, *ScanRequest) (*ScanR
 }
 func (UnimplementedTableStoreServer) Write(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
+}
+func (UnimplementedTableStoreServer) ConditionalWrite(context.Context, *WriteRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConditionalWrite not implemented")
 }
 func (UnimplementedTableStoreServer) Pipeline(grpc.BidiStreamingServer[Calls, Replies]) error {
 	return status.Error(codes.Unimplemented, "method Pipeline not implemented")
@@ -476,6 +496,24 @@ func _TableStore_Write_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TableStoreServer).Write(ctx, req.(*WriteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TableStore_ConditionalWrite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableStoreServer).ConditionalWrite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableStore_ConditionalWrite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableStoreServer).ConditionalWrite(ctx, req.(*WriteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -690,6 +728,10 @@ var TableStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Write",
 			Handler:    _TableStore_Write_Handler,
+		},
+		{
+			MethodName: "ConditionalWrite",
+			Handler:    _TableStore_ConditionalWrite_Handler,
 		},
 		{
 			MethodName: "ListTables",

@@ -8,7 +8,7 @@ from datetime import timedelta
 
 import stratum
 from cluster import NODES, connect
-from stratum import Add, Check, Delete, Kind, Put, Update
+from stratum import Add, Check, Delete, Kind, Put, Require, Update
 
 
 class Calls(unittest.TestCase):
@@ -39,6 +39,20 @@ class Calls(unittest.TestCase):
         self.assertTrue(kept.columns == {"n": 1} and kept.expires_at)
         self.table.update("p", "a", {}, ttl=None)
         self.assertIsNone(next(self.table.scan("p")).expires_at)
+
+    def test_a_condition_guards_a_write_and_its_failure_has_the_row(self) -> None:
+        free = Require("lock", only_if=[("owner", "absent")])
+        debit = Add("quota", "left", -1, only_if=[("left", ">=", 1), ("left", "<", 2.5)])
+        with self.assertRaises(stratum.ConditionFailed) as raised:
+            self.table.write("p", free, debit)
+        self.assertEqual((raised.exception.mutation, raised.exception.row), (1, None))
+        self.table.put("p", "quota", {"left": 1}, only_if=[("left", "absent")])
+        written = self.table.write("p", free, debit)
+        with self.assertRaises(stratum.ConditionFailed) as raised:
+            self.table.add("p", "quota", "left", -1, only_if=debit.only_if)
+        self.assertEqual((raised.exception.mutation, raised.exception.row), (0, written.rows[0]))
+        with self.assertRaises(stratum.Invalid):
+            self.table.delete("p", "quota", only_if=("left", ">=", 1))  # type: ignore[arg-type]
 
     def test_pages_follow_one_another(self) -> None:
         self.table.write("p", *(Put(f"{n:04}", {"n": n}) for n in range(1500)))

@@ -1,5 +1,7 @@
 //! How a call can fail, once retrying is over.
 
+use crate::Unmet;
+
 /// Every error but [`OutcomeUnknown`](Self::OutcomeUnknown) promises that nothing changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -15,6 +17,9 @@ pub enum Error {
     /// An [`if_version`](crate::Mutation::if_version) did not hold.
     #[error("a row is not at the expected version, so nothing was written; read it again")]
     VersionDiffers,
+    /// The write had [conditions](crate::Mutation::only_if), and one of them or an `if_version` did not hold.
+    #[error("the conditions of mutation {} do not hold, so nothing was written", .0.mutation)]
+    ConditionFailed(Box<Unmet>),
     /// A later holder of the [lock](crate::Table::fenced) has written.
     #[error("the write was fenced off: {0}")]
     Fenced(String),

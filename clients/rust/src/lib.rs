@@ -2,7 +2,7 @@
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), stratum_client::Error> {
-//! use stratum_client::{Client, Mutation};
+//! use stratum_client::{Client, Condition, Mutation};
 //!
 //! let client = Client::new(["127.0.0.1:7001", "127.0.0.1:7011"])?;
 //! client.create_table("hosts", None).await?;
@@ -11,6 +11,9 @@
 //! let version = hosts.put(("rack-7", "web-1"), [("owner", "ada")]).await?;
 //! let handover = Mutation::put("web-1", [("owner", "grace")]).if_version(version);
 //! hosts.write("rack-7", [handover, Mutation::add("totals", "handovers", 1)]).await?;
+//!
+//! let debit = Mutation::add("totals", "spare", -1).only_if(Condition::at_least("spare", 1));
+//! hosts.write("rack-7", [debit]).await?;
 //!
 //! if let Some(row) = hosts.get(("rack-7", "web-1")).await? {
 //!     println!("{:?} at version {}", row.columns["owner"], row.version);
@@ -28,6 +31,7 @@
 
 mod admin;
 mod client;
+mod condition;
 mod error;
 mod mutation;
 mod nodes;
@@ -41,6 +45,7 @@ mod watch;
 
 pub use admin::{Description, Index};
 pub use client::{Client, Settings};
+pub use condition::{Condition, Unmet};
 pub use error::Error;
 pub use mutation::{Mutation, Written};
 pub use pages::Query;

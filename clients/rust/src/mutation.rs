@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_table_api::pb::{self, mutation};
 
 use crate::row::milliseconds;
-use crate::{IntoBytes, Row, Value};
+use crate::{Condition, IntoBytes, Row, Value};
 
 /// What a [write](crate::Table::write) does to the row with one sort key.
 #[derive(Clone, Debug)]
@@ -15,6 +15,7 @@ use crate::{IntoBytes, Row, Value};
 pub struct Mutation {
     sort: Bytes,
     if_version: Option<u64>,
+    conditions: Vec<pb::Condition>,
     change: Option<mutation::Change>,
 }
 
@@ -90,6 +91,18 @@ impl Mutation {
         Self::new(sort, None).if_version(version)
     }
 
+    /// Changes nothing, and only makes the write depend on a column of this row.
+    pub fn require(sort: impl IntoBytes, condition: Condition) -> Self {
+        Self::new(sort, None).only_if(condition)
+    }
+
+    /// Fails the whole write, as [`ConditionFailed`](crate::Error::ConditionFailed), unless this held
+    /// before its first change. A mutation may have several.
+    pub fn only_if(mut self, Condition(condition): Condition) -> Self {
+        self.conditions.push(condition);
+        self
+    }
+
     /// Fails the whole write unless the row was at this version. Zero stands for no row.
     pub fn if_version(self, version: u64) -> Self {
         Self { if_version: Some(version), ..self }
@@ -101,12 +114,12 @@ impl Mutation {
     }
 
     fn new(sort: impl IntoBytes, change: Option<mutation::Change>) -> Self {
-        Self { sort: sort.into_bytes(), if_version: None, change }
+        Self { sort: sort.into_bytes(), if_version: None, conditions: Vec::new(), change }
     }
 
     pub(crate) fn into_message(self, partition: Bytes) -> pb::Mutation {
-        let Self { sort, if_version, change } = self;
-        pb::Mutation { key: Some(pb::Key { partition, sort }), if_version, change }
+        let Self { sort, if_version, conditions, change } = self;
+        pb::Mutation { key: Some(pb::Key { partition, sort }), if_version, conditions, change }
     }
 }
 

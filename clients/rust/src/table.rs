@@ -194,7 +194,10 @@ impl Table {
             mutations.into_iter().map(|it| it.into_message(partition.clone())).collect();
         let write =
             pb::WriteRequest { table: self.name(), id: None, mutations, fence: self.fence.clone() };
-        match self.write_once(Request::Write(write)).await? {
+        match self.write_once(write.into_call()).await? {
+            Response::Write(pb::WriteResponse { unmet: Some(unmet), .. }) => {
+                Err(Error::ConditionFailed(Box::new(unmet.into())))
+            }
             Response::Write(pb::WriteResponse { applied: false, .. }) => Err(Error::VersionDiffers),
             Response::Write(done) => Ok(Written { version: done.version, rows: rows(done.rows) }),
             _ => Err(Error::OutcomeUnknown(WRONG_KIND.into())),
@@ -231,7 +234,7 @@ impl Table {
         let mut retry = self.begin(&request, Effect::Changes)?;
         let mut number = self.client.begin_write(retry.deadline).await?;
         loop {
-            if let Request::Write(write) = &mut request {
+            if let Request::Write(write) | Request::ConditionalWrite(write) = &mut request {
                 write.id = Some(number.id());
             }
             let (node, mut failure) = match self.attempt(&request, &retry).await {
@@ -240,6 +243,9 @@ impl Table {
             };
             if failure.code() == Code::Invalid && failure.message.contains(FOREIGN_SESSION) {
                 failure.set_code(Code::SessionExpired);
+            }
+            if failure.code() == Code::Invalid && failure.message.starts_with(UNKNOWN_CALL) {
+                failure = Code::Refused.because("the node is too old for this call; upgrade it");
             }
             let has_expired = failure.code() == Code::SessionExpired;
             if has_expired {
@@ -281,6 +287,8 @@ impl Table {
 
 /// What a cluster says of a session from before its secret was changed, or before it was restored.
 const FOREIGN_SESSION: &str = "did not issue that session";
+/// What a node says of a kind of call that came after its release.
+const UNKNOWN_CALL: &str = "the call is empty";
 const WRONG_KIND: &str = "a node's reply does not fit the request; check that it runs Stratum";
 
 pub(crate) fn rows(messages: Vec<pb::Row>) -> Vec<Row> {

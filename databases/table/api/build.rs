@@ -8,6 +8,7 @@ const SHALLOW: &[(&str, &[&str])] = &[
     ("GetResponse", &["row"]),
     ("ScanResponse", &["rows"]),
     ("WriteResponse", &["rows"]),
+    ("Unmet", &["row"]),
     ("RowsPage", &["rows"]),
     ("RowChange", &["row"]),
     ("WatchResponse", &[]),

@@ -7,6 +7,6 @@ pub mod frontend;
 mod state;
 
 pub use state::{
-    AllRows, Change, ColumnNames, Columns, Command, Mutation, Page, Partition, Rejection, Settings,
-    StoredRow, Table, Written,
+    AllRows, Change, ColumnNames, Columns, Command, Conditions, Mutation, Page, Partition,
+    Rejection, Settings, StoredRow, Table, Written,
 };

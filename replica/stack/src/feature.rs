@@ -137,6 +137,8 @@ features! {
         SessionPasswordsAreHashed,
         /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
         BackupsSealLogins,
+        /// A write to a table may have conditions on the values of columns.
+        ValueConditions,
     }
 }
 

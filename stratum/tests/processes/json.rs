@@ -120,6 +120,32 @@ fn every_command_in_the_guide_runs() {
 }
 
 #[test]
+fn conditions_guard_any_write_and_none_is_passed_over() {
+    let cluster = start(1, &[]);
+    let curl = Curl::new(&cluster, "root");
+    curl.ok("PUT tables/t");
+    curl.ok(r#"PUT tables/t/rows/p/s {"left": 1}"#);
+    curl.ok(r#"PATCH tables/t/rows/p/s?if=[["left",">",0.5]] {"owner": "ada"}"#);
+    curl.fails(r#"DELETE tables/t/rows/p/s?if=[["owner","absent"]]"#, 412, r#""owner":"ada""#);
+    let two = r#"[{"sort": "s", "delete": true}, {"sort": "z", "if": [["left", "!=", 1]]}]"#;
+    curl.fails(&format!("POST tables/t/rows/p {two}"), 412, r#""mutation":1,"row":null"#);
+    for (conditions, words) in [
+        ("null", "send a body like"),
+        (r#"["left", ">", 0]"#, "send a body like"),
+        (r#"[["left"]]"#, "a list such as"),
+        (r#"[["left", ">", 0, 1]]"#, "a list such as"),
+        (r#"[["left", "=>", 0]]"#, "is no test"),
+        (r#"[["left", ">", null]]"#, "must be text"),
+        (r#"[["left", ">"]]"#, "no value to compare"),
+    ] {
+        let body = format!(r#"[{{"sort": "s", "delete": true, "if": {conditions}}}]"#);
+        curl.fails(&format!("POST tables/t/rows/p {body}"), 400, words);
+    }
+    curl.fails("DELETE tables/t/rows/p/s?if=left", 400, "a list such as");
+    assert_eq!(curl.ok("GET tables/t/rows/p/s")["columns"], json!({"left": 1, "owner": "ada"}));
+}
+
+#[test]
 fn values_and_keys_come_back_exactly_and_mistakes_are_explained() {
     let cluster = start(1, &[]);
     let curl = Curl::new(&cluster, "root");

@@ -50,6 +50,12 @@ fn the_commands_create_put_get_scan_and_delete() {
     fails("get hosts rack web-2", "has no row");
     fails("put hosts  web-1 owner=ada", "partition key is empty");
     assert_eq!(table(&cluster, "scan hosts rack").lines().count(), 2);
+
+    let debit = "add hosts rack web-1 cores -5 --if cores>=5 --if owner=ada";
+    assert_eq!(table_json(&cluster, debit)["columns"]["cores"], 3);
+    fails(debit, "cores:=3 owner=ada");
+    fails("delete hosts rack web-2 --if cores!=1", "the row is missing");
+    fails("delete hosts rack web-1 --if cores", "write a condition as");
 }
 
 #[test]

@@ -1,7 +1,9 @@
 """A client for Stratum's table store. Start with `Client`."""
 
 from ._client import Client
+from ._conditions import Condition
 from ._errors import (
+    ConditionFailed,
     CursorTooOld,
     Denied,
     Error,
@@ -12,7 +14,7 @@ from ._errors import (
     Unavailable,
     VersionDiffers,
 )
-from ._mutations import Add, Check, Delete, Mutation, Put, Update, Written
+from ._mutations import Add, Check, Delete, Mutation, Put, Require, Update, Written
 from ._rows import Duration, Key, Row, Value
 from ._table import Description, Table
 from ._tls import Tls
@@ -24,6 +26,8 @@ __all__ = [
     "Change",
     "Check",
     "Client",
+    "Condition",
+    "ConditionFailed",
     "CursorTooOld",
     "Delete",
     "Denied",
@@ -38,6 +42,7 @@ __all__ = [
     "NoSuchTable",
     "OutcomeUnknown",
     "Put",
+    "Require",
     "Row",
     "Table",
     "Tls",

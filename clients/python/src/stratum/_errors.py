@@ -1,5 +1,7 @@
 """What a call may raise. Only `OutcomeUnknown` leaves a doubt about whether a write was made."""
 
+from ._rows import Row
+
 
 class Error(Exception):
     """Any failure of a call."""
@@ -19,6 +21,20 @@ class Denied(Error):
 
 class VersionDiffers(Error):
     """A row was not at its `if_version`. Read it again."""
+
+
+class ConditionFailed(Error):
+    """The write had `only_if`, and a condition or an `if_version` did not hold."""
+
+    def __init__(self, mutation: int, row: Row | None) -> None:
+        super().__init__(mutation, row)
+        self.mutation = mutation
+        """The first that failed, from 0."""
+        self.row = row
+        """That mutation's row, as the write found it."""
+
+    def __str__(self) -> str:
+        return f"the conditions of mutation {self.mutation} do not hold, so nothing changed"
 
 
 class Fenced(Error):

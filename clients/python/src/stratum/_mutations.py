@@ -1,10 +1,11 @@
 """The parts of one write. An `if_version` of 0 holds if there is no such row."""
 
-from collections.abc import Mapping
-from dataclasses import KW_ONLY, dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
 from typing import Any, Literal
 
 from . import table_pb2 as pb
+from ._conditions import Condition, to_conditions
 from ._rows import Duration, Key, Row, Value, to_columns, to_key, to_ms
 
 
@@ -13,10 +14,11 @@ class Mutation:
     sort: Key
     _: KW_ONLY
     if_version: int | None = None
+    only_if: Sequence[Condition] = ()
 
     def _message(self, partition: Key) -> pb.Mutation:
-        key = to_key(partition, self.sort)
-        return pb.Mutation(key=key, if_version=self.if_version, **self._change())
+        key, conditions = to_key(partition, self.sort), to_conditions(self.only_if)
+        return pb.Mutation(key=key, if_version=self.if_version, conditions=conditions, **self._change())
 
     def _change(self) -> Mapping[str, Any]:
         return {}
@@ -27,6 +29,13 @@ class Check(Mutation):
     """Changes nothing, but the write fails unless the row is at this version."""
 
     if_version: int
+
+
+@dataclass(frozen=True)
+class Require(Mutation):
+    """Changes nothing, but the write fails unless these conditions hold of the row."""
+
+    only_if: Sequence[Condition] = field()
 
 
 @dataclass(frozen=True)

@@ -100,6 +100,8 @@ class Retry:
 
     def after(self, node: Node, code: StatusCode, why: str) -> None:
         """Waits until it is time for another attempt, or raises why there will be none."""
+        if code == StatusCode.UNIMPLEMENTED:
+            why = why or f"{node.address} is too old for this call; upgrade it"
         if code in _FINAL:
             raise self._give_up(_FINAL[code], why)
         is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED

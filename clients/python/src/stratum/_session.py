@@ -49,12 +49,13 @@ class Writer:
         self, request: pb.WriteRequest, timeout: float, hinted: Callable[[], Iterable[str]]
     ) -> pb.WriteResponse:
         retry = Retry(timeout, changes=True)
+        method = "ConditionalWrite" if any(it.conditions for it in request.mutations) else "Write"
         while True:
             session = self._usable_session(retry.left())
             write_id = session.begin()
             try:
                 request.id.CopyFrom(write_id)
-                return retry.call(self._nodes, "Write", request, pb.WriteResponse, hinted)
+                return retry.call(self._nodes, method, request, pb.WriteResponse, hinted)
             except SessionExpired as expired:
                 self._opener = [expired.address]
                 session.is_expired = True

@@ -1,7 +1,7 @@
 """The calls on one table."""
 
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from functools import partial
@@ -11,7 +11,8 @@ from google.protobuf.message import Message
 
 from . import table_pb2 as pb
 from ._changes import change_table
-from ._errors import Invalid, VersionDiffers
+from ._conditions import Condition
+from ._errors import ConditionFailed, Invalid, VersionDiffers
 from ._mutations import Add, Delete, Mutation, Put, Update, Written
 from ._nodes import Nodes
 from ._retry import Reply, Retry
@@ -50,6 +51,7 @@ class Table:
     """Every read is linearizable, and every write takes effect at most once, however it is retried.
 
     A write with an `if_version` raises `VersionDiffers` unless the row is at it; 0 means no row.
+    One with `only_if` raises `ConditionFailed` instead, unless that and all of its conditions hold.
     """
 
     name: str
@@ -117,24 +119,29 @@ class Table:
 
     def put(
         self, partition: Key, sort: Key, columns: Mapping[str, Value], *,
-        ttl: Duration | None = None, if_version: int | None = None,
+        ttl: Duration | None = None, if_version: int | None = None, only_if: Sequence[Condition] = (),
     ) -> int:  # fmt: skip
         """Replaces a row, and returns its version."""
-        return self.write(partition, Put(sort, columns, ttl, if_version=if_version)).version
+        return self.write(partition, Put(sort, columns, ttl, if_version=if_version, only_if=only_if)).version
 
     def update(
         self, partition: Key, sort: Key, columns: Mapping[str, Value | None], *,
         ttl: Duration | None | Literal["keep"] = "keep", if_version: int | None = None,
+        only_if: Sequence[Condition] = (),
     ) -> int:  # fmt: skip
         """Sets some columns, removes those that are None, and returns the row's version."""
-        return self.write(partition, Update(sort, columns, ttl, if_version=if_version)).version
+        return self.write(partition, Update(sort, columns, ttl, if_version=if_version, only_if=only_if)).version
 
-    def add(self, partition: Key, sort: Key, column: str, amount: int = 1) -> int:
+    def add(
+        self, partition: Key, sort: Key, column: str, amount: int = 1, *, only_if: Sequence[Condition] = ()
+    ) -> int:
         """Adds to an integer column, and returns the sum. A missing row or column counts as 0."""
-        return int(self.write(partition, Add(sort, column, amount)).rows[0][column])
+        return int(self.write(partition, Add(sort, column, amount, only_if=only_if)).rows[0][column])
 
-    def delete(self, partition: Key, sort: Key = "", *, if_version: int | None = None) -> None:
-        self.write(partition, Delete(sort, if_version=if_version))
+    def delete(
+        self, partition: Key, sort: Key = "", *, if_version: int | None = None, only_if: Sequence[Condition] = ()
+    ) -> None:
+        self.write(partition, Delete(sort, if_version=if_version, only_if=only_if))
 
     def write(self, partition: Key, *mutations: Mutation) -> Written:
         """All of the mutations, or none."""
@@ -142,6 +149,8 @@ class Table:
         request = pb.WriteRequest(table=self.name, mutations=messages, fence=self._fence)
         writers = partial(self._routes.writers, to_bytes(partition))
         written = self._writer.write(request, self._timeout, writers)
+        if written.HasField("unmet"):
+            raise ConditionFailed(written.unmet.mutation, _found(written.unmet))
         if not written.applied:
             raise VersionDiffers("a row is not at its if_version, so nothing changed; read it again")
         return Written(written.version, [from_row(row) for row in written.rows])
@@ -200,5 +209,5 @@ class Table:
             request.page = page.next
 
 
-def _found(result: pb.GetResponse) -> Row | None:
+def _found(result: pb.GetResponse | pb.Unmet) -> Row | None:
     return from_row(result.row) if result.HasField("row") else None

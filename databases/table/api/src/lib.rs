@@ -36,7 +36,7 @@ impl pb::call::Request {
         match self {
             Self::Get(get) => &get.table,
             Self::Scan(scan) => &scan.table,
-            Self::Write(write) => &write.table,
+            Self::Write(write) | Self::ConditionalWrite(write) => &write.table,
         }
     }
 
@@ -45,12 +45,43 @@ impl pb::call::Request {
         let key = match self {
             Self::Get(get) => get.key.as_ref(),
             Self::Scan(scan) => return &scan.partition,
-            Self::Write(write) => write.mutations.first().and_then(|first| first.key.as_ref()),
+            Self::Write(write) | Self::ConditionalWrite(write) => {
+                write.mutations.first().and_then(|first| first.key.as_ref())
+            }
         };
         key.map_or(&[], |key| &key.partition)
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_))
+        matches!(self, Self::Write(_) | Self::ConditionalWrite(_))
     }
+}
+
+impl pb::WriteRequest {
+    pub fn has_conditions(&self) -> bool {
+        self.mutations.iter().any(|mutation| !mutation.conditions.is_empty())
+    }
+
+    /// The call that every node either makes in full or refuses.
+    pub fn into_call(self) -> pb::call::Request {
+        match self.has_conditions() {
+            true => pb::call::Request::ConditionalWrite(self),
+            false => pb::call::Request::Write(self),
+        }
+    }
+}
+
+impl pb::condition::Test {
+    /// How people write each, over HTTP and on the command line. No sign begins a later one.
+    pub const SIGNS: [(&str, Self); 9] = [
+        ("==", Self::Equal),
+        ("=", Self::Equal),
+        ("!=", Self::NotEqual),
+        ("<=", Self::AtMost),
+        ("<", Self::Less),
+        (">=", Self::AtLeast),
+        (">", Self::Greater),
+        ("absent", Self::Absent),
+        ("present", Self::Present),
+    ];
 }

@@ -8,7 +8,7 @@ pub const ROW_BYTES_MAX: usize = 1 << 20;
 /// For a `WriteRequest`, as encoded.
 pub const WRITE_BYTES_MAX: usize = 4 << 20;
 pub const MUTATIONS_MAX: usize = 10_000;
-/// For the columns that one write sets or removes, in all of its mutations together.
+/// For the columns that one write sets, removes or tests, in all of its mutations together.
 pub const WRITE_COLUMNS_MAX: usize = 100_000;
 /// For the rows in a `WriteResponse`. With them, a message still fits gRPC's usual 4 MiB.
 pub const WRITE_ANSWER_BYTES_MAX: usize = 3 << 20;

@@ -29,11 +29,18 @@ impl reply::Response {
             Self::Scan(ScanResponse { rows: encoded, next, table_id }) => {
                 Decoded::Scan(pb::ScanResponse { rows: rows(encoded)?, next, table_id })
             }
-            Self::Write(WriteResponse { applied, version, rows: encoded }) => {
-                Decoded::Write(pb::WriteResponse { applied, version, rows: rows(encoded)? })
+            Self::Write(WriteResponse { applied, version, rows: encoded, unmet }) => {
+                let unmet = unmet.map(Unmet::decode_row).transpose()?;
+                Decoded::Write(pb::WriteResponse { applied, version, rows: rows(encoded)?, unmet })
             }
             Self::Failure(failure) => Decoded::Failure(failure),
         })
+    }
+}
+
+impl Unmet {
+    fn decode_row(self) -> Result<pb::Unmet, DecodeError> {
+        Ok(pb::Unmet { mutation: self.mutation, row: row(self.row)? })
     }
 }
 

@@ -10,8 +10,12 @@ use stratum_table_api::limits::{
     TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
 };
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::mutation::Change;
-use stratum_table_api::pb::{Code, Failure, Key, Mutation, ScanRequest, Value, WriteRequest};
+use stratum_table_api::pb::value::Kind;
+use stratum_table_api::pb::{
+    Code, Condition, Failure, Key, Mutation, ScanRequest, Value, WriteRequest,
+};
 
 type Checked = Result<(), Failure>;
 
@@ -20,7 +24,7 @@ type Checked = Result<(), Failure>;
 const WRITE_FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
 pub(super) const NESTED_FIELDS_MAX: usize = WRITE_COLUMNS_MAX + 6 * MUTATIONS_MAX;
 /// The way from a `Call` to its write, that one's mutations, and their puts and updates.
-pub(super) const IN_CALL: &[&[u32]] = &[&[4], &[3], &[3, 6], &[]];
+pub(super) const IN_CALL: &[&[u32]] = &[&[4, 5], &[3], &[3, 6], &[]];
 pub(super) const IN_WRITE: &[&[u32]] = IN_CALL.split_at(1).1;
 
 /// Refuses the request with the message unless the condition holds.
@@ -37,7 +41,14 @@ pub(super) fn request(request: &Request) -> Checked {
     match request {
         Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
         Request::Scan(request) => scan(request),
-        Request::Write(request) => write(request),
+        Request::Write(request) => {
+            require!(
+                !request.has_conditions(),
+                "a Write takes no conditions, which an older node would ignore; call ConditionalWrite"
+            );
+            write(request)
+        }
+        Request::ConditionalWrite(request) => write(request),
     }
 }
 
@@ -59,8 +70,9 @@ pub(super) fn encoded_write(message: &[u8], nested: &[&[u32]]) -> Result<usize, 
 }
 
 pub(super) fn too_many_columns() -> Failure {
-    Code::Invalid
-        .because(format!("a write may set or remove {WRITE_COLUMNS_MAX} columns; split it"))
+    Code::Invalid.because(format!(
+        "a write may set or remove {WRITE_COLUMNS_MAX} columns, less its conditions; split it"
+    ))
 }
 
 pub(super) fn columns_named(write: &WriteRequest) -> usize {
@@ -69,7 +81,7 @@ pub(super) fn columns_named(write: &WriteRequest) -> usize {
         Some(Change::Update(update)) => update.columns.len() + update.remove.len(),
         _ => 0,
     });
-    columns.sum()
+    columns.chain(write.mutations.iter().map(|mutation| mutation.conditions.len())).sum()
 }
 
 pub(super) fn table_name(name: &str) -> Checked {
@@ -163,7 +175,23 @@ fn write(write: &WriteRequest) -> Checked {
     write.mutations.iter().try_for_each(change)
 }
 
+fn condition(condition: &Condition) -> Checked {
+    let (name, value) =
+        (&condition.column, condition.value.as_ref().and_then(|it| it.kind.as_ref()));
+    column_name(name)?;
+    let advice = match (condition.test(), value) {
+        (Test::Unspecified, _) => "has no test that this node knows; set one",
+        (Test::Absent | Test::Present, None) => return Ok(()),
+        (Test::Absent | Test::Present, Some(_)) => "has a value, but compares nothing; omit it",
+        (_, None) => "has no value to compare with; set one",
+        (_, Some(Kind::Real(real))) if real.is_nan() => "compares with NaN, so it can never hold",
+        (_, Some(_)) => return Ok(()),
+    };
+    Err(Code::Invalid.because(format!("the condition on column {name:.64} {advice}")))
+}
+
 fn change(mutation: &Mutation) -> Checked {
+    mutation.conditions.iter().try_for_each(condition)?;
     match &mutation.change {
         Some(Change::Put(put)) => columns(&put.columns),
         Some(Change::Update(update)) => columns(&update.columns),

@@ -127,22 +127,26 @@ impl Exchange {
 
     fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
         let permit = &self.permit;
-        match request {
+        let prepared = match request {
             Request::Get(get) => {
                 let key = get.key.unwrap_or_default();
-                self.calls.read(owed, Read::get(table.id, &key.partition, &key.sort));
+                return self.calls.read(owed, Read::get(table.id, &key.partition, &key.sort));
             }
-            Request::Scan(scan) => self.calls.read(owed, Read::scan(table.id, scan)),
-            Request::Write(write) => match writes::prepare(&self.frontend, permit, table, write) {
-                Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
-                Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
-            },
+            Request::Scan(scan) => return self.calls.read(owed, Read::scan(table.id, scan)),
+            Request::Write(write) => writes::prepare(&self.frontend, permit, table, write),
+            Request::ConditionalWrite(write) => {
+                writes::prepare_conditional(&self.frontend, permit, table, write)
+            }
+        };
+        match prepared {
+            Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
+            Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
         }
     }
 }
 
 /// About what a request takes in memory besides its bytes: most for many small columns.
 fn decoded_bytes(request: &Request) -> usize {
-    let Request::Write(write) = request else { return 0 };
+    let (Request::Write(write) | Request::ConditionalWrite(write)) = request else { return 0 };
     write.mutations.len() * MUTATION_BYTES + checks::columns_named(write) * COLUMN_BYTES
 }

@@ -10,6 +10,7 @@ use super::plain_get::CALL_TAG;
 
 const CALL_SCAN: u32 = 3;
 const CALL_WRITE: u32 = 4;
+const CALL_CONDITIONAL_WRITE: u32 = 5;
 const WRITE_TABLE: u32 = 1;
 const WRITE_ID: u32 = 2;
 const WRITE_MUTATION: u32 = 3;
@@ -19,7 +20,8 @@ const MUTATION_DELETE: u32 = 5;
 
 pub(super) fn kind_of(mut call: &[u8]) -> Kind {
     take_integer(CALL_TAG, &mut call);
-    let Some(mut write) = take(CALL_WRITE, &mut call) else {
+    let conditional = take(CALL_CONDITIONAL_WRITE, &mut call);
+    let Some(mut write) = conditional.or_else(|| take(CALL_WRITE, &mut call)) else {
         return Kind::of_read(take(CALL_SCAN, &mut call).is_some());
     };
     take(WRITE_TABLE, &mut write);
@@ -31,7 +33,7 @@ pub(super) fn kind_of(mut call: &[u8]) -> Kind {
     };
     take(MUTATION_KEY, &mut mutation);
     let blind = take(MUTATION_PUT, &mut mutation).or_else(|| take(MUTATION_DELETE, &mut mutation));
-    if blind.is_some() { Kind::Write } else { Kind::Update }
+    if blind.is_some() && conditional.is_none() { Kind::Write } else { Kind::Update }
 }
 
 #[cfg(test)]
@@ -46,7 +48,8 @@ mod tests {
     fn it_tells_each_kind_as_prost_encodes_it() {
         let write = |rows, if_version| {
             let (key, change) = (Some(pb::Key::default()), Some(Change::Put(Default::default())));
-            let mutations = vec![pb::Mutation { key, if_version, change }; rows];
+            let mutations =
+                vec![pb::Mutation { key, if_version, change, conditions: Vec::new() }; rows];
             let (table, id) = ("t".into(), Some(pb::WriteId::default()));
             Request::Write(pb::WriteRequest { table, id, mutations, fence: None })
         };

@@ -20,6 +20,7 @@ pub fn needs(path: &str) -> Option<Need> {
                 | "Get"
                 | "Scan"
                 | "Write"
+                | "ConditionalWrite"
                 | "Pipeline"
                 | "ListTables"
                 | "DescribeTable"
@@ -45,7 +46,7 @@ pub fn needs(path: &str) -> Option<Need> {
 pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
     let right = match request {
         Request::Get(_) | Request::Scan(_) => Right::Read,
-        Request::Write(write) => {
+        Request::Write(write) | Request::ConditionalWrite(write) => {
             // A high token shuts out all who use the lock, so its name counts as a key.
             if let Some(fence) = &write.fence {
                 table(permit, Right::Write, &write.table, Keys::One(fence.lock.as_bytes()))?;

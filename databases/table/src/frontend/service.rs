@@ -85,16 +85,14 @@ impl TableStore for Service {
         &self,
         request: Request<shallow::WriteRequest>,
     ) -> Answer<shallow::WriteResponse> {
-        let encoded = request.get_ref().0.clone();
-        if encoded.len() > WRITE_BYTES_MAX {
-            return Err(pb::Failure::oversized(encoded.len()).into());
-        }
-        let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
-        let served = self.0.served.by(permit_of(&request).account());
-        served.pace(FIELD_TIME * fields as u32, 0).await;
-        served.check_room_for(fields * COLUMN_BYTES).map_err(translate)?;
-        let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
-        self.write_decoded(request.map(|_| write)).await.map(Response::new)
+        self.write_encoded(request, call::Request::Write).await
+    }
+
+    async fn conditional_write(
+        &self,
+        request: Request<shallow::WriteRequest>,
+    ) -> Answer<shallow::WriteResponse> {
+        self.write_encoded(request, call::Request::ConditionalWrite).await
     }
 
     type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
@@ -207,11 +205,28 @@ impl TableStore for Service {
 }
 
 impl Service {
+    async fn write_encoded(
+        &self,
+        request: Request<shallow::WriteRequest>,
+        as_call: fn(pb::WriteRequest) -> call::Request,
+    ) -> Answer<shallow::WriteResponse> {
+        let encoded = request.get_ref().0.clone();
+        if encoded.len() > WRITE_BYTES_MAX {
+            return Err(pb::Failure::oversized(encoded.len()).into());
+        }
+        let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
+        let served = self.0.served.by(permit_of(&request).account());
+        served.pace(FIELD_TIME * fields as u32, 0).await;
+        served.check_room_for(fields * COLUMN_BYTES).map_err(translate)?;
+        let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
+        self.write_decoded(request.map(|_| as_call(write))).await.map(Response::new)
+    }
+
     pub async fn write_decoded(
         &self,
-        request: Request<pb::WriteRequest>,
+        request: Request<call::Request>,
     ) -> Result<shallow::WriteResponse, Status> {
-        match self.call_alone(request.map(call::Request::Write)).await? {
+        match self.call_alone(request).await? {
             reply::Response::Write(response) => Ok(response),
             other => Err(failed(other)),
         }

@@ -3,10 +3,10 @@
 use stratum_access::Permit;
 use stratum_layers::fencing::{Fence, ShardLocal};
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
+use stratum_stack::{Answer, Attachments, Dataset, DatasetId, Feature};
 use stratum_table_api::fields;
 use stratum_table_api::pb::{self, Code};
-use stratum_table_api::shallow::{WriteResponse, reply::Response};
+use stratum_table_api::shallow::{Unmet, WriteResponse, reply::Response};
 
 use super::outbox::Outbox;
 use super::{Frontend, checks, translate};
@@ -41,6 +41,28 @@ pub(super) fn prepare(
     Ok((Command::Write { table, partition, mutations }, attachments))
 }
 
+/// The same for a `ConditionalWrite`.
+pub(super) fn prepare_conditional(
+    frontend: &Frontend,
+    permit: &Permit,
+    dataset: &Dataset,
+    mut write: pb::WriteRequest,
+) -> Result<(Command, Attachments), pb::Failure> {
+    if !frontend.served.common_format().has(Feature::ValueConditions) {
+        let why =
+            "conditions on values need format 8; upgrade every node, and finalize the upgrade";
+        return Err(Code::Refused.because(why));
+    }
+    let conditions =
+        write.mutations.iter_mut().map(|it| it.conditions.drain(..).collect()).collect();
+    let (Command::Write { table, partition, mutations }, attachments) =
+        prepare(frontend, permit, dataset, write)?
+    else {
+        unreachable!("it prepares only writes")
+    };
+    Ok((Command::WriteIf { table, partition, mutations, conditions }, attachments))
+}
+
 fn write_id(
     frontend: &Frontend,
     permit: &Permit,
@@ -60,7 +82,7 @@ fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
 }
 
 fn mutation(
-    pb::Mutation { key, if_version, change }: pb::Mutation,
+    pb::Mutation { key, if_version, change, conditions: _ }: pb::Mutation,
 ) -> Result<Mutation, pb::Failure> {
     let change = match change {
         Some(pb::mutation::Change::Put(put)) => {
@@ -90,6 +112,11 @@ pub(super) fn reply(tag: u64, answer: Answer<Table>, outbox: &mut Outbox) {
         Ok(written) => reply_written(tag, &written, outbox),
         Err(Rejection::VersionDiffers) => {
             outbox.reply(tag, &Response::Write(WriteResponse::default()));
+        }
+        // Whoever may write a row may read it.
+        Err(Rejection::Unmet { mutation, row }) => {
+            let unmet = Some(Unmet { mutation: mutation as u32, row });
+            outbox.reply(tag, &Response::Write(WriteResponse { unmet, ..Default::default() }));
         }
         Err(rejection @ Rejection::NoRoomInFeed) => {
             outbox.refuse(tag, Code::Refused.because(rejection.to_string()));

@@ -19,12 +19,15 @@ use super::features::{self, Followers};
 use super::head::{Head, Mode};
 use super::keys::Space;
 use super::{
-    Change, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow, Written, chores,
-    expiry, index,
+    Change, Columns, Command, Conditions, Mutation, Partition, Rejection, Settings, StoredRow,
+    Written, chores, expiry, index,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
 const MUTATION_WORK: u64 = 128;
+const CONDITION_WORK: u64 = 64;
+/// Sessions keep the row of a condition that failed. On full disks it may be no larger than this.
+const KEPT_ROW_BYTES_MAX: usize = 1 << 10;
 /// For one pass over a row of the size that the longest write's have, with its time to live.
 pub(super) const ROW_ALLOWANCE: u64 = 10 << 10;
 
@@ -50,15 +53,21 @@ impl Database for Table {
     }
 
     fn look_ahead(mut command: Upcoming<Self>) {
-        let Some(Borrowed::Write { table, partition, mutations }) = command.decode() else {
-            return;
+        let (table, partition, mutations, is_conditional) = match command.decode() {
+            Some(Borrowed::Write { table, partition, mutations }) => {
+                (table, partition, mutations, false)
+            }
+            Some(Borrowed::WriteIf { table, partition, mutations, .. }) => {
+                (table, partition, mutations, true)
+            }
+            _ => return,
         };
         let head = command.peek::<Head>(&Space::Head.of(table));
         let is_followed = head.is_some_and(|head| head.mode == Mode::Followed);
         let partition = LazyCell::new(|| Partition::new(table, partition));
         for Mutation { sort, if_version, change } in mutations.as_ref() {
             let is_blind = matches!(change, None | Some(Change::Put(_) | Change::Delete));
-            let reads_row = is_followed || if_version.is_some() || !is_blind;
+            let reads_row = is_followed || is_conditional || if_version.is_some() || !is_blind;
             if reads_row && !command.will_get(&partition.key(sort)) {
                 return;
             }
@@ -67,7 +76,8 @@ impl Database for Table {
 
     /// New settings are taken even if they ask for an index. That is built once there is room.
     fn describe(command: &Command) -> Description {
-        let Command::Write { mutations, .. } = command else {
+        let (Command::Write { mutations, .. } | Command::WriteIf { mutations, .. }) = command
+        else {
             return Description { priority: Priority::Cleanup, ..Description::default() };
         };
         let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
@@ -85,7 +95,7 @@ impl Database for Table {
         let kind = match &mutations[..] {
             [Mutation { if_version: Some(_), .. }]
             | [Mutation { change: Some(Change::Add { .. } | Change::Update { .. }), .. }] => 1,
-            [_] => 0,
+            [_] => u8::from(matches!(command, Command::WriteIf { .. })),
             _ => 2,
         };
         Description {
@@ -147,7 +157,10 @@ fn apply<B: AsRef<[u8]>>(
 ) -> Step<Written> {
     match command {
         Command::Write { table, partition, mutations } => {
-            return write(txn, table, partition.as_ref(), mutations.as_ref());
+            return write(txn, table, partition.as_ref(), mutations.as_ref(), None);
+        }
+        Command::WriteIf { table, partition, mutations, conditions } => {
+            return write(txn, table, partition.as_ref(), mutations.as_ref(), Some(&conditions));
         }
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
@@ -167,6 +180,7 @@ fn write(
     table: DatasetId,
     partition: &[u8],
     mutations: &[Mutation<impl AsRef<[u8]>>],
+    conditions: Option<&[Conditions]>,
 ) -> Step<Written> {
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
@@ -178,7 +192,12 @@ fn write(
         written: Written::default(),
         bytes_returned: 0,
     };
-    mutations.iter().try_for_each(|mutation| write.check(mutation))?;
+    for (index, mutation) in mutations.iter().enumerate() {
+        match conditions.and_then(|all| all.get(index)) {
+            Some(conditions) => write.test(index, mutation, conditions)?,
+            None => write.check(mutation)?,
+        }
+    }
     if mutations.iter().any(|mutation| mutation.change.is_some()) {
         write.written.version = head.next_version(write.txn, table);
     }
@@ -214,6 +233,34 @@ impl Write<'_> {
         self.txn.begin_part(ROW_ALLOWANCE);
         let found = self.read(mutation.sort.as_ref())?.map_or(Ok(0), |row| row.version())?;
         if found == expected { Ok(()) } else { Err(Rejection::VersionDiffers.into()) }
+    }
+
+    fn test(
+        &mut self,
+        index: usize,
+        Mutation { sort, if_version, .. }: &Mutation<impl AsRef<[u8]>>,
+        conditions: &Conditions,
+    ) -> Step {
+        if if_version.is_none() && conditions.count() == 0 {
+            return Ok(());
+        }
+        self.txn.begin_part(ROW_ALLOWANCE);
+        self.txn.spend(conditions.count() as u64 * CONDITION_WORK)?;
+        let row = self.read(sort.as_ref())?;
+        let version = row.as_ref().map_or(Ok(0), StoredRow::version)?;
+        if if_version.is_none_or(|it| it == version) && conditions.hold_of(row.as_ref()) {
+            return Ok(());
+        }
+        let row =
+            row.map(|it| it.to_message(self.partition.name, sort.as_ref())).unwrap_or_default();
+        let lacks_room = self.txn.is_disk_full() && row.len() > KEPT_ROW_BYTES_MAX;
+        let unmet = Rejection::Unmet { mutation: index, row };
+        if lacks_room {
+            let why =
+                format!("{unmet}, and the shard is out of disk space to keep its row; read it");
+            return Err(self.txn.reject_for_lack_of_room(why, unmet));
+        }
+        Err(unmet.into())
     }
 
     fn change(&mut self, index: usize, mutation: &Mutation<impl AsRef<[u8]>>) -> Step {

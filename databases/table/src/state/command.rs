@@ -8,7 +8,7 @@ use stratum_table_api::partition_hash;
 use stratum_types::wire::Few;
 
 use super::index::IndexId;
-use super::{ColumnNames, Columns, Settings};
+use super::{ColumnNames, Columns, Conditions, Settings};
 
 /// Its strings of bytes are `B`s, and its mutations an `M`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     Build { table: DatasetId, index: IndexId },
     /// Has a new table give out only versions above `floor`. From format 8 on.
     BeginAbove { table: DatasetId, floor: u64 },
+    /// A `Write` that has `conditions` for each mutation, and says which did not hold. From format 8 on.
+    WriteIf { table: DatasetId, partition: B, mutations: M, conditions: Vec<Conditions> },
 }
 
 /// A command whose bytes are still those of its entry.
@@ -35,7 +37,10 @@ pub(super) type Borrowed<'a> = Command<&'a [u8], Few<Mutation<&'a [u8]>>>;
 
 impl<B: AsRef<[u8]>, M> Command<B, M> {
     pub(super) fn place(&self) -> Option<Place> {
-        let Self::Write { table, partition, .. } = self else { return None };
+        let (Self::Write { table, partition, .. } | Self::WriteIf { table, partition, .. }) = self
+        else {
+            return None;
+        };
         Some(Place { dataset: *table, hash: partition_hash(partition.as_ref()) })
     }
 }
@@ -104,4 +109,7 @@ pub enum Rejection {
          nothing; switch the feed off, drop a table, or add disk space"
     )]
     NoRoomInFeed,
+    /// It has that mutation's row as a `Row` message, or no bytes if there is none.
+    #[error("the conditions of mutation {mutation} do not hold")]
+    Unmet { mutation: usize, row: Bytes },
 }

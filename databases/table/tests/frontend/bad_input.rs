@@ -5,6 +5,7 @@ use stratum_table_api::limits::{
     KEY_BYTES_MAX, MESSAGE_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX, WRITE_COLUMNS_MAX,
 };
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code, value::Kind};
 
@@ -33,7 +34,22 @@ fn invalid_requests(session: &bytes::Bytes) -> Vec<(&'static str, Request)> {
         let update = pb::mutation::Update { remove: vec!["v".into(); count], ..Default::default() };
         pb::Mutation { change: Some(pb::mutation::Change::Update(update)), ..good() }
     };
+    let testing = |count, column: &str, test: i32, kind: Option<Kind>| {
+        let value = kind.map(|kind| pb::Value { kind: Some(kind) });
+        let conditions = vec![pb::Condition { column: column.into(), test, value }; count];
+        write([good(), pb::Mutation { conditions, ..good() }])
+    };
+    let [less, absent] = [Test::Less, Test::Absent].map(i32::from);
     vec![
+        ("call ConditionalWrite", Request::Write(testing(1, "v", absent, None))),
+        ("name is empty", testing(1, "", absent, None).into_call()),
+        ("has no test", testing(1, "v", 0, Some(blob(1))).into_call()),
+        ("has no test", testing(1, "v", 99, Some(blob(1))).into_call()),
+        ("no value to compare", testing(1, "v", less, None).into_call()),
+        ("compares nothing", testing(1, "v", absent, Some(blob(1))).into_call()),
+        ("NaN", testing(1, "v", less, Some(Kind::Real(f64::NAN))).into_call()),
+        ("its conditions", testing(WRITE_COLUMNS_MAX, "v", absent, None).into_call()),
+        ("its conditions", testing(3 * WRITE_COLUMNS_MAX, "v", absent, None).into_call()),
         ("table's name", Request::Get(pb::GetRequest { table: String::new(), ..get("p", "s") })),
         ("partition key is empty", Request::Get(pb::GetRequest { key: None, ..get("p", "s") })),
         ("partition key is empty", Request::Get(get("", "s"))),

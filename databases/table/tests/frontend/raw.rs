@@ -30,12 +30,12 @@ pub fn scan(partition: &str) -> pb::ScanRequest {
 pub fn put(partition: &str, sort: &str, value: Kind) -> pb::Mutation {
     let columns = BTreeMap::from([("v".into(), pb::Value { kind: Some(value) })]);
     let change = Some(mutation::Change::Put(mutation::Put { columns, ..Default::default() }));
-    pb::Mutation { key: key(partition, sort), if_version: None, change }
+    pb::Mutation { key: key(partition, sort), change, ..Default::default() }
 }
 
 pub fn add(partition: &str, sort: &str, column: &str, amount: i64) -> pb::Mutation {
     let change = Some(mutation::Change::Add(mutation::Add { column: column.into(), amount }));
-    pb::Mutation { key: key(partition, sort), if_version: None, change }
+    pb::Mutation { key: key(partition, sort), change, ..Default::default() }
 }
 
 pub fn write(mutations: impl IntoIterator<Item = pb::Mutation>) -> pb::WriteRequest {
@@ -74,6 +74,9 @@ pub async fn unary(stub: &mut Stub, request: Request) -> Result<Response, Status
         Request::Get(get) => Response::Get(stub.get(get).await?.into_inner()),
         Request::Scan(scan) => Response::Scan(stub.scan(scan).await?.into_inner()),
         Request::Write(write) => Response::Write(stub.write(write).await?.into_inner()),
+        Request::ConditionalWrite(write) => {
+            Response::Write(stub.conditional_write(write).await?.into_inner())
+        }
     })
 }
 

@@ -17,7 +17,7 @@ use stratum_layers::quota::DiskPressure;
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Answer, Direction, Format, Stack, View};
+use stratum_stack::{Answer, Direction, Feature, Format, Stack, View};
 use stratum_table::{Change, Command, Mutation, Partition, Rejection, Table};
 use stratum_table_api::pb::Row;
 
@@ -29,7 +29,13 @@ fn decode(message: Bytes) -> Row {
 }
 
 fn decoded(answer: Answer<Table>) -> Result<(u64, Vec<Row>), Rejection> {
-    answer.map(|written| (written.version, written.rows.into_iter().map(decode).collect()))
+    match answer {
+        Ok(written) => Ok((written.version, written.rows.into_iter().map(decode).collect())),
+        Err(Rejection::Unmet { mutation, row }) => {
+            Err(Rejection::Unmet { mutation, row: decode(row).encode_to_vec().into() })
+        }
+        Err(rejection) => Err(rejection),
+    }
 }
 
 fn compare_reads(sim: &Sim, model: &Model, view: &View) {
@@ -95,6 +101,7 @@ fn random_writes_and_reads_match_the_model_on_every_replica() {
         let sim = Sim::new(seed);
         sim.run(async {
             let (mut shard, mut model) = (start_in(&sim, format).await, Model::default());
+            model.has_conditions = format.has(Feature::ValueConditions);
             let writer = shard.database::<Table>(1);
             let mut whole = Whole::start(&sim, &shard).await;
             for round in 1..=300 {

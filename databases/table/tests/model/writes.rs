@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use prost::Message;
 use stratum_host::sim::Sim;
 use stratum_stack::DatasetId;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection};
-use stratum_table_api::pb::{Key, Row, Value, value::Kind};
+use stratum_table_api::pb::{Condition, Key, Row, Value, condition::Test, value::Kind};
 
 pub const TABLES: [DatasetId; 2] = [DatasetId(0xff), DatasetId(u32::MAX)];
 /// Some are prefixes of others, and 0xff is where the arithmetic on ranges could slip.
@@ -32,6 +33,8 @@ pub struct Write {
     table: DatasetId,
     partition: &'static [u8],
     steps: Vec<(&'static [u8], Option<u64>, Step)>,
+    /// For each step.
+    conditions: Option<Vec<Vec<Condition>>>,
 }
 
 #[derive(Default)]
@@ -40,6 +43,7 @@ pub struct Model {
     last_versions: BTreeMap<DatasetId, u64>,
     /// What each write left of each row that it changed, and whether that is gone.
     pub changes: Vec<(DatasetId, Row, bool)>,
+    pub has_conditions: bool,
 }
 
 /// Leaves of a row's expiry only whether it has one.
@@ -51,6 +55,47 @@ fn integer(value: i64) -> Value {
     Value { kind: Some(Kind::Integer(value)) }
 }
 
+fn holds(condition: &Condition, row: Option<&Row>) -> bool {
+    fn passes<T: PartialOrd>(found: T, test: Test, given: T) -> bool {
+        match test {
+            Test::Equal => found == given,
+            Test::NotEqual => found != given,
+            Test::Less => found < given,
+            Test::AtMost => found <= given,
+            Test::Greater => found > given,
+            _ => found >= given,
+        }
+    }
+    let found = row.and_then(|row| row.columns.get(&condition.column)?.kind.clone());
+    match (found, condition.test(), condition.value.clone().and_then(|it| it.kind)) {
+        (found, Test::Absent, _) => found.is_none(),
+        (found, Test::Present, _) => found.is_some(),
+        (Some(Kind::Blob(a)), test, Some(Kind::Blob(b))) => passes(a, test, b),
+        (Some(Kind::Text(a)), test, Some(Kind::Text(b))) => passes(a, test, b),
+        (Some(Kind::Flag(a)), test, Some(Kind::Flag(b))) => passes(a, test, b),
+        (Some(Kind::Integer(a)), test, Some(Kind::Integer(b))) => passes(a, test, b),
+        (Some(Kind::Real(a)), test, Some(Kind::Real(b))) => passes(a, test, b),
+        // No real of the model's is near an integer that would be rounded.
+        (Some(Kind::Integer(a)), test, Some(Kind::Real(b))) => passes(a as f64, test, b),
+        (Some(Kind::Real(a)), test, Some(Kind::Integer(b))) => passes(a, test, b as f64),
+        _ => false,
+    }
+}
+
+/// Most hold, so that a write often gets past several.
+fn random_condition(sim: &Sim, row: Option<&Row>) -> Condition {
+    loop {
+        let (column, (_, test)) = (sim.pick(&COLUMNS).to_string(), *sim.pick(&Test::SIGNS));
+        let own = row.and_then(|row| row.columns.get(&column).cloned()).filter(|_| sim.chance(0.5));
+        let value = own.unwrap_or_else(|| Value { kind: Some(random_value(sim)) });
+        let value = (!matches!(test, Test::Absent | Test::Present)).then_some(value);
+        let condition = Condition { column, test: test.into(), value };
+        if holds(&condition, row) || sim.chance(0.1) {
+            return condition;
+        }
+    }
+}
+
 impl Model {
     pub fn rows(&self, table: DatasetId, partition: &'static [u8]) -> Rows {
         self.partitions.get(&(table, partition)).cloned().unwrap_or_default()
@@ -58,9 +103,16 @@ impl Model {
 
     pub fn apply(&mut self, write: &Write) -> Result<(u64, Vec<Row>), Rejection> {
         let mut rows = self.rows(write.table, write.partition);
-        for (sort, expected, _) in &write.steps {
-            if expected.is_some_and(|it| it != rows.get(sort).map_or(0, |row| row.version)) {
-                return Err(Rejection::VersionDiffers);
+        for (mutation, (sort, expected, _)) in write.steps.iter().enumerate() {
+            let row = rows.get(sort);
+            let differs = expected.is_some_and(|it| it != row.map_or(0, |row| row.version));
+            match &write.conditions {
+                Some(all) if differs || !all[mutation].iter().all(|it| holds(it, row)) => {
+                    let row = row.cloned().map(timeless).unwrap_or_default().encode_to_vec().into();
+                    return Err(Rejection::Unmet { mutation, row });
+                }
+                None if differs => return Err(Rejection::VersionDiffers),
+                _ => {}
             }
         }
         if write.steps.iter().all(|(.., step)| matches!(step, Step::Check)) {
@@ -131,7 +183,11 @@ impl Model {
             let expected = sim.chance(0.3).then(|| *sim.pick(&[current, current, current, 0, 1]));
             (sort, expected, random_step(sim))
         });
-        Write { table, partition, steps: steps.collect() }
+        let steps = Vec::from_iter(steps);
+        let some_of = |row| Vec::from_iter((0..sim.below(4)).map(|_| random_condition(sim, row)));
+        let conditions = (self.has_conditions && sim.chance(0.4))
+            .then(|| steps.iter().map(|(sort, ..)| some_of(rows.get(sort))).collect());
+        Write { table, partition, steps, conditions }
     }
 }
 
@@ -188,6 +244,10 @@ pub fn command(write: &Write) -> Command {
         };
         Mutation { sort: sort.into(), if_version, change }
     });
-    let (table, partition) = (write.table, write.partition.into());
-    Command::Write { table, partition, mutations: mutations.collect() }
+    let (table, partition, mutations) = (write.table, write.partition.into(), mutations.collect());
+    let Some(all) = &write.conditions else {
+        return Command::Write { table, partition, mutations };
+    };
+    let conditions = all.iter().map(|it| it.iter().cloned().collect()).collect();
+    Command::WriteIf { table, partition, mutations, conditions }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use serde_json::json;
-use stratum_client::{Client, Mutation, Row, Settings, Value};
+use stratum_client::{Client, Error, Mutation, Row, Settings, Value, Written};
 use tokio::runtime::Builder;
 
 use self::import::LANES;
@@ -76,6 +76,17 @@ enum Command {
         #[command(flatten)]
         condition: Condition,
     },
+    /// Add to an integer column, and print the row; a missing row or column counts as 0
+    #[command(after_help = "Example: stratum table add quotas ada cores left -1 --if 'left >= 1'")]
+    Add {
+        #[command(flatten)]
+        place: Place,
+        column: String,
+        #[arg(allow_negative_numbers = true)]
+        amount: i64,
+        #[command(flatten)]
+        condition: Condition,
+    },
     /// Read a row; fails if there is none
     Get(Place),
     /// Write the rows of a file of CSV or of JSON lines
@@ -107,6 +118,9 @@ struct Condition {
     /// Only if the row is at this version; 0 for only if there is no such row
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
+    /// Only if this holds of the row: 'left >= 1', 'owner = ada', 'zip != "01234"', 'note absent'; may be repeated
+    #[arg(long = "if", value_name = "CONDITION", value_parser = notation::parse_condition)]
+    only_if: Vec<stratum_client::Condition>,
     /// Only if no later holder of this lock has written
     #[arg(long, value_name = "LOCK")]
     fence: Option<String>,
@@ -146,15 +160,20 @@ impl Args {
             Command::Create { table, shards } => self.create(&client, table, *shards).await,
             Command::Put { place, columns, ttl, condition } => {
                 let put = Mutation::put(self.key(&place.sort)?, columns.iter().cloned()).ttl(*ttl);
-                let version = self.write(&client, place, put, condition).await?;
+                let version = self.write(&client, place, put, condition).await?.version;
                 self.print(json!({ "version": version }), format!("written at version {version}"))
             }
             Command::Update { place, columns, remove, ttl, no_ttl, condition } => {
                 let update = Mutation::update(self.key(&place.sort)?, columns.iter().cloned());
                 let update = if *no_ttl || ttl.is_some() { update.ttl(*ttl) } else { update };
                 let version =
-                    self.write(&client, place, update.removing(remove), condition).await?;
+                    self.write(&client, place, update.removing(remove), condition).await?.version;
                 self.print(json!({ "version": version }), format!("written at version {version}"))
+            }
+            Command::Add { place, column, amount, condition } => {
+                let add = Mutation::add(self.key(&place.sort)?, column, *amount);
+                let written = self.write(&client, place, add, condition).await?;
+                written.rows.iter().try_for_each(|row| self.print_row(row))
             }
             Command::Reading(command) => self.read(&client, command).await,
             Command::Admin(command) => self.administer(&client, command).await,
@@ -165,7 +184,7 @@ impl Args {
             Command::Get(place) => self.get(&client, place).await,
             Command::Delete { place, condition } => {
                 let delete = Mutation::delete(self.key(&place.sort)?);
-                let version = self.write(&client, place, delete, condition).await?;
+                let version = self.write(&client, place, delete, condition).await?.version;
                 self.print(json!({ "version": version }), format!("deleted at version {version}"))
             }
         }
@@ -188,13 +207,20 @@ impl Args {
         place: &Place,
         mutation: Mutation,
         condition: &Condition,
-    ) -> anyhow::Result<u64> {
+    ) -> anyhow::Result<Written> {
+        let mutation = condition.only_if.iter().cloned().fold(mutation, Mutation::only_if);
         let mutation = condition.if_version.into_iter().fold(mutation, Mutation::if_version);
         let mut table = client.table(&place.table);
         if let Some(lock) = &condition.fence {
             table = table.fenced(lock, condition.token()?);
         }
-        Ok(table.write(self.key(&place.partition)?, [mutation]).await?.version)
+        match table.write(self.key(&place.partition)?, [mutation]).await {
+            Err(Error::ConditionFailed(unmet)) => {
+                let row = unmet.row.as_ref().map_or("missing".into(), notation::row_as_text);
+                bail!("a condition does not hold, so nothing was written; the row is {row}")
+            }
+            written => Ok(written?),
+        }
     }
 
     async fn get(&self, client: &Client, place: &Place) -> anyhow::Result<()> {

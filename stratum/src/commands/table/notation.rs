@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use stratum_client::{Row, Value};
+use stratum_client::{Condition, Row, Value};
+use stratum_table_api::pb::condition::Test;
 
 pub fn parse_column(text: &str) -> Result<(String, Value), String> {
     let Some(split) = text.find(['=', '@']) else {
@@ -30,6 +31,31 @@ pub fn parse_value(text: &str) -> Result<Value, String> {
         true => parse_column(text).map(|(_, value)| value),
         false => Ok(text.into()),
     }
+}
+
+/// `left >= 1`, `owner = ada`, `zip != "01234"` or `note absent`.
+pub fn parse_condition(text: &str) -> Result<Condition, String> {
+    let (column, test, value) = split_condition(text)?;
+    Ok(Condition::new(column, test, value))
+}
+
+fn split_condition(text: &str) -> Result<(&str, Test, Option<Value>), String> {
+    let advice =
+        || "write a condition as 'left >= 1', 'owner = ada' or 'note absent', in quotes".into();
+    let sign_start = text.find(['=', '!', '<', '>']).or_else(|| text.trim_end().rfind(' '));
+    let (column, rest) = text.split_at(sign_start.ok_or_else(advice)?);
+    let after = |(sign, test)| Some((test, rest.trim().strip_prefix(sign)?.trim_start()));
+    let (test, value) = Test::SIGNS.into_iter().find_map(after).ok_or_else(advice)?;
+    let value = match (test, value.chars().next()) {
+        (Test::Absent | Test::Present, None) => None,
+        (Test::Absent | Test::Present, _) | (_, None | Some('=' | '!' | '<' | '>')) => {
+            return Err(advice());
+        }
+        (_, Some('"')) => Some(Value::Text(serde_json::from_str(value).map_err(|_| advice())?)),
+        _ => Some(parse_literal(value).unwrap_or_else(|| value.into())),
+    };
+    // `cores:=8` is how `put` takes a number.
+    Ok((column.strip_suffix(':').unwrap_or(column).trim(), test, value))
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
@@ -107,6 +133,26 @@ mod tests {
         let expected =
             json!({"partition": "two words", "sort": sort, "version": 3, "columns": columns});
         assert_eq!(row_as_json(&row), expected);
+    }
+
+    #[test]
+    fn conditions_are_read_as_people_write_them() {
+        for (text, column, test, value) in [
+            ("left>=1", "left", Test::AtLeast, Some(1.into())),
+            (" left < -0.5 ", "left", Test::Less, Some((-0.5).into())),
+            ("cores:=8", "cores", Test::Equal, Some(8.into())),
+            ("owner == ada l", "owner", Test::Equal, Some("ada l".into())),
+            (r#"zip != "01234""#, "zip", Test::NotEqual, Some("01234".into())),
+            ("state = absent", "state", Test::Equal, Some("absent".into())),
+            ("my note absent", "my note", Test::Absent, None),
+        ] {
+            assert_eq!(split_condition(text), Ok((column, test, value)));
+        }
+        for text in
+            ["left", "left >", "left => 1", "left <> 1", "left ! 1", "a absently", "a = \"b"]
+        {
+            assert!(split_condition(text).is_err(), "{text}");
+        }
     }
 
     #[test]

@@ -194,7 +194,7 @@ impl Connection {
             Step::Apply => {
                 let columns = [("n".into(), pb::Value { kind: Some(value::Kind::Integer(1)) })];
                 let rows = vec![pb::Row { columns: columns.into(), ..Default::default() }];
-                return Ok(Ok(pb::WriteResponse { applied: true, version: 1, rows }));
+                return Ok(Ok(pb::WriteResponse { applied: true, version: 1, rows, unmet: None }));
             }
             Step::Fail(code) => return Ok(Err(code.because("as the script says"))),
             Step::Disown => return Ok(Err(Code::Invalid.because("we did not issue that session"))),

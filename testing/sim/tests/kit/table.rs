@@ -3,7 +3,7 @@
 use stratum_sim::kit::{DATASET, Kit, OTHER_DATASET, Sim};
 use stratum_table::{AllRows, Change, Columns, Command, Mutation, Settings, Table, Written};
 use stratum_table_api::partition_hash;
-use stratum_table_api::pb::{Value, value::Kind};
+use stratum_table_api::pb::{Condition, Value, condition::Test, value::Kind};
 
 const COLUMNS: [&str; 3] = ["a", "b", "c"];
 /// What follows the table's ID in the key of a row.
@@ -17,6 +17,22 @@ fn the_table_store_passes() {
         .watching(prefix)
         .with_layers(crate::layers::add)
         .check(crate::seeds());
+}
+
+#[test]
+fn the_table_store_passes_with_conditions() {
+    Kit::new(|| Table, conditional_command).with_layers(crate::layers::add).check(0..4);
+}
+
+fn conditional_command(sim: &Sim, written: &[Written]) -> Command {
+    let Command::Write { table, partition, mutations } = command(sim, written) else { panic!() };
+    let condition = |_| Condition {
+        column: sim.pick(&COLUMNS).to_string(),
+        test: sim.pick(&Test::SIGNS).1.into(),
+        value: Some(Value { kind: Some(Kind::Integer(sim.below(5) as i64)) }),
+    };
+    let conditions = mutations.iter().map(|_| (0..sim.below(2)).map(condition).collect()).collect();
+    Command::WriteIf { table, partition, mutations, conditions }
 }
 
 /// A watch would end whenever the feed goes off, so this has none.

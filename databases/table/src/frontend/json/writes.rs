@@ -3,22 +3,26 @@
 use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use stratum_table_api::json::parse_value;
+use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::mutation::{Add, Change, Delete, Put, Update};
 use stratum_table_api::pb::{self, Key, Value};
-use stratum_table_api::shallow::{WriteResponse, table_store_server::TableStore};
+use stratum_table_api::shallow::{Unmet, WriteResponse, table_store_server::TableStore};
 
 use super::reads::key_part;
 use super::rows::Row;
 use super::{Answer, Call, Failed, invalid, reply};
 
 const COLUMNS_EXAMPLE: &str = r#"{"owner": "ada", "cores": 8}"#;
+const CONDITIONS_EXAMPLE: &str = r#"a list such as [["left", ">=", 1], ["owner", "absent"]]"#;
 
 type Columns = BTreeMap<String, Box<RawValue>>;
+type Conditions = Vec<Vec<Box<RawValue>>>;
 
 /// With no change, it is only a condition.
 #[derive(Deserialize)]
@@ -26,6 +30,8 @@ type Columns = BTreeMap<String, Box<RawValue>>;
 struct Written {
     sort: Option<Box<RawValue>>,
     if_version: Option<u64>,
+    #[serde(default, rename = "if")]
+    conditions: Conditions,
     ttl_ms: Option<u64>,
     put: Option<Columns>,
     update: Option<Columns>,
@@ -39,6 +45,14 @@ struct Applied {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     rows: Vec<Row>,
     version: u64,
+}
+
+#[derive(Serialize)]
+struct NotApplied {
+    code: &'static str,
+    error: String,
+    mutation: u32,
+    row: Option<Row>,
 }
 
 pub(super) async fn open_session(call: Call) -> Answer {
@@ -62,7 +76,9 @@ pub(super) async fn delete(call: Call, key: Key) -> Answer {
 
 async fn one(mut call: Call, key: Key, change: Change) -> Answer {
     let if_version = call.number("if_version")?;
-    write(call, vec![pb::Mutation { key: Some(key), if_version, change: Some(change) }]).await
+    let given = call.parsed("if", CONDITIONS_EXAMPLE, |json| serde_json::from_str(json).ok())?;
+    let (key, conditions) = (Some(key), conditions(given.unwrap_or_default())?);
+    write(call, vec![pb::Mutation { key, if_version, conditions, change: Some(change) }]).await
 }
 
 pub(super) async fn several(mut call: Call, partition: Bytes) -> Answer {
@@ -81,16 +97,41 @@ impl Written {
                 add.pop_first().map(|(column, amount)| Change::Add(Add { column, amount }))
             }
             (None, None, None, true, None) => Some(Change::Delete(Delete {})),
-            (None, None, None, false, None) if self.if_version.is_some() => None,
+            (None, None, None, false, None)
+                if self.if_version.is_some() || !self.conditions.is_empty() =>
+            {
+                None
+            }
             _ => {
                 return Err(invalid(
                     "give each mutation one of `put`, `update`, `add` (of one column) and \
-                     `delete`, or only `if_version`; `ttl_ms` goes with the first two",
+                     `delete`, or only `if_version` or `if`; `ttl_ms` goes with the first two",
                 ));
             }
         };
-        Ok(pb::Mutation { key: Some(key), if_version: self.if_version, change })
+        let conditions = conditions(self.conditions)?;
+        Ok(pb::Mutation { key: Some(key), if_version: self.if_version, conditions, change })
     }
+}
+
+fn conditions(given: Conditions) -> Result<Vec<pb::Condition>, Failed> {
+    let parse = |words: Vec<Box<RawValue>>| {
+        let misshapen = || invalid(format!("`if` must be {CONDITIONS_EXAMPLE}"));
+        let text =
+            |json: &RawValue| serde_json::from_str::<String>(json.get()).map_err(|_| misshapen());
+        let (column, sign, value) = match &words[..] {
+            [column, sign] => (text(column)?, text(sign)?, None),
+            [column, sign, value] => (text(column)?, text(sign)?, Some(parse_value(value.get()))),
+            _ => return Err(misshapen()),
+        };
+        let Some(&(_, test)) = Test::SIGNS.iter().find(|(it, _)| *it == sign) else {
+            let signs = Test::SIGNS.map(|(sign, _)| sign).join(" ");
+            return Err(invalid(format!("{sign:.16} is no test of a column; use one of {signs}")));
+        };
+        let explain = |why| invalid(format!("the value for column {column:.64} {why}"));
+        Ok(pb::Condition { value: value.transpose().map_err(explain)?, column, test: test.into() })
+    };
+    given.into_iter().map(parse).collect()
 }
 
 fn putting(columns: Columns, ttl_ms: Option<u64>) -> Result<Change, Failed> {
@@ -130,9 +171,18 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
         (None, None) => None,
         _ => return Err(invalid("give both `lock` and `token`, or neither")),
     };
-    let request =
-        call.request(pb::WriteRequest { table: call.table.clone(), id, mutations, fence })?;
-    let WriteResponse { applied, version, rows } = call.service.write_decoded(request).await?;
+    let request = call.request(
+        pb::WriteRequest { table: call.table.clone(), id, mutations, fence }.into_call(),
+    )?;
+    let WriteResponse { applied, version, rows, unmet } =
+        call.service.write_decoded(request).await?;
+    if let Some(Unmet { mutation, row }) = unmet {
+        let error =
+            format!("the conditions of mutation {mutation} do not hold, so nothing changed");
+        let row = call.pace_rows([row]).await.pop();
+        let body = NotApplied { code: "condition_failed", error, mutation, row };
+        return Ok((StatusCode::PRECONDITION_FAILED, reply(body)).into_response());
+    }
     if !applied {
         return Err(Failed {
             status: StatusCode::PRECONDITION_FAILED,

@@ -88,7 +88,7 @@ fn message_key(object: Object) -> Option<pb::Key> {
 
 fn write(load: &Load, object: Object, change: Change, id: Option<pb::WriteId>) -> call::Request {
     let mutation =
-        pb::Mutation { key: message_key(object), if_version: None, change: Some(change) };
+        pb::Mutation { key: message_key(object), change: Some(change), ..Default::default() };
     call::Request::Write(pb::WriteRequest {
         table: load.name(),
         id,

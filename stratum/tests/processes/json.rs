@@ -125,8 +125,12 @@ fn conditions_guard_any_write_and_none_is_passed_over() {
     let curl = Curl::new(&cluster, "root");
     curl.ok("PUT tables/t");
     curl.ok(r#"PUT tables/t/rows/p/s {"left": 1}"#);
-    curl.ok(r#"PATCH tables/t/rows/p/s?if=[["left",">",0.5]] {"owner": "ada"}"#);
-    curl.fails(r#"DELETE tables/t/rows/p/s?if=[["owner","absent"]]"#, 412, r#""owner":"ada""#);
+    curl.ok(r#"PATCH tables/t/rows/p/s?if=[[%22left%22,%22%3E%22,0.5]] {"owner": "ada"}"#);
+    curl.fails(
+        r#"DELETE tables/t/rows/p/s?if=[[%22owner%22,%22absent%22]]"#,
+        412,
+        r#""owner":"ada""#,
+    );
     let two = r#"[{"sort": "s", "delete": true}, {"sort": "z", "if": [["left", "!=", 1]]}]"#;
     curl.fails(&format!("POST tables/t/rows/p {two}"), 412, r#""mutation":1,"row":null"#);
     for (conditions, words) in [

@@ -35,7 +35,7 @@ for node in cluster.nodes:
     node.start()
     need(wait_for(lambda: not cluster.unhealthy(), 60), f"{node} did not return")
     if node is cluster.nodes[0]:
-        cluster.must("upgrade", "hold", "--node", node.entry["http"])
+        cluster.must("upgrade", "hold")
 try_every_node("need format 8")
 cluster.must("upgrade", "finalize")
 try_every_node("the row is p s")

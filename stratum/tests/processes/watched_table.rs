@@ -27,10 +27,11 @@ type Rows = BTreeMap<Key, Row>;
 fn every_command_in_the_guide_runs() {
     let cluster = start(1, &["--shards", "2"]);
     let run = |line: &str| {
-        printed(
-            &cluster,
-            &Vec::from_iter(["table", "--timeout", "60"].into_iter().chain(line.split(' '))),
-        )
+        let mut words = vec!["table", "--timeout", "60"];
+        for (index, part) in line.split('\'').enumerate() {
+            if index % 2 == 1 { words.push(part) } else { words.extend(part.split_whitespace()) }
+        }
+        printed(&cluster, &words)
     };
     let guide = include_str!("../../../docs/tables.md");
     let commands = guide.lines().filter_map(|line| line.strip_prefix("stratum table "));
@@ -39,6 +40,7 @@ fn every_command_in_the_guide_runs() {
         ("get-many hosts rack-7 web-1 rack-9 spare", 2, ") cores:=16 owner=ada\nrack-9 spare"),
         ("scan hosts rack-7 --backward --limit 1", 1, "web-2"),
         ("scan hosts", 3, "expires in"),
+        ("add hosts rack-8 quota left -1 --if 'left >= 1'", 1, "left:=1"),
         ("query hosts owner ada", 2, "web-1"),
         ("query hosts cores --from :=20", 1, "web-2"),
         ("watch hosts rack-7 --once", 3, "existing rack-7 web-1"),

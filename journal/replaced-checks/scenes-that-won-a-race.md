@@ -16,3 +16,8 @@ It lies in `databases/`, so the same test holds it to the same list.
 
 `restored_kv_overdraws_empty_disks` once had no verdict. Just after it had written 25 MB and begun a backup, it asked once for a lock and for status without findings, and did not say which it missed.
 A finding such as a lagging replica is true for a moment then, and is not what the script is about. It now waits up to 20 s for that scene, and prints what it saw. Its restores and its verdict are as before.
+
+## Waiting for health, and then looking again
+
+`old_data_opens`, `rolling.py` and `refused_recover_wedges_restore` waited until the cluster had no ailment, and then judged by a second look. On crowded cores `old_data_opens` once passed the first,
+and at the second status said "s1 is waiting for something", as it does while a peer is late. They now judge by the look that ended the wait, with the same deadlines. A cluster that stays unwell still fails.

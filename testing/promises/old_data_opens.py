@@ -22,7 +22,7 @@ import time
 from urllib.parse import quote
 
 from common import STRATUM, Cluster, clusters, fail, in_background, need, say, sh, succeed, wait_for, wire
-from lib import Refused
+from lib import Refused, wait_out
 from lib.wire import field, fields, framed, i32, string
 
 OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the earlier program"))
@@ -391,8 +391,7 @@ class Scene:
 
 
 def check_health(cluster):
-    wait_for(lambda: not cluster.ailments(), PATIENCE, 1)
-    ailments = cluster.ailments()
+    ailments = wait_out(cluster.ailments, PATIENCE, 1)
     expect(not ailments, ailments)
 
 

@@ -3,6 +3,7 @@ import time
 
 from common import SMALL, STRATUM, Cluster, Load, clusters, fail, keys_of_table, log_of, need, restart, say, wait_for
 from judged_load import JudgedLoad
+from lib import wait_out
 from lib.every_command import EveryCommand
 
 PATIENCE = 60
@@ -67,8 +68,7 @@ class Rolling:
         cluster.start(*cluster.nodes)
         self.await_health("a kill of all")
         problems = [self.judged.problem(), self.load.lost()]
-        wait_for(lambda: not cluster.ailments(), 30)
-        problems.append(cluster.ailments())
+        problems.append(wait_out(cluster.ailments, 30))
         moment = cluster.must("backup", "wait").split()[-1]
         windows = cluster.must("backup", "list", self.backup)
         problems.append(not 1 <= windows.count("Restorable from") <= 1 + splits and f"the backup has a hole: {windows}")

@@ -3,7 +3,7 @@
 
 That must change nothing, so that the restore can end once the other two are back. With CONTROL=1 the command is left out.
 """
-from lib import need, sh, verdict, wait_for
+from lib import need, sh, verdict, wait_for, wait_out
 from lib.log_faults import CONTROL
 from lib.script import private_mounts
 from lib.unfinished_restore import cut_restore
@@ -16,5 +16,4 @@ if not CONTROL:
     need(wait_for(lambda: "restore has not ended, so" in cluster.cli("recover", "--accept-loss")[1], 60), "`recover` is not refused")
 cluster.start(*cluster.nodes[3:])
 wait_for(lambda: cluster.cli(*restore, timeout=40)[0] == 0, 40, pause=1)
-wait_for(lambda: not cluster.ailments(), 30)
-verdict([cluster.ailments()], "the restore ended")
+verdict([wait_out(cluster.ailments, 30)], "the restore ended")

@@ -38,6 +38,10 @@ pub trait Machine: Send + Sync + 'static {
         Duration::ZERO
     }
     fn note_busy(&self) {}
+    /// See [`Host::have_clients_work`].
+    fn have_clients_work(&self) -> bool {
+        false
+    }
     /// See [`Host::work_for`]. Says whether the running task must yield, to take its new place.
     fn assign_task(&self, _: Owner) -> bool {
         false
@@ -122,6 +126,11 @@ impl Host {
             }
             Poll::Ready(())
         })
+    }
+
+    /// Whether some client's task waits for a thread. Work that can be put off may yield until none does.
+    pub fn have_clients_work(&self) -> bool {
+        self.machine.have_clients_work()
     }
 
     /// The steady clock.

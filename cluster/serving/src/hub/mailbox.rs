@@ -83,7 +83,6 @@ pub struct Mailbox<P: Protocol> {
     mail: Mutex<Mail<P>>,
     /// The hub has promised to wake its subscriber.
     is_in_line: AtomicBool,
-    is_held: AtomicBool,
     has_news: AtomicBool,
     subscriber: AtomicWaker,
 }
@@ -121,11 +120,6 @@ impl<P: Protocol> Mailbox<P> {
     pub fn announce(&self) {
         self.remind();
         self.subscriber.wake();
-    }
-
-    /// Whether the subscriber should take no request for now. The hub wakes it when that is over.
-    pub fn is_held(&self) -> bool {
-        self.is_held.load(SeqCst)
     }
 
     /// Puts back news that was not acted on.
@@ -166,9 +160,9 @@ impl<P: Protocol> Mailbox<P> {
 /// For the hub.
 impl<P: Protocol> Mailbox<P> {
     pub(super) fn new(number: u64, account: &Account, weight_max: usize) -> Self {
-        let (is_in_line, is_held, has_news, subscriber) = Default::default();
+        let (is_in_line, has_news, subscriber) = Default::default();
         let mail = Mutex::new(Mail::new(account));
-        Self { number, weight_max, mail, is_in_line, is_held, has_news, subscriber }
+        Self { number, weight_max, mail, is_in_line, has_news, subscriber }
     }
 
     /// It takes all of the lists, or else none and lapses. A `lapse` that falls among their notices
@@ -210,13 +204,7 @@ impl<P: Protocol> Mailbox<P> {
         !self.is_in_line.swap(true, SeqCst)
     }
 
-    /// It must stay in line.
-    pub(super) fn hold(&self) {
-        self.is_held.store(true, SeqCst);
-    }
-
     pub(super) fn leave_line(&self) {
-        self.is_held.store(false, SeqCst);
         self.is_in_line.store(false, SeqCst);
     }
 }

@@ -29,11 +29,15 @@ pub use self::mailbox::{Mail, Mailbox, Overflow};
 pub use self::subscriptions::{Label, Subscriptions};
 pub use self::topic::Topic;
 
-/// The hub yields after waking this many. Ten thousand tasks that are woken at once would stand
-/// ahead of all other work.
-const WAKES_PER_TURN: usize = 128;
-/// Where turns are far apart it wakes more in each, so as to wake one in this time.
-const WAKE_INTERVAL_MAX: Duration = Duration::from_micros(12);
+/// The hub wakes this many, and then lets the threads run dry. So whoever else calls finds only these
+/// ahead, and the requests that they answer with, and not a whole crowd.
+const WAKES_PER_TURN: usize = 16;
+/// Threads that have not run dry by then are busy with other work.
+const DRY_WAIT_MAX: Duration = Duration::from_millis(2);
+/// It then wakes one for each such time that it has waited, which leaves the crowd about half of a thread.
+const BUSY_WAKE_INTERVAL: Duration = Duration::from_micros(25);
+/// The same where each answers with a request.
+const BUSY_WAKE_AND_READ_INTERVAL: Duration = Duration::from_micros(80);
 /// A fan-out of more steps than this, which are about a millisecond, is followed by a rest.
 const UNRESTED_STEPS_MAX: usize = STEPS_MAX / 16;
 /// Twice what a step takes, so that the lock is free for most of the time.
@@ -53,8 +57,7 @@ pub trait Protocol: Send + Sized + 'static {
     /// [rests](Hub::until_rested) after those.
     const HAS_HISTORY: bool;
 
-    /// Whether clients answer a notice with a request. If so, each of a crowd is [held](Mailbox::is_held)
-    /// once it has been told, so that those requests delay neither the other notices nor bystanders.
+    /// Whether clients answer a notice with a request, so that each costs the node more.
     const READS_AFTER_NOTICE: bool = false;
 
     /// Publishes what one apply batch did.
@@ -145,24 +148,40 @@ impl<P: Protocol> Hub<P> {
     /// busy without end.
     pub async fn run(&self, host: &Host) {
         let running = async {
-            let wakes_per_turn = stratum_host::knob!("wakes", WAKES_PER_TURN as u64) as usize;
-            let mut wakes = wakes_per_turn;
+            let mut wakes = WAKES_PER_TURN;
             loop {
                 tokio::select! {
                     biased;
                     () = self.until_rested().then(|()| self.feed.ready()) => {}
                     () = self.has_chores.notified() => {}
                 }
-                let woken = self.with(|_, subscriptions| subscriptions.take_turn(wakes));
+                let (woken, has_more) = self.with(|_, all| (all.take_turn(wakes), all.has_line()));
                 woken.iter().for_each(|mailbox| mailbox.announce());
-                let yielded = host.now();
-                stratum_host::yield_now().await;
-                let due = (host.now() - yielded)
-                    .div_duration_f32(WAKE_INTERVAL_MAX * stratum_host::knob!("wake_x", 1) as u32);
-                wakes = wakes_per_turn.max(due as usize);
+                wakes = Self::rest_after_waking(host, has_more).await;
             }
         };
         Budget::default().open_account("hub").schedule(host, running).await
+    }
+
+    /// Returns how many to wake next.
+    async fn rest_after_waking(host: &Host, has_more: bool) -> usize {
+        let least = stratum_host::knob!("wakes", WAKES_PER_TURN as u64) as usize;
+        let began = host.now();
+        loop {
+            stratum_host::yield_now().await;
+            if !has_more || !host.have_clients_work() {
+                return least;
+            }
+            let waited = host.now() - began;
+            if waited >= DRY_WAIT_MAX {
+                let interval = if P::READS_AFTER_NOTICE {
+                    BUSY_WAKE_AND_READ_INTERVAL
+                } else {
+                    BUSY_WAKE_INTERVAL
+                };
+                return waited.div_duration_f32(interval) as usize;
+            }
+        }
     }
 
     fn lend<T>(

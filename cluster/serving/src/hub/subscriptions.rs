@@ -11,10 +11,6 @@ use super::{Mailbox, Protocol, Topic};
 /// A mailbox that is closed has so many of its subscriptions freed at once, and the rest in turns.
 const FREED_AT_ONCE: usize = 16;
 const FREED_PER_TURN: usize = 1024;
-/// With so many still to be woken, one that is told is [held](Mailbox::is_held).
-const CROWD_MIN: usize = 256;
-/// To end a hold lets a request in, which is as much work as so many notices.
-const WAKES_PER_RELEASE: usize = 4;
 
 /// Tells one subscriber's subscriptions apart. Under one label it gets each notice once, however
 /// many of its topics have it.
@@ -135,29 +131,19 @@ impl<P: Protocol> Subscriptions<P> {
         }
     }
 
-    pub(super) fn has_chores(&self) -> bool {
-        !self.line.is_empty() || !self.abandoned.is_empty()
+    pub(super) fn has_line(&self) -> bool {
+        !self.line.is_empty()
     }
 
-    /// Frees some abandoned subscriptions, and returns the mailboxes that so many `wakes` are for.
-    pub(super) fn take_turn(&mut self, mut wakes: usize) -> Vec<Arc<Mailbox<P>>> {
+    pub(super) fn has_chores(&self) -> bool {
+        self.has_line() || !self.abandoned.is_empty()
+    }
+
+    /// Frees some abandoned subscriptions, and returns up to so many mailboxes to wake.
+    pub(super) fn take_turn(&mut self, wakes: usize) -> Vec<Arc<Mailbox<P>>> {
         self.free_abandoned(FREED_PER_TURN);
-        let (mut woken, mut held) = (Vec::new(), Vec::new());
-        let is_crowd = P::READS_AFTER_NOTICE
-            && self.line.len() >= wakes + CROWD_MIN * stratum_host::knob!("crowd_x", 1) as usize;
-        while wakes > 0
-            && let Some(mailbox) = self.line.pop_front()
-        {
-            wakes = wakes.saturating_sub(if mailbox.is_held() { WAKES_PER_RELEASE } else { 1 });
-            if is_crowd && !mailbox.is_held() {
-                mailbox.hold();
-                held.push(mailbox.clone());
-            } else {
-                mailbox.leave_line();
-            }
-            woken.push(mailbox);
-        }
-        self.line.extend(held);
+        let woken = Vec::from_iter(self.line.drain(..wakes.min(self.line.len())));
+        woken.iter().for_each(|mailbox| mailbox.leave_line());
         woken
     }
 

@@ -103,9 +103,7 @@ impl Connection<'_> {
         let is_relieved = was_congested && !self.socket.is_congested();
         let is_stuck = self.congestion.as_ref().is_some_and(|it| it.is_stuck);
         let is_listening = self.has_room() || (is_stuck && self.has_room_for_bytes());
-        let has_input = is_listening
-            && !self.mailbox.notices.is_held()
-            && self.socket.poll_receive(context)?.is_ready();
+        let has_input = is_listening && self.socket.poll_receive(context)?.is_ready();
         // A client that hears from us stays here, and it is not its fault if its pings lie unread.
         let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
         if has_input || is_relieved || is_served_unheard {

@@ -48,6 +48,7 @@ mod read_all;
 mod run_queue;
 mod served;
 pub mod testing;
+mod wait_limit;
 mod warming;
 mod watch;
 

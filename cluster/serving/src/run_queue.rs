@@ -107,6 +107,7 @@ impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
         let is_late =
             now - queued > std::time::Duration::from_millis(stratum_host::knob!("late", 25));
+        stratum_host::stat!("probe", now - queued);
         self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
         let must_shed =
             is_late && (self.late_in_a_row >= LATE_PROBES_MIN || queued < self.overloaded_until);

@@ -59,6 +59,7 @@ impl Replica {
     /// The player calls it after each apply batch.
     pub(super) fn heed_lag(&self, now: Instant) {
         let (shared, lag) = (&self.shared, self.shared.lag.lock().at(now));
+        stratum_host::stat!("lag", lag);
         let mut reports = shared.lag_reports.lock();
         let heeded = lag.max(reports.of_majority(|| self.members().replicas.len(), now));
         let is_news = std::mem::replace(&mut reports.heeded, heeded) != heeded;

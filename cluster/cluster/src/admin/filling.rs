@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use stratum_net::Request;
 use stratum_stack::Replica;
 use stratum_types::{LogId, NodeId};
@@ -27,13 +28,22 @@ impl Node {
         let replicas = self.replicas_of(shard).await?;
         let builder = self.choose_builder(shard, &replicas).await?;
         self.peers().call(builder, build, BUILD_WAIT).await.map_err(unavailable)??;
-        let settle = async |&node: &NodeId| match self.until_settled(shard, &[node]).await {
-            Err(why) if self.peers().health(node).is_down() => Ok(Some(why)),
-            settled => settled.map(|()| None),
-        };
-        let absent = try_join_all(replicas.iter().map(settle)).await?;
-        let absent_max = (replicas.len() - 1) / 2;
-        absent.into_iter().flatten().nth(absent_max).map_or(Ok(()), Err)
+        let settle =
+            |&node: &NodeId| async move { (node, self.until_settled(shard, &[node]).await) };
+        let mut settling = FuturesUnordered::from_iter(replicas.iter().map(settle));
+        let (mut awaited, mut settled, mut failure) = (replicas.clone(), 0, None);
+        let is_up = |node: &NodeId| !self.peers().health(*node).is_down();
+        while (settled <= replicas.len() / 2 || awaited.iter().any(is_up))
+            && let Some((node, outcome)) = settling.next().await
+        {
+            awaited.retain(|&it| it != node);
+            match outcome {
+                Ok(()) => settled += 1,
+                Err(why) if is_up(&node) => return Err(why),
+                Err(why) => failure = Some(why),
+            }
+        }
+        failure.filter(|_| settled <= replicas.len() / 2).map_or(Ok(()), Err)
     }
 
     /// Shards take turns, and a repeat finds the same builder for as long as that answers.

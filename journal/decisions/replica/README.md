@@ -20,6 +20,7 @@
 - [Many snapshots at once](many-snapshots-at-once.md)
 - [A checksum that stays with each row](row-checksums.md)
 - [Leases are off by default](leases-off-by-default.md)
+- [One answer to "can this replica serve?"](one-answer-to-can-it-serve.md)
 - [One layer for background jobs](background-jobs.md)
 - [Catching up in rounds](catching-up-in-rounds.md)
 - [Catching up as a pipeline](catching-up-as-a-pipeline.md)

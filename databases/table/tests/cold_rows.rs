@@ -87,3 +87,28 @@ fn every_replica_fetches_the_rows_that_writes_will_read_before_their_turn_and_no
         }
     });
 }
+
+#[test]
+fn the_cold_rows_of_a_backlog_are_fetched_while_its_first_entries_are_applied() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 3, stack).await;
+        write(&shard, 0..8001, put).await;
+        shard.contents(3).await;
+        shard.store(3).flush().unwrap();
+        shard.restart(3).await;
+        let add = |row| Mutation {
+            change: Some(Change::Add { column: "c".into(), amount: 1 }),
+            ..put(row)
+        };
+        write(&shard, 0..1, add).await;
+        shard.contents(3).await;
+        shard.machine(3).pause();
+        for first in (1..8001).step_by(500) {
+            write(&shard, first..first + 500, add).await;
+        }
+        shard.machine(3).resume();
+        shard.assert_same_contents(1, 3).await;
+        assert!(sim.marks().contains_key("stack.fetched_beside_apply"));
+    });
+}

@@ -2,6 +2,7 @@
 //! entry does.
 
 pub mod backup;
+mod flush_timing;
 pub mod reclaim;
 pub mod snapshot;
 pub mod trim;

@@ -14,10 +14,11 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Position, Priority, ReplicaState, Rule, Service};
+use stratum_stack::{Context, Position, Priority, ReplicaState, Rule, Service, View};
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
+use crate::flush_timing::FlushTiming;
 use crate::snapshot::Snapshot;
 
 const PLAY_CHECK: Duration = Duration::from_millis(100);
@@ -37,16 +38,13 @@ const ROOM_PER_KEPT_BYTE: u64 = 2;
 /// A quiet log might never grow so large, and a log that is not trimmed gathers segments.
 const KEPT_TIME_MAX: Duration = Duration::from_secs(3600);
 
-/// Each flush makes a file, and every few files make the store rewrite a gigabyte. So a shard that
-/// is being written to puts its flush off, a few times at most, until it has this much for it.
-const FLUSH_BYTES_WANTED: u64 = 256 << 20;
-const BUSY_BYTES: u64 = 4 << 20;
-const DELAYS_MAX: u32 = 3;
+/// A large store puts its flush off for at most so many times `flush_every`.
+const FLUSH_PERIODS_MAX: u32 = 24;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// How often a store that has changed is flushed; a busy one may take four times as long. A
-    /// restart replays what came since.
+    /// How often a store that has changed is flushed; a busy one may take four times as long, or 24
+    /// times if it is large. A restart replays what came since.
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer. `None` goes by the log's size.
     pub absence_max: Option<Duration>,
@@ -211,20 +209,19 @@ impl Trim {
 
     async fn keep_flushing(&self) {
         let host = self.context.host();
-        // The first flush is not put off, or a node that restarts often would replay ever more.
-        let (mut played_at_flush, mut played_at_look, mut delays) = (0, 0, DELAYS_MAX);
+        // The others keep the log for this replica only if it flushes within `catch_up_max`.
+        let Settings { flush_every, catch_up_max, .. } = self.settings;
+        let wait_max = flush_every.saturating_mul(FLUSH_PERIODS_MAX).min(catch_up_max / 5 * 4);
+        let mut timing = FlushTiming::new(wait_max);
         loop {
             // Replicas flush at different moments, so that they are never all slow at once.
-            let pause = self.settings.flush_every / 2 + host.jitter(self.settings.flush_every / 2);
+            let pause = flush_every / 2 + host.jitter(flush_every / 2);
             let is_awaited = host.timeout(pause, self.until_flush_is_awaited()).await.is_ok();
-            let played = self.context.bytes_played();
-            let is_busy = played - std::mem::replace(&mut played_at_look, played) >= BUSY_BYTES;
-            let may_wait = is_busy && !is_awaited && !self.context.quota().is_any_short();
-            if may_wait && played - played_at_flush < FLUSH_BYTES_WANTED && delays < DELAYS_MAX {
-                delays += 1;
+            timing.look(self.context.bytes_played());
+            if !is_awaited && self.may_put_flush_off(&mut timing).await {
                 continue;
             }
-            (played_at_flush, delays) = (played, 0);
+            timing.note_flush(host.now());
             let before = *self.flushed.borrow();
             let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
             if before.position == Some(applied) {
@@ -243,6 +240,29 @@ impl Trim {
                 }
             }
         }
+    }
+
+    async fn may_put_flush_off(&self, timing: &mut FlushTiming) -> bool {
+        let (host, store) = (self.context.host(), self.context.store());
+        if !timing.has_played_much() || self.context.quota().is_any_short() {
+            return false;
+        }
+        let store_bytes = store.size();
+        if !timing.is_busy(store_bytes) {
+            return false;
+        }
+        let before = *self.flushed.borrow();
+        let Ok(applied) = self.context.view().map(|view| view.position()) else { return false };
+        let drained = host.unblock(move || View::position_of(store.flush_drained()?)).await;
+        // A flush meets any error again.
+        let Ok(drained) = drained else { return false };
+        let is_news = drained.min(applied) > before.position.unwrap_or(before.loaded_at);
+        if is_news && self.flushed.borrow().store == before.store {
+            host.mark("trim.followed_drain");
+            self.flushed.send_modify(|it| it.position = Some(drained.min(applied)));
+            timing.note_flush(host.now());
+        }
+        timing.may_put_off(store_bytes, host.now())
     }
 
     async fn keep_trimming(&self) {

@@ -12,6 +12,7 @@ use stratum_stack::testing::{Add, Counters, TestShard};
 use stratum_stack::{
     Abort, Context, Database, DatasetId, Fault, Layer, Parts, Position, Roles, Slice, Stack, Txn,
 };
+use stratum_store::{Buffered, MemoryStore};
 use stratum_types::{LogId, NodeId};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -100,6 +101,36 @@ fn a_busy_replica_that_is_restarted_often_still_flushes() {
             shard.restart(1).await;
         }
         assert!(shard.log.trimmed() > Position::ZERO, "each start replays the whole log");
+    });
+}
+
+#[test]
+fn a_log_that_is_trimmed_to_a_busy_stores_drains_survives_a_loss_of_power() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let buffered = |parts: Parts| {
+            let host = parts.peers.host().clone();
+            let below = MemoryStore::open(host.disk(), "below").unwrap();
+            let store = Arc::new(Buffered::new(host, below, 4 << 10));
+            stack(Parts { store, ..parts }).serve(Sink)
+        };
+        let mut shard = TestShard::start(&sim, 1, buffered).await;
+        let (command, mut counter) = ("x".repeat(200_000), 0);
+        for _ in 0..3 {
+            let (began, trimmed) = (sim.host().now(), shard.log.trimmed());
+            while sim.host().now() - began < 3 * SECOND {
+                shard.database::<Sink>(1).propose(&command).await.unwrap().unwrap();
+                counter += 1;
+                let counters = shard.database::<Counters>(1);
+                counters.propose(&Add { counter, amount: 1 }).await.unwrap().unwrap();
+            }
+            assert!(shard.log.trimmed() > trimmed);
+            let before = shard.contents(1).await;
+            shard.machine(1).lose_power();
+            shard.restart(1).await;
+            assert_eq!(shard.contents(1).await, before);
+        }
+        assert!(sim.marks().contains_key("trim.followed_drain"));
     });
 }
 

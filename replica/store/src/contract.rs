@@ -93,6 +93,13 @@ pub trait Store: Any + Send + Sync {
     /// Makes every earlier write durable. *Slow.*
     fn flush(&self) -> Result<(), StoreError>;
 
+    /// A `flush` of only the writes that have left its buffers, so it makes no small file. Gives the
+    /// store as it was after the last of those. *Slow.*
+    fn flush_drained(&self) -> Result<Arc<dyn Snapshot>, StoreError> {
+        let drained = self.snapshot();
+        self.flush().map(|()| drained)
+    }
+
     /// Durably forgets everything. *Slow.*
     fn clear(&self) -> Result<(), StoreError>;
 

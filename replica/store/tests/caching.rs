@@ -121,3 +121,37 @@ fn the_index_has_room_for_the_keys_of_far_more_rows_than_the_cache_holds() {
         assert!(!(0..500).any(|partition| now.is_cold(&key(partition, 15))));
     });
 }
+
+/// The part of the gets of `wanted` that needed the disk, while each came with one of `others`.
+fn missed_among(
+    store: &Buffered,
+    wanted: std::ops::Range<u32>,
+    others: impl Iterator<Item = u32>,
+) -> f64 {
+    let misses = |key: u32| {
+        let is_cold = get_at_once(store, key) == Lookup::Cold;
+        // As the executor does.
+        if is_cold {
+            store.snapshot().get(&key.to_be_bytes()).unwrap();
+            get_at_once(store, key);
+        }
+        is_cold
+    };
+    wanted.clone().chain(wanted.clone()).for_each(|key| _ = misses(key));
+    let missed = Vec::from_iter(others.zip(wanted.cycle()).map(|(other, key)| {
+        misses(other);
+        misses(key)
+    }));
+    missed.iter().filter(|&&it| it).count() as f64 / missed.len() as f64
+}
+
+#[test]
+fn rows_that_are_read_once_do_not_evict_those_that_are_read_often() {
+    with_pool(async |host, pool| {
+        let below = cold_store(&host, "a");
+        write(&below, 0..21_000, Some(&[1; 500]));
+        // The cache holds 1,600 of them.
+        let missed = missed_among(&Buffered::sharing(host, below, &pool), 0..1000, 1000..21_000);
+        assert!(missed < 0.05, "{missed}");
+    });
+}

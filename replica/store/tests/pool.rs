@@ -75,3 +75,24 @@ fn a_buffer_drains_early_once_it_has_many_deletions() {
         }
     });
 }
+
+#[test]
+fn a_flush_of_what_has_drained_leaves_the_buffer_alone_and_says_what_a_crash_would_leave() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let machine = sim.machine("n1");
+        let host = machine.boot();
+        let below = MemoryStore::open(host.disk(), "store").unwrap();
+        let store = Buffered::new(host, below, BUFFER_BYTES);
+        for (key, bytes) in [(b"a", BUFFER_BYTES), (b"b", 1)] {
+            store.write(&mut [(&key[..], Some(&vec![0; bytes][..]))].into_iter()).unwrap();
+            sim.sleep(Duration::from_secs(1)).await;
+        }
+        let drained = store.flush_drained().unwrap();
+        machine.lose_power();
+        let left = MemoryStore::open(machine.boot().disk(), "store").unwrap().snapshot();
+        for snapshot in [drained, left] {
+            assert_eq!([b"a", b"b"].map(|key| snapshot.get(key).unwrap().is_some()), [true, false]);
+        }
+    });
+}

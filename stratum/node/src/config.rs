@@ -17,6 +17,7 @@ use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
 
+use super::store_memory::BUDGET_MIB_MIN;
 use super::typed::{check_path, duration, trimmed};
 
 /// How many ports, from its first, a node may use.
@@ -95,8 +96,10 @@ pub struct Tuning {
     /// The most threads that serve clients. They start as the load needs them. The default is one
     /// for each core. Control work and apply get more if clients hold all of these.
     pub threads: Option<usize>,
-    /// Three quarters go to caches that shards share. Write buffers take a quarter more, or a half.
-    pub store_memory_mib: usize,
+    /// For the caches, write buffers and indexes that shards share. The default is half of the
+    /// machine or of its control group, as far as other processes leave that much.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store_memory_mib: Option<usize>,
     /// For the requests, replies and watches of all clients, at all ports.
     pub clients_memory_mib: usize,
     /// And of any one: all who show the same name, or without TLS all who call from one address.
@@ -207,7 +210,7 @@ impl Default for Tuning {
         } = Default::default();
         Self {
             threads: None,
-            store_memory_mib: 2048,
+            store_memory_mib: None,
             clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
             one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
             one_client_connections: ONE_CLIENT_CONNECTIONS,
@@ -330,7 +333,10 @@ impl Tuning {
     fn check(&self) -> anyhow::Result<()> {
         let brief = Duration::from_millis(10);
         ensure!(self.threads() > 0, "`threads` must be 1 or more");
-        ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
+        ensure!(
+            self.store_memory_mib.is_none_or(|it| it >= BUDGET_MIB_MIN),
+            "`store_memory_mib` must be {BUDGET_MIB_MIN} or more"
+        );
         ensure!(self.clients_memory_mib >= 64, "`clients_memory_mib` must be 64 or more");
         ensure!(self.one_client_memory_mib >= 16, "`one_client_memory_mib` must be 16 or more");
         ensure!(self.one_client_connections >= 16, "`one_client_connections` must be 16 or more");
@@ -351,7 +357,7 @@ impl Tuning {
         );
         ensure!(self.split_above_load > 0, "`split_above_load` must be 1 or more");
         let memory = [
-            ("store_memory_mib", self.store_memory_mib),
+            ("store_memory_mib", self.store_memory_mib.unwrap_or(0)),
             ("clients_memory_mib", self.clients_memory_mib),
             ("one_client_memory_mib", self.one_client_memory_mib),
             ("connections_memory_mib", self.connections_memory_mib),

@@ -17,6 +17,7 @@ use stratum_host::{Host, Instant};
 
 use super::huge_pages::{self, private_bytes};
 use super::reserve::Reserve;
+use super::store_memory::StoreMemory;
 
 /// How much free memory a node may have beyond its needs. It is less while clients hold much.
 const SLACK_BYTES: usize = 64 << 20;
@@ -32,6 +33,8 @@ const WHOLE_PAGES_BYTES: usize = 192 << 20;
 const HUGE_PAGE_KIB: c_long = 2048;
 /// A node is large from this size on.
 const LARGE_BYTES: usize = 512 << 20;
+/// With a smaller budget for its stores, the reserve alone would take it beyond that.
+const LARGE_STORE_BYTES_MIN: usize = 1 << 30;
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
 const LARGE_LOOK_PAUSE: Duration = Duration::from_millis(200);
 const LARGE_PURGE_PAUSE: Duration = Duration::from_secs(900);
@@ -41,7 +44,7 @@ const LARGE_DELAY_MS: c_long = 3_600_000;
 struct Keeper {
     needed: Needed,
     usual_delay: c_long,
-    store_bytes: usize,
+    stores: StoreMemory,
     /// Only while the node is large. It has the time of the next purge.
     large: Option<(Reserve, Instant)>,
     eager_until: Option<Instant>,
@@ -53,10 +56,10 @@ struct Needed {
     bytes: usize,
 }
 
-pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize) {
+pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory) {
     let usual_delay = allocator::mi_option_get(allocator::PURGE_DELAY);
     let (needed, large, eager_until) = Default::default();
-    let mut keeper = Keeper { needed, usual_delay, store_bytes, large, eager_until };
+    let mut keeper = Keeper { needed, usual_delay, stores, large, eager_until };
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
         let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
@@ -88,15 +91,24 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, store_bytes: usize)
     }
 }
 
+/// RocksDB takes its blocks from the C library, which has up to eight arenas for each core. Each would
+/// keep as much as it has ever held, so a cache took five times its size. Call this before any thread starts.
+pub(super) fn limit_arenas() {
+    #[cfg(target_env = "gnu")]
+    allocator::mallopt(allocator::ARENAS_MAX, 2);
+}
+
 fn purge() {
     allocator::mi_collect(true);
 }
 
 impl Keeper {
-    /// It may grow by a quarter beyond where it may begin, so that one purge does not bring it back.
+    /// It may grow by an eighth beyond where it may begin, so that one purge does not bring it back.
     fn is_large(&self, bytes: usize) -> bool {
-        let margin = if self.large.is_some() { self.store_bytes / 4 } else { 0 };
-        (LARGE_BYTES..self.store_bytes.saturating_add(margin)).contains(&bytes)
+        let (store_bytes, eighths) =
+            (self.stores.bytes(), if self.large.is_some() { 10 } else { 9 });
+        store_bytes >= LARGE_STORE_BYTES_MIN
+            && (LARGE_BYTES..store_bytes / 8 * eighths).contains(&bytes)
     }
 
     fn set_delay(&self) {
@@ -174,6 +186,15 @@ mod allocator {
         pub safe fn mi_collect(force: bool);
         pub safe fn mi_option_get(option: c_int) -> c_long;
         pub safe fn mi_option_set(option: c_int, value: c_long);
+    }
+
+    #[cfg(target_env = "gnu")]
+    pub const ARENAS_MAX: c_int = -8;
+
+    // SAFETY: This is the signature in glibc's `malloc.h`. It takes the allocator's lock.
+    #[cfg(target_env = "gnu")]
+    unsafe extern "C" {
+        pub safe fn mallopt(option: c_int, value: c_int) -> c_int;
     }
 }
 

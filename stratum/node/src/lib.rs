@@ -21,6 +21,7 @@ mod imports;
 pub mod instances;
 mod log_writer;
 mod login;
+mod machine_memory;
 pub mod members;
 mod members_file;
 mod needs;
@@ -28,6 +29,7 @@ pub mod network;
 mod privacy;
 mod reserve;
 mod shared_pages;
+pub mod store_memory;
 mod stores;
 pub mod tickets;
 mod tree;
@@ -56,6 +58,7 @@ pub use self::extension::Extension;
 pub use self::frontends::listen;
 pub use self::http_frontend::{serve_database, serve_http_frontend};
 use self::log_writer::LogWriter;
+use self::store_memory::StoreMemory;
 use self::stores::RocksStores;
 
 #[derive(clap::Args)]
@@ -71,6 +74,7 @@ pub struct Args {
 impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         huge_pages::forgo();
+        free_memory::limit_arenas();
         let config = Config::read(&self.config)?;
         check_stack(&extension)?;
         let format = config.tuning.log_format;
@@ -168,8 +172,11 @@ async fn serve(
     let _reloading = credentials
         .map(|it| network::keep_current(&host, it, &config.data, tls_failure))
         .transpose()?;
-    let settings = settings(&host, &config, config_path, extension.clone())?;
-    host.run(run_node([host.clone(), http], config, settings, tls_failures, extension)).await
+    let memory = StoreMemory::new(&host, config.tuning.store_memory_mib);
+    let _following = host.spawn(memory.clone().follow_machine(host.clone()));
+    let settings = settings(&host, &config, config_path, memory.clone(), extension.clone())?;
+    host.run(run_node([host.clone(), http], config, settings, memory, tls_failures, extension))
+        .await
 }
 
 /// A control task.
@@ -177,6 +184,7 @@ async fn run_node(
     [host, http]: [Host; 2],
     config: Config,
     settings: Settings,
+    memory: StoreMemory,
     mut tls_failures: tokio::sync::watch::Receiver<Option<String>>,
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<()> {
@@ -190,9 +198,9 @@ async fn run_node(
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
     let connections_bytes = config.tuning.connections_memory_mib.saturating_mul(1 << 20);
     node.gate().set_connection_memory(ConnectionMemory::new(connections_bytes));
-    let (budget, store_bytes) = (node.gate().budget(), config.tuning.store_memory_mib << 20);
+    let budget = node.gate().budget();
     let _auditing = host.spawn(audit::keep_summing_up_denials(node.clone()));
-    let _purging = host.spawn(free_memory::keep_purging(host.clone(), budget, store_bytes));
+    let _purging = host.spawn(free_memory::keep_purging(host.clone(), budget, memory));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
     frontends::start_serving(&node);
@@ -245,6 +253,7 @@ fn settings(
     host: &Host,
     config: &Config,
     config_path: &Path,
+    memory: StoreMemory,
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<Settings> {
     let members_file = members_file::of(config, config_path)?;
@@ -266,7 +275,7 @@ fn settings(
         },
         controller: config.tuning.controller(),
         leader_zone: config.tuning.leader_zone.clone(),
-        stores: Arc::new(RocksStores::new(host, config)?),
+        stores: Arc::new(RocksStores::new(host, config, memory)?),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
         stack: Arc::new(move |parts| stack(Some(parts), layers, &*extension)),

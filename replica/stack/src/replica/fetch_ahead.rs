@@ -2,14 +2,17 @@
 //!
 //! Apply would wait for each in turn, and hold up its thread meanwhile. Here they are read side by
 //! side, on other threads. To find them decodes each command once more, so a replica does that only
-//! while its writes meet cold rows. Nothing here changes what an entry does.
+//! while its writes meet cold rows. Of a backlog, only the first entries are waited for: the rest are
+//! fetched while those are applied. Nothing here changes what an entry does.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use stratum_host::{Counter, Instant};
+use tokio::sync::oneshot;
 
 use super::{Levels, Replica};
 use crate::state::WantedRows;
@@ -21,6 +24,8 @@ const KEPT_UP_FOR: Duration = Duration::from_secs(30);
 const WAIT_MAX: Duration = Duration::from_millis(100);
 /// More entries than this are not decoded on a loop.
 const BRIEF_BYTES_MAX: usize = 128 << 10;
+/// So many are fetched together behind those. They name about as many rows as may be fetched at once.
+const LATER_BYTES_MAX: usize = 512 << 10;
 const THREADS_MAX: usize = 16;
 /// Fewer would wait less for each other, and cost more hand-offs.
 const ROWS_A_THREAD_MIN: usize = 8;
@@ -30,6 +35,8 @@ pub(super) struct FetchAhead {
     kept_up_until: Instant,
     /// It gives the number of cold rows. No other is begun until it has ended.
     fetching: Option<BoxFuture<'static, usize>>,
+    /// Whether that has been waited for in vain.
+    is_late: bool,
     fetched_ahead: Counter,
     fetched_in_apply: Counter,
 }
@@ -40,7 +47,14 @@ impl FetchAhead {
         let [fetched_ahead, fetched_in_apply] = ["ahead", "in_apply"]
             .map(|when| replica.shared.metrics.labelled("when", when).counter("cold_rows", help));
         let (replica, kept_up_until) = (replica.clone(), Instant::default());
-        Self { replica, kept_up_until, fetching: None, fetched_ahead, fetched_in_apply }
+        Self {
+            replica,
+            kept_up_until,
+            fetching: None,
+            is_late: false,
+            fetched_ahead,
+            fetched_in_apply,
+        }
     }
 
     /// `entries` are the next after `view`.
@@ -51,13 +65,46 @@ impl FetchAhead {
             self.fetched_in_apply.inc_by(missed);
             self.kept_up_until = host.now() + KEPT_UP_FOR;
         }
-        self.fetching.take_if(|late| late.now_or_never().is_some());
+        let host = host.clone();
+        self.finish_fetch().await;
         if self.fetching.is_some() || host.now() >= self.kept_up_until {
             return;
         }
-        let fetching = fetch_all(self.replica.clone(), view.clone(), entries.cloned().collect());
-        let fetching = self.fetching.insert(fetching.boxed());
-        let Ok(rows) = host.timeout(WAIT_MAX, fetching).await else { return };
+        let mut entries = VecDeque::from_iter(entries.cloned());
+        let first = take_entries(&mut entries, BRIEF_BYTES_MAX);
+        self.fetching = Some(fetch_all(self.replica.clone(), view.clone(), first).boxed());
+        self.finish_fetch().await;
+        if self.fetching.is_none() && !entries.is_empty() {
+            host.mark("stack.fetched_beside_apply");
+            self.fetch_beside_apply(view.clone(), entries);
+        }
+    }
+
+    /// If apply gets ahead, it waits for one row at a time, and is soon overtaken again.
+    fn fetch_beside_apply(&mut self, view: View, mut entries: VecDeque<Bytes>) {
+        let (replica, (done, rows)) = (self.replica.clone(), oneshot::channel());
+        let task = self.replica.shared.peers.host().spawn(async move {
+            let mut rows = 0;
+            while !entries.is_empty() {
+                let next = take_entries(&mut entries, LATER_BYTES_MAX);
+                rows += fetch_all(replica.clone(), view.clone(), next).await;
+            }
+            let _ = done.send(rows);
+        });
+        self.fetching = Some(rows.map(move |rows| (rows.unwrap_or(0), drop(task)).0).boxed());
+    }
+
+    /// It waits for each only once.
+    async fn finish_fetch(&mut self) {
+        let (host, Some(fetching)) = (self.replica.shared.peers.host(), &mut self.fetching) else {
+            return;
+        };
+        let rows = match self.is_late {
+            true => fetching.now_or_never(),
+            false => host.timeout(WAIT_MAX, fetching).await.ok(),
+        };
+        self.is_late = rows.is_none();
+        let Some(rows) = rows else { return };
         self.fetching = None;
         if rows > 0 {
             host.mark("stack.fetched_ahead");
@@ -65,6 +112,17 @@ impl FetchAhead {
             self.kept_up_until = host.now() + KEPT_UP_FOR;
         }
     }
+}
+
+/// At least one, if there is any.
+fn take_entries(entries: &mut VecDeque<Bytes>, bytes_max: usize) -> Vec<Bytes> {
+    let mut bytes = 0;
+    let fitting = entries.iter().take_while(|entry| {
+        bytes += entry.len();
+        bytes <= bytes_max
+    });
+    let count = fitting.count().max(1).min(entries.len());
+    entries.drain(..count).collect()
 }
 
 async fn fetch_all(replica: Replica, view: View, entries: Vec<Bytes>) -> usize {

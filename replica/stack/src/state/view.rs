@@ -36,6 +36,11 @@ impl View {
         Ok(Self { mark: cursor::read(&unplaced)?, ..unplaced })
     }
 
+    /// The first entry that a store's snapshot does not show. *Slow.*
+    pub fn position_of(snapshot: Arc<dyn Snapshot>) -> Result<Position, Fault> {
+        Ok(Self::at_cursor(snapshot)?.position())
+    }
+
     /// The first entry that this does not show.
     pub fn position(&self) -> Position {
         self.mark.position

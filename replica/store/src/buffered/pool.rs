@@ -31,6 +31,8 @@ struct Totals {
     cache_bytes: usize,
     /// Rows may have this too.
     borrowed_bytes: Arc<AtomicUsize>,
+    one_buffer_bytes_max: AtomicUsize,
+    rows_bytes_max: AtomicUsize,
     stores: AtomicUsize,
     buffered_bytes: Arc<AtomicUsize>,
     /// Of those buffers, and of drained ones that old snapshots still need.
@@ -55,7 +57,18 @@ impl BufferPool {
         borrowed_bytes: Arc<AtomicUsize>,
     ) -> Self {
         let totals = Totals { buffer_bytes_max, cache_bytes, borrowed_bytes, ..Totals::default() };
-        Self(Arc::new(totals))
+        let [one_buffer_bytes_max, rows_bytes_max] = [usize::MAX; 2].map(AtomicUsize::new);
+        Self(Arc::new(Totals { one_buffer_bytes_max, rows_bytes_max, ..totals }))
+    }
+
+    /// No store's buffer is larger, however few there are.
+    pub fn limit_each_buffer(&self, bytes: usize) {
+        self.0.one_buffer_bytes_max.store(bytes, Relaxed);
+    }
+
+    /// Rows are evicted beyond these [bytes](Self::bytes) too, until it is told otherwise.
+    pub fn limit_rows(&self, bytes: usize) {
+        self.0.rows_bytes_max.store(bytes, Relaxed);
     }
 
     /// About how much memory the stores' rows and indexes take.
@@ -83,7 +96,8 @@ impl BufferPool {
     }
 
     pub(super) fn buffer_bytes_max(&self) -> usize {
-        self.share_of(self.0.buffer_bytes_max, self.0.buffered_bytes.load(Relaxed) / 2)
+        let share = self.share_of(self.0.buffer_bytes_max, self.0.buffered_bytes.load(Relaxed) / 2);
+        share.min(self.0.one_buffer_bytes_max.load(Relaxed))
     }
 
     pub(super) fn index_bytes_max(&self) -> usize {
@@ -114,8 +128,9 @@ impl BufferPool {
     fn is_too_full(&self) -> bool {
         let Totals { buffer_bytes_max, cache_bytes, borrowed_bytes, pinned_bytes, .. } = &*self.0;
         let for_buffers = pinned_bytes.load(Relaxed).max(buffer_bytes_max.saturating_mul(2));
-        self.bytes()
-            > cache_bytes.saturating_add(for_buffers).saturating_add(borrowed_bytes.load(Relaxed))
+        let room =
+            cache_bytes.saturating_add(for_buffers).saturating_add(borrowed_bytes.load(Relaxed));
+        self.bytes() > room.min(self.0.rows_bytes_max.load(Relaxed))
     }
 }
 

@@ -106,8 +106,8 @@ impl Room {
     }
 }
 
-/// The rooms of rows that were just replaced. To write the next rows there asks nothing of the
-/// allocator.
+/// The rooms of rows that were just replaced or evicted. To write the next rows there asks nothing
+/// of the allocator.
 #[derive(Default)]
 pub(super) struct SpareRooms {
     by_size: Vec<(usize, Vec<Row>)>,

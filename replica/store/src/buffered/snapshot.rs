@@ -65,7 +65,7 @@ impl Strata {
 
     /// It does not check the row.
     pub fn is_in_table(&self, key: &[u8]) -> bool {
-        self.base.table.read(key, 0..=self.pin.moment.serial, |_, _| ()).is_some()
+        self.base.table.has(key, 0..=self.pin.moment.serial)
     }
 
     /// It passes over cached rows.

@@ -4,8 +4,8 @@
 //! none of those tells where a key's slot is, which prefetching needs.
 
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
+use super::credit::Credit;
 use super::older::{Older, OlderId};
 use super::pins::{Moment, Pins, Serial};
 use super::prefetch::Span;
@@ -13,8 +13,6 @@ use super::row::Row;
 
 /// The clock's hand passes so many slots together. It is also the least that a stripe has, if any.
 const BLOCK_SLOTS: usize = 8;
-/// A row that is read often survives so many passes of the hand.
-const USES_MAX: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Stripe {
@@ -35,13 +33,20 @@ pub(super) struct Version {
     hash: u32,
     /// Whether it was read from the store below, and not written at `since`.
     is_fetched: bool,
-    uses: AtomicU8,
+    credit: Credit,
 }
 
 impl Version {
     pub fn written(&self) -> Option<Serial> {
         (!self.is_fetched).then_some(self.since)
     }
+}
+
+/// Why a row is read. Only a use keeps it in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Use,
+    Upkeep,
 }
 
 /// For a row with the key's hash. One whose key has changed in memory must not pass for another's.
@@ -56,12 +61,12 @@ impl Stripe {
         &self,
         (hash, key): (u32, &[u8]),
         writes: RangeInclusive<Serial>,
+        purpose: Purpose,
     ) -> Option<(Serial, &Row)> {
         let is_wanted = |it: &&Version| writes.contains(&it.since) && is_of(&it.row, key);
         if let Some(version) = self.alike(hash).map(|(_, version)| version).find(is_wanted) {
-            let uses = version.uses.load(Relaxed);
-            if uses < USES_MAX {
-                version.uses.store(uses + 1, Relaxed);
+            if purpose == Purpose::Use {
+                version.credit.note_use();
             }
             return Some((version.since, &version.row));
         }
@@ -96,11 +101,11 @@ impl Stripe {
 impl Stripe {
     /// Makes `row` its key's newest version. The one before must be given to `keep_older`.
     pub fn put(&mut self, hash: u32, row: Row, since: Serial) -> Option<Version> {
-        let version = Version { row, since, hash, is_fetched: false, uses: 1.into() };
+        let version = Version { row, since, hash, is_fetched: false, credit: Credit::default() };
         match self.newest_mut(hash, version.row.key()) {
             Some(newest) => {
-                let uses = newest.uses.load(Relaxed).max(1).into();
-                Some(std::mem::replace(newest, Version { uses, ..version }))
+                let credit = newest.credit.of_successor();
+                Some(std::mem::replace(newest, Version { credit, ..version }))
             }
             None => {
                 self.add(version);
@@ -126,7 +131,13 @@ impl Stripe {
                 Some(std::mem::replace(&mut newest.row, row))
             }
             None if !may_be_stale => {
-                self.add(Version { row, since, hash, is_fetched: true, uses: 1.into() });
+                self.add(Version {
+                    row,
+                    since,
+                    hash,
+                    is_fetched: true,
+                    credit: Credit::of_fetched(),
+                });
                 None
             }
             _ => Some(row),
@@ -144,10 +155,10 @@ impl Stripe {
             for place in (self.hand * BLOCK_SLOTS..(self.hand + 1) * BLOCK_SLOTS).rev() {
                 let Some(version) = &mut self.slots[place] else { continue };
                 left = left.saturating_sub(1);
-                let (written, uses) = (version.written(), version.uses.get_mut());
-                if *uses > 0 {
-                    *uses -= 1;
-                } else if !written.is_some_and(|written| pins.needs_newest(written)) {
+                let written = version.written();
+                if !version.credit.pay_for_pass(version.row.bytes())
+                    && !written.is_some_and(|written| pins.needs_newest(written))
+                {
                     version.row.start().prefetch();
                     self.last_evicted = self.last_evicted.max(written.unwrap_or(0));
                     evicted.extend(self.remove(place));

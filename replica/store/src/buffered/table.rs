@@ -21,7 +21,7 @@ use super::pins::{Moment, Pin, Pins, Replaced, Serial};
 use super::pool::Tally;
 use super::prefetch::Span;
 use super::row::{Room, Row, SpareRooms};
-use super::stripe::{Stripe, Version};
+use super::stripe::{Purpose, Stripe, Version};
 use crate::Change;
 
 const STRIPES: usize = 128;
@@ -43,6 +43,7 @@ pub(super) struct Table {
     /// Its lock is taken after a stripe's.
     pins: Arc<Mutex<Pins>>,
     counts: Counts,
+    /// Nobody waits for these, since whoever has them may be in a page fault.
     rooms: Box<Mutex<SpareRooms>>,
 }
 
@@ -94,7 +95,13 @@ impl Table {
     ) -> Option<T> {
         let (stripe, hash) = self.locate(key);
         let stripe = self.stripes[stripe].0.read();
-        stripe.visible((hash, key), writes).map(|(since, row)| read(since, row))
+        stripe.visible((hash, key), writes, Purpose::Use).map(|(since, row)| read(since, row))
+    }
+
+    /// Whether a [`read`](Self::read) would find anything.
+    pub fn has(&self, key: &[u8], writes: RangeInclusive<Serial>) -> bool {
+        let (stripe, hash) = self.locate(key);
+        self.stripes[stripe].0.read().visible((hash, key), writes, Purpose::Upkeep).is_some()
     }
 
     /// A [`read`](Self::read) of each key in turn, for a caller who looks only at the rows' heads.
@@ -113,7 +120,8 @@ impl Table {
             self.prefetch_rows(&places, Row::start);
             for (&key, &(stripe, hash)) in group.iter().zip(&places) {
                 let stripe = self.stripes[stripe].0.read();
-                if let Some((_, row)) = stripe.visible((hash, key), writes.clone()) {
+                if let Some((_, row)) = stripe.visible((hash, key), writes.clone(), Purpose::Upkeep)
+                {
                     read(key, row);
                 }
             }
@@ -150,7 +158,8 @@ impl Table {
         changes: &[Change<'a>],
         mut note: impl FnMut(Change<'a>, Option<&Version>),
     ) -> usize {
-        let mut rooms = self.rooms.lock();
+        let (mut spare, mut none) = (self.rooms.try_lock(), SpareRooms::default());
+        let rooms = spare.as_deref_mut().unwrap_or(&mut none);
         let freed = self.remove_unneeded(SETTLED_A_WRITE + 4 * changes.len());
         freed.into_iter().for_each(|row| rooms.add(row));
         let (serial, mut bytes) = (pin.moment.serial, 0);
@@ -183,7 +192,9 @@ impl Table {
     /// Caches what a snapshot found below, for a key of which it saw no sound version here. Returns
     /// how many bytes that may have added.
     pub fn put_fetched(&self, change: Change, read_at: Moment) -> usize {
-        let ((stripe, hash), row) = (self.locate(change.0), Row::new(change));
+        let (stripe, hash) = self.locate(change.0);
+        let room = self.rooms.try_lock().map(|mut rooms| rooms.take(change));
+        let row = room.map_or_else(|| Row::new(change), |room| room.fill(change));
         let bytes = cost(&row);
         self.count_in(1, bytes);
         let left_over = self.stripes[stripe].0.write().put_fetched(hash, row, read_at);
@@ -198,6 +209,13 @@ impl Table {
         let evicted = stripe.evict_some(&self.pins.lock());
         drop(stripe);
         self.count_out(&evicted);
+        // Else they would be holes all over the allocator's pages, which belong to other threads.
+        if !evicted.is_empty()
+            && let Some(mut rooms) = self.rooms.try_lock()
+        {
+            evicted.into_iter().for_each(|row| rooms.add(row));
+            rooms.trim(0);
+        }
     }
 
     fn remove_unneeded(&self, count: usize) -> Vec<Row> {

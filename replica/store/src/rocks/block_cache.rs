@@ -15,6 +15,9 @@ const SHARD_BITS_MAX: u32 = 3;
 const SHARD_BYTES_MIN: usize = 16 << 20;
 /// RocksDB favours indexes and filters in half of its cache.
 const BYTES_AN_INDEX_BYTE: usize = 2;
+/// It always keeps this fraction of its memory, up to a limit.
+const SHARE_KEPT: usize = 4;
+const KEPT_BYTES_MAX: usize = SHARD_BYTES_MIN << SHARD_BITS_MAX;
 
 pub(super) struct BlockCache {
     pub cache: Cache,
@@ -27,7 +30,7 @@ pub(super) struct BlockCache {
 impl BlockCache {
     pub fn new(bytes_max: usize) -> Arc<Self> {
         let mut options = LruCacheOptions::default();
-        let shards = (bytes_max / SHARD_BYTES_MIN).max(1);
+        let shards = (bytes_max / SHARE_KEPT / SHARD_BYTES_MIN).max(1);
         options.set_num_shard_bits(shards.ilog2().min(SHARD_BITS_MAX) as i32);
         let (cache, (spare_bytes, index_bytes)) =
             (Cache::new_lru_cache_opts(&options), Default::default());
@@ -37,14 +40,14 @@ impl BlockCache {
     }
 
     fn resize_for(&self, index_bytes: usize) {
-        let bytes_min = (self.bytes_max / 4).max(SHARD_BYTES_MIN << SHARD_BITS_MAX);
+        let bytes_min = (self.bytes_max / SHARE_KEPT).clamp(SHARD_BYTES_MIN, KEPT_BYTES_MAX);
         let bytes = (bytes_min + BYTES_AN_INDEX_BYTE * index_bytes).min(self.bytes_max);
         self.spare_bytes.store(self.bytes_max - bytes, Relaxed);
         self.cache.clone().set_capacity(bytes);
     }
 }
 
-/// Room in the cache for one store's indexes and filters, until this is dropped.
+/// Room in the cache for one database's indexes and filters, until this is dropped.
 pub(super) struct IndexRoom {
     blocks: Arc<BlockCache>,
     bytes: AtomicUsize,
@@ -59,6 +62,11 @@ impl IndexRoom {
         let mut total = self.blocks.index_bytes.lock();
         *total = *total + bytes - self.bytes.swap(bytes, Relaxed);
         self.blocks.resize_for(*total);
+    }
+
+    /// Whether the cache could hold the indexes and filters of all stores, and so many bytes more.
+    pub fn would_all_fit_with(&self, bytes: usize) -> bool {
+        BYTES_AN_INDEX_BYTE * (*self.blocks.index_bytes.lock() + bytes) <= self.blocks.bytes_max
     }
 }
 
@@ -84,6 +92,6 @@ mod tests {
         assert_eq!(spare_mib(), 0);
         drop(large);
         assert_eq!(spare_mib(), 364);
-        assert_eq!(BlockCache::new(100 << 20).spare_bytes.load(Relaxed), 0);
+        assert_eq!(BlockCache::new(10 << 20).spare_bytes.load(Relaxed), 0);
     }
 }

@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use rocksdb::Options;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
-use super::generation::{CLOSE_CHECK, CLOSE_WAIT_MAX, Generation};
+use super::generation::{CLOSE_CHECK, CLOSE_WAIT_MAX, Generation, Setup};
 use crate::StoreError;
 
 const CURRENT: &str = "current";
@@ -39,13 +38,17 @@ impl Root {
         }
     }
 
+    pub fn unlock(&self) {
+        let _else_it_is_when_closed = flock(&self.folder, FlockOperation::Unlock);
+    }
+
     /// Makes the first if there has never been one, or its making was cut short.
-    pub fn open_current(&self, options: &Options) -> Result<Arc<Generation>, StoreError> {
+    pub fn open_current(&self, setup: &Setup) -> Result<Arc<Generation>, StoreError> {
         let pointer = match fs::read(self.path.join(CURRENT)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && !has_rows(&self.path)? => {
                 self.contents()?.iter().try_for_each(|it| remove(it))?;
                 File::open(self.path.join(".."))?.sync_all()?;
-                let generation = self.create(1, options)?;
+                let generation = Generation::create(&self.path, 1, setup)?;
                 self.point_at(&generation)?;
                 return Ok(generation);
             }
@@ -55,18 +58,12 @@ impl Root {
         let number = String::from_utf8_lossy(&pointer).trim().parse();
         let number =
             number.map_err(|_| StoreError::Damaged(format!("{CURRENT:?} is unreadable")))?;
-        let generation = Generation::open(&self.path, number, options)?;
+        let generation = Generation::open(&self.path, number, setup)?;
         // The sync that was to make this one current may have failed.
         self.folder.sync_all()?;
         let kept = Generation::folder(&self.path, number);
         self.contents()?.iter().filter(|it| **it != kept).try_for_each(|it| remove(it))?;
         Ok(generation)
-    }
-
-    pub fn create(&self, number: u64, options: &Options) -> Result<Arc<Generation>, StoreError> {
-        let mut options = options.clone();
-        options.create_if_missing(true);
-        Generation::open(&self.path, number, &options)
     }
 
     /// After a failure, the next open may find either generation.
@@ -90,16 +87,25 @@ pub(super) fn number_of(path: &Path) -> Option<u64> {
     path.file_stem()?.to_str()?.rsplit_once('-')?.1.parse().ok()
 }
 
-/// Has another thread drop the folder's `user`, and remove it. The next open removes what this cannot.
-///
-/// The folder is locked meanwhile, so that the next open waits, and does not use its name again too soon.
+/// Has another thread drop the folder's `user`, which is no database, and remove it.
 pub(super) fn remove_later(folder: PathBuf, user: impl Send + 'static) {
-    let Ok(lock) = lock_folder(&folder) else { return };
+    let removal = removal_of(folder);
     std::thread::spawn(move || {
         drop(user);
-        let _ = fs::remove_dir_all(folder);
-        drop(lock);
+        removal();
     });
+}
+
+/// Gives the work of removing a folder, for another thread. The next open removes what that cannot.
+///
+/// The folder is locked meanwhile, so that the next open waits, and does not use its name again too soon.
+pub(super) fn removal_of(folder: PathBuf) -> impl FnOnce() + Send {
+    let lock = lock_folder(&folder);
+    move || {
+        if let Ok(_lock) = lock {
+            let _ = fs::remove_dir_all(folder);
+        }
+    }
 }
 
 fn lock_folder(path: &Path) -> io::Result<File> {

@@ -11,6 +11,7 @@ use stratum_types::{NodeId, Principal};
 use super::Args;
 use crate::commands::certs::DAYS;
 use crate::node::config::{Config, PORTS_PER_NODE, Port, Secret, Tuning};
+use crate::node::store_memory::share_mib;
 
 pub(super) const CERTS: &str = "certs";
 /// The last byte of an address is from 1 to this.
@@ -38,7 +39,8 @@ pub(super) fn existing(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
 }
 
 pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
-    let tuning: Tuning = toml::from_str(&args.tune.join("\n")).context("cannot use --tune")?;
+    let mut tuning: Tuning = toml::from_str(&args.tune.join("\n")).context("cannot use --tune")?;
+    tuning.store_memory_mib = tuning.store_memory_mib.or_else(|| share_mib(args.node_count()));
     let cluster = format!("local-{:08x}", rand::random::<u32>());
     let secret = Secret(format!("{:032x}", rand::random::<u128>()));
     let authority = args.tls.then(|| authority(&dir.join(CERTS))).transpose()?;

@@ -130,7 +130,7 @@ pub struct Tuning {
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub lease_term: Duration,
     /// How often stores are flushed, after which the log is trimmed. A busy one may wait four times
-    /// that.
+    /// that. One of over 1 GiB waits until its write buffer is full, up to 24 times that and four minutes.
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer. By default that goes by the

@@ -21,7 +21,7 @@ const ABSENT: u32 = u32::MAX;
 /// which costs less than to pass its count of owners between cores.
 const SHORT_BYTES_MAX: usize = 4 << 10;
 /// Spare rooms beyond this are not kept after a small write, and after a large one.
-const SPARE_BYTES: (usize, usize) = (512 << 10, 2 << 20);
+const SPARE_BYTES: (usize, usize) = (512 << 10, 4 << 20);
 /// The allocator adds nearly this much to a request, to align it, before it picks a size.
 const ALIGNMENT_BYTES: usize = 8;
 /// Most keys end within so many bytes of their row.
@@ -111,6 +111,7 @@ impl Room {
 #[derive(Default)]
 pub(super) struct SpareRooms {
     by_size: Vec<(usize, Vec<Row>)>,
+    last_written_bytes: usize,
 }
 
 impl SpareRooms {
@@ -122,9 +123,14 @@ impl SpareRooms {
         }
     }
 
+    pub fn note_write(&mut self, bytes: usize) {
+        self.last_written_bytes = bytes;
+        self.trim();
+    }
+
     /// If there are too many, it frees half of each size, so that sizes no longer written die out.
-    pub fn trim(&mut self, written_bytes: usize) {
-        let bytes_max = (4 * written_bytes).clamp(SPARE_BYTES.0, SPARE_BYTES.1);
+    pub fn trim(&mut self) {
+        let bytes_max = (4 * self.last_written_bytes).clamp(SPARE_BYTES.0, SPARE_BYTES.1);
         let bytes = |(size, rows): &(usize, Vec<Row>)| size * rows.len();
         while self.by_size.iter().map(bytes).sum::<usize>() > bytes_max {
             for (_, rows) in &mut self.by_size {

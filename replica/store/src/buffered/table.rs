@@ -182,7 +182,7 @@ impl Table {
                 }
             }
         }
-        rooms.trim(bytes);
+        rooms.note_write(bytes);
         self.count_in(changes.len(), bytes);
         // Not settled until the next write, so that readers just behind still find them all.
         self.pins.lock().add_unsettled(replaced);
@@ -214,7 +214,7 @@ impl Table {
             && let Some(mut rooms) = self.rooms.try_lock()
         {
             evicted.into_iter().for_each(|row| rooms.add(row));
-            rooms.trim(0);
+            rooms.trim();
         }
     }
 

@@ -101,6 +101,7 @@ fn merge_in(folder: &Path, value: &[u8], meddle: fn(&[u8], &[u8])) -> Arc<Genera
     for rows in files {
         store.write(&mut rows.iter().copied()).unwrap();
     }
+    let setup = store.options().clone();
     drop(store);
     let mut options = engine.options();
     // A second merge would flip the bit back.
@@ -109,7 +110,7 @@ fn merge_in(folder: &Path, value: &[u8], meddle: fn(&[u8], &[u8])) -> Arc<Genera
         meddle(key, value);
         CompactionDecision::Keep
     });
-    let generation = Generation::open(folder, 1, &options).unwrap();
+    let generation = Generation::open_with(folder, 1, &setup, &options).unwrap();
     let mut once = CompactOptions::default();
     once.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
     generation.db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &once);

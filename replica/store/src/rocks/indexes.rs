@@ -162,7 +162,7 @@ mod tests {
     use super::*;
     use crate::{RocksEngine, RocksStore, Store};
 
-    const KEYS_A_FILE: u32 = 400_000;
+    const KEYS_A_FILE: u32 = 450_000;
 
     fn key(file: u8, number: u32) -> Vec<u8> {
         [&number.to_be_bytes()[..], &[file]].concat()

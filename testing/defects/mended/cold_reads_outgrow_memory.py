@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A node with `store_memory_mib = 512` has 840 MB of rows, and is restarted. One client then gets them at random.
 
-docs/limits.md allows it 1.25 times that setting, 250 MB that it keeps ready, and the client's budget. It must not take more.
+It must not take more than docs/limits.md says: that setting, and 400 MiB besides.
 With CONTROL=1 nearly all gets are for a few rows.
 """
 import os
@@ -9,8 +9,8 @@ import os
 from lib import Cluster, need, verdict, wait_for
 from lib.load_offer import Bench
 
-STORE_MIB, READY_MIB, CLIENT_MIB, ROWS, SECONDS = 512, 250, 160, 1_400_000, 30
-ALLOWED_MIB = 1.25 * STORE_MIB + READY_MIB + CLIENT_MIB
+STORE_MIB, ROWS, SECONDS = 512, 1_400_000, 30
+ALLOWED_MIB = STORE_MIB + 400
 
 cluster = Cluster(nodes=1, shards=1, tune={"store_memory_mib": STORE_MIB})
 node, = cluster.nodes

@@ -1,6 +1,6 @@
 # Cold reads take a node past its stated memory
 
-Found by its author, [as 3.5 GB with the default setting](../../decisions/speed/cold-rows-and-scans.md#what-is-left). **It is open**, and no fix was tried. A second reader (a model) wrote the script.
+Found by its author, [as 3.5 GB with the default setting](../../decisions/speed/cold-rows-and-scans.md#what-is-left). It is mended. A second reader (a model) wrote the script.
 
 ## How it shows
 One restarted node at c6f276d1, on three cores, served 40,000 random gets a second for 23 s. The rows had 600 bytes. One run each:
@@ -14,7 +14,8 @@ One restarted node at c6f276d1, on three cores, served 40,000 random gets a seco
 The first two had stopped growing. With 512, and nearly all gets for a few rows, the node took 459 MiB.
 
 ## Cause
-Not traced. Free memory in the reading threads' allocators is the guess.
+We guessed at free memory in the reading threads' allocators. It was mostly RocksDB's cache of blocks, scattered over the C library's arenas.
+[Stores beyond memory](../../decisions/speed/stores-beyond-memory.md) has the figures, and the cure.
 
 ## Tests
-`cold_reads_outgrow_memory` is expected to fail. It allows the sum of what the limits name: 1.25 times the setting, 250 MB kept ready, and one client's budget.
+`cold_reads_outgrow_memory` allows what the limits name: the setting and 400 MiB, or 912. While the bug was open it allowed 1,050.

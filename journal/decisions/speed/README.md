@@ -40,4 +40,5 @@
 - [Guiding the release build by a profile](guided-by-a-profile.md), not yet in use
 - [What bounds a flood of writes](what-bounds-a-flood.md)
 - [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
+- [Stores beyond memory](stores-beyond-memory.md): cold gets, flushes by bytes, and one budget
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)

@@ -251,3 +251,21 @@ fn every_socket_and_timer_is_served_while_loops_come_go_and_are_held() {
         }
     });
 }
+
+#[test]
+fn timers_end_and_never_early_whichever_thread_sets_them_and_whatever_others_are_dropped() {
+    with_loops(2, async |control, clients| {
+        let _distant = control.spawn(control.sleep(Duration::MAX));
+        let keep_sleeping = async |host: Host| {
+            for _ in 0..100 {
+                let [one, other] = [(); 2].map(|()| Duration::from_micros(host.random() % 3000));
+                let began = host.now();
+                let _ = host.timeout(one, host.sleep(other)).await;
+                assert!(host.now() - began >= one.min(other));
+            }
+        };
+        // From outside, while the loop waits for the distant one.
+        keep_sleeping(control.clone()).await;
+        join_all([&control, &clients, &clients].map(|it| it.run(keep_sleeping(it.clone())))).await;
+    });
+}

@@ -62,9 +62,9 @@ impl Loops {
                 self.poll(state, Reactor::Polling);
                 if state.queues.begin_control() {
                     self.run_control(state);
-                    // A loop may have gone to sleep meanwhile, and there may be control tasks left.
-                    self.add_loop_if_needed(state, Instant::now());
                 }
+                // A loop may have gone to sleep meanwhile, and there may be control tasks left.
+                self.add_loop_if_needed(state, Instant::now());
             }
             self.set_alarm(state, Instant::now());
         }

@@ -25,6 +25,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task;
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// See [`Host::unblock_timed`]. The work must wake no task until it ends.
+    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -236,7 +240,7 @@ impl Host {
     }
 }
 
-fn with_result<T: Send + 'static>(
+pub(crate) fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();

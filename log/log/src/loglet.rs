@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use stratum_host::Instant;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
@@ -19,6 +20,12 @@ pub trait Loglet: Send + Sync {
     /// Hands records over, without waiting. One handle's records enter once each and in order, and
     /// only a seal can lose any: then it loses all the later ones too. Read to learn which entered.
     fn append(&self, records: Vec<Record>);
+
+    /// Says that this node is gathering its next append, and returns when that should come, to share
+    /// a round with other nodes' appends. `overlaps` says that its last is still under way.
+    fn reserve_round(&self, last_append: Instant, _overlaps: bool) -> Instant {
+        last_append
+    }
 
     /// How far this node knows the records to be committed: durable, and inside every end that
     /// `seal` can return. It keeps up with the loglet by itself.

@@ -3,6 +3,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use stratum_host::Instant;
 use stratum_types::{Entries, Mark, NodeId, Position};
 
 use crate::{Failure, Format, Skip};
@@ -12,6 +13,12 @@ pub trait Log: Send + Sync {
     /// Adds an entry once, after those appended here before, or calls `failed`. It never waits:
     /// success shows by reading.
     fn append(&self, entry: Bytes, urgency: Urgency, failed: Box<dyn FnOnce(Failure) + Send>);
+
+    /// Says that this node is gathering its next entry, and returns when that should come, to share
+    /// a round with other nodes' entries. `overlaps` says that its last is still under way.
+    fn reserve_round(&self, last_append: Instant, _overlaps: bool) -> Instant {
+        last_append
+    }
 
     /// Waits for committed entries at `from`, and returns at least one. It may be cancelled.
     async fn read_marked(&self, from: Position, bytes_max: usize) -> Result<Entries, Trimmed>;

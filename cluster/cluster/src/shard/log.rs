@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use stratum_host::Instant;
 use stratum_log::{AppendError, Chain, Unavailable, VirtualLog};
 use stratum_net::{Health, Peers};
 use stratum_stack::{
@@ -40,6 +41,10 @@ impl Log for ShardLog {
             Urgency::Normal => self.log.append(entry, on_outcome),
             Urgency::Urgent => self.log.append_urgent(entry, on_outcome),
         }
+    }
+
+    fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
+        self.log.reserve_round(last_append, overlaps)
     }
 
     async fn read_marked(&self, from: Position, bytes_max: usize) -> Result<Entries, Trimmed> {

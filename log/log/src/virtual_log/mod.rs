@@ -118,6 +118,11 @@ impl VirtualLog {
         async { outcome.await.unwrap_or(Err(AppendError::OutcomeUnknown)) }
     }
 
+    /// See [`Loglet::reserve_round`](crate::Loglet::reserve_round).
+    pub fn reserve_round(&self, last_append: stratum_host::Instant, overlaps: bool) -> stratum_host::Instant {
+        self.shared.view().live().1.reserve_round(last_append, overlaps)
+    }
+
     /// Whether this node has appended or received an entry that it does not know to be committed.
     pub fn has_uncommitted(&self) -> bool {
         self.appender.has_pending() || self.shared.view().live().1.has_uncommitted()

@@ -146,8 +146,15 @@ impl Loglet for Handle {
     fn append(&self, records: Vec<Record>) {
         // Either is closed only once the loglet has stopped, and then the records are to be lost.
         match &self.way_in {
-            WayIn::Sequencer(inbox) => drop(inbox.send(Event::Append(records))),
+            WayIn::Sequencer(inbox) => drop(inbox.events.send(Event::Append(records))),
             WayIn::Forwarder(give) => drop(give.send(records)),
+        }
+    }
+
+    fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
+        match &self.way_in {
+            WayIn::Sequencer(inbox) => inbox.cadence.lock().reserve(last_append, overlaps),
+            WayIn::Forwarder(_) => last_append + stratum_host::micros!("follower_gap", 0),
         }
     }
 

@@ -15,6 +15,7 @@
 //! [sequencer] and [server].
 
 mod blockage;
+mod cadence;
 mod fanout;
 mod follow;
 mod forwarder;

@@ -111,13 +111,13 @@ impl Service {
             sequencers.insert(id.log, (id.segment, Sequencer::start(self, id, membership)));
         }
         let (latest, inbox) = &sequencers[&id.log];
-        (*latest == id.segment && !inbox.is_closed()).then(|| inbox.clone())
+        (*latest == id.segment && !inbox.events.is_closed()).then(|| inbox.clone())
     }
 
     fn tell_sequencer(&self, loglet: LogletId, event: Event) {
         let sequencers = self.sequencers.lock();
         if let Some((_, inbox)) = sequencers.get(&loglet.log).filter(|it| it.0 == loglet.segment) {
-            let _ = inbox.send(event);
+            let _ = inbox.events.send(event);
         }
     }
 
@@ -129,7 +129,7 @@ impl Service {
                 return responder.reply(&Forwarded::Stopped);
             }
             match self.sequencer(forward.loglet, &forward.membership) {
-                Some(inbox) => drop(inbox.send(Event::Forward(forward, responder))),
+                Some(inbox) => drop(inbox.events.send(Event::Forward(forward, responder))),
                 None => responder.reply(&Forwarded::Stopped),
             }
         } else if !self.peers().health(sequencer).is_down() {

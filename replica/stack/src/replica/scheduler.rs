@@ -12,7 +12,7 @@ use super::batch_size;
 use super::costly::{Costly, CostlyPace};
 use super::credit::{Class, Credit, Limit};
 use super::lane::Lane;
-use crate::{Proposal, ReplyTo};
+use crate::{Log, Proposal, ReplyTo};
 
 /// No wait is longer, so that commands soon learn of an outage.
 const WAIT_MAX: Duration = Duration::from_millis(50);
@@ -49,6 +49,8 @@ pub(super) struct Scheduler {
     /// The classes take turns, in this order.
     turns: [Class; 3],
     pub pace: Pace,
+    /// When the log wants the next batch of common commands, once it has been asked.
+    round_due: Option<Instant>,
     /// Of the node's window, while the next bulky batch waits for it.
     share: Option<Share>,
     host: Host,
@@ -58,10 +60,10 @@ pub(super) struct Scheduler {
 
 impl Scheduler {
     pub fn new(host: Host, costly_pace: CostlyPace, share_granted: Arc<Notify>) -> Self {
-        let (credit, bulky, costly, pace, share) = Default::default();
+        let (credit, bulky, costly, pace, round_due, share) = Default::default();
         let common = Lane::for_batches_of(batch_size::WEIGHT_MIN);
         let turns = [Class::Bulky, Class::Costly, Class::Common];
-        Self { credit, common, bulky, costly, turns, pace, share, host, share_granted, costly_pace }
+        Self { credit, common, bulky, costly, turns, pace, round_due, share, host, share_granted, costly_pace }
     }
 
     pub fn lane(&mut self, class: Class) -> &mut Lane {
@@ -89,6 +91,13 @@ impl Scheduler {
         self.share = None;
         let lanes = [&mut self.common, &mut self.bulky, &mut self.costly.lane];
         lanes.map(Lane::take_all).into_iter().flatten()
+    }
+
+    /// Asks the log when the common commands that wait should go, unless that is known.
+    pub fn reserve_round(&mut self, log: &dyn Log) {
+        let overlaps = self.credit.entries_in_flight(Class::Common) > 0;
+        let reserve = || log.reserve_round(self.pace.last_began(), overlaps);
+        self.round_due = (!self.common.is_empty() && stratum_host::knob!("cadence", 1) == 1).then(|| self.round_due.unwrap_or_else(reserve));
     }
 
     /// If several classes wait, the limit that is named is that of the common commands.
@@ -123,8 +132,9 @@ impl Scheduler {
 
     fn take_common(&mut self, weight_max: usize, now: Instant) -> Result<Batch, Wait> {
         let overlaps = self.credit.entries_in_flight(Class::Common) > 0;
+        let round_due = self.round_due.filter(|&due| now < due);
         if self.common.weight() < weight_max
-            && let Some(until) = self.pace.wait_until(now, overlaps)
+            && let Some(until) = self.pace.wait_until(now, overlaps).max(round_due)
         {
             return Err(Wait { limit: Limit::Batching, until });
         }
@@ -135,6 +145,8 @@ impl Scheduler {
         let commands = self.common.take_batch(weight_max, now);
         self.credit.apply_pace.note_sent(weight_before - self.common.weight(), now);
         self.pace.begin_round(now, commands.len());
+        self.round_due = None;
+        commands.iter().for_each(|it| stratum_host::stat!("w.gap", now - it.0.made, 1));
         Ok(Batch { class: Class::Common, commands })
     }
 

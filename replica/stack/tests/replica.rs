@@ -87,6 +87,46 @@ fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
     });
 }
 
+/// Has n2 apply many commands in one batch, and then commits one more.
+async fn make_n2_busy<D: Database>(sim: &Sim, shard: &TestShard, command: &D::Command) {
+    let database = shard.database::<D>(1);
+    sim.sleep(Duration::from_secs(1)).await;
+    shard.log.set_cut_off(NodeId(2), true);
+    for _ in 0..20 {
+        assert!(database.propose(command).await.is_ok());
+    }
+    shard.log.set_cut_off(NodeId(2), false);
+    shard.contents(2).await;
+    assert!(database.propose(command).await.is_ok());
+    sim.sleep(Duration::from_millis(5)).await;
+}
+
+#[test]
+fn a_busy_replica_applies_lazily_until_somebody_reads_writes_or_could_be_watching() {
+    with_shard(async |sim, shard| {
+        let (lister, nothing) = (shard.database::<Lister>(2), Vec::new());
+        let is_behind = || lister.read_stale().unwrap().position() < shard.log.tail();
+        make_n2_busy::<Lister>(&sim, &shard, &nothing).await;
+        assert!(is_behind() && shard.replica(2).lag().is_zero());
+        sim.sleep(Duration::from_millis(50)).await;
+        assert!(!is_behind());
+
+        for reads in [true, false] {
+            make_n2_busy::<Lister>(&sim, &shard, &nothing).await;
+            assert!(is_behind());
+            let began = sim.elapsed();
+            match reads {
+                true => drop(lister.read().await.unwrap()),
+                false => drop(lister.propose(&nothing).await.unwrap()),
+            }
+            assert!(!is_behind() && sim.elapsed() - began < Duration::from_millis(5));
+        }
+
+        make_n2_busy::<Counters>(&sim, &shard, &ONE).await;
+        assert!(!is_behind());
+    });
+}
+
 #[test]
 fn a_rejection_takes_back_only_its_own_writes_and_events() {
     with_shard(async |_, shard| {

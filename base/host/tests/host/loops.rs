@@ -173,6 +173,26 @@ fn a_connections_tasks_never_run_at_once_and_two_connections_do() {
 }
 
 #[test]
+fn no_wake_up_is_lost_that_a_sync_or_the_control_tasks_after_it_cause() {
+    with_loops(2, async |control, clients| {
+        let keep_syncing = async |host: Host| {
+            for round in 0..1000 {
+                host.note_batch(if round % 200 == 0 { usize::MAX } else { 0 });
+                let pause = Duration::from_micros(round % 7 * 10);
+                host.unblock_timed(move || thread::sleep(pause)).await;
+                match round % 3 {
+                    0 => host.isolate_if_slow(|| ()).await,
+                    1 => host.for_clients().run(yield_now()).await,
+                    _ => host.sleep(pause).await,
+                }
+            }
+        };
+        control.run(keep_syncing(control.clone())).await;
+        join_all([&control, &control, &clients].map(|it| it.run(keep_syncing(it.clone())))).await;
+    });
+}
+
+#[test]
 fn no_wake_up_is_lost_as_loops_go_to_sleep() {
     with_loops(2, async |control, clients| {
         for round in 0..3000 {

@@ -3,7 +3,6 @@
 mod disk;
 mod loops;
 mod network;
-mod pace;
 mod tasks;
 
 use std::time::Duration;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_host::{Host, Task};
+use stratum_host::{Host, Instant, Task};
 use stratum_types::{LogId, Position};
 use tokio::sync::oneshot;
 
@@ -119,7 +119,7 @@ impl VirtualLog {
     }
 
     /// See [`Loglet::reserve_round`](crate::Loglet::reserve_round).
-    pub fn reserve_round(&self, last_append: stratum_host::Instant, overlaps: bool) -> stratum_host::Instant {
+    pub fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
         self.shared.view().live().1.reserve_round(last_append, overlaps)
     }
 

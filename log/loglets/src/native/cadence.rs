@@ -10,9 +10,14 @@
 
 use std::time::Duration;
 
-use stratum_host::{Instant, knob, micros};
+use stratum_host::Instant;
 
-/// Nor does the gap shrink below this for a slow log, since more rounds would make that slower.
+/// From when a write reaches a replica until that hears of its commit, if it has just missed a round.
+const LATENCY_TARGET: Duration = Duration::from_millis(6);
+/// So much is worth a round. More would add more to the writes' time than it saves.
+const WORTHY_BYTES: f64 = (24 << 10) as f64;
+/// A stream gets this gap however heavy it is, and however slow the log: more rounds would slow both.
+const STREAM_GAP_MIN: Duration = Duration::from_millis(2);
 /// The gap grows by two steps when writes arrive during a round, and else shrinks by one.
 const STEP: Duration = Duration::from_micros(250);
 /// How long after its time the own node's entry is waited for.
@@ -24,54 +29,165 @@ const MEMORY: f64 = 0.9;
 pub(super) struct Cadence {
     gap: Duration,
     last_began: Instant,
-    has_overlapped: bool,
     /// When the sequencer's own node will next append, if that is after `last_began`.
     own_due: Instant,
+    next: NextRound,
     /// Sums over the latest rounds.
     bytes: f64,
     seconds: f64,
 }
 
-/// What a round carries, and how long such a one takes.
-pub(super) struct Round {
-    pub bytes: usize,
-    pub has_forwarded: bool,
-    pub commit_time: Duration,
+#[derive(Default)]
+struct NextRound {
+    bytes: usize,
+    has_own: bool,
+    has_forwarded: bool,
+    /// Whether something came for it while the last was under way.
+    has_overlapped: bool,
 }
 
 impl Cadence {
     /// See [`Loglet::reserve_round`](stratum_log::Loglet::reserve_round).
     pub fn reserve(&mut self, last_append: Instant, overlaps: bool) -> Instant {
-        self.has_overlapped |= overlaps;
+        self.next.has_overlapped |= overlaps;
         self.own_due = last_append + self.gap;
         self.own_due
     }
 
-    /// When forwarded records go, if the own node appends nothing first.
-    pub fn due_for_forwarded(&self) -> Instant {
-        match self.own_due > self.last_began {
+    pub fn note_own(&mut self, bytes: usize) {
+        self.next.bytes += bytes;
+        self.next.has_own = true;
+    }
+
+    pub fn note_forwarded(&mut self, bytes: usize, overlaps: bool) {
+        self.next.bytes += bytes;
+        self.next.has_forwarded = true;
+        self.next.has_overlapped |= overlaps;
+    }
+
+    /// When the records that have arrived may go, unless they may now. The own node's have waited.
+    pub fn wait_until(&self, now: Instant) -> Option<Instant> {
+        let due = match self.own_due > self.last_began {
             true => self.own_due + OWN_LATENESS_MAX,
             false => self.last_began + self.gap,
+        };
+        (now < due && !self.next.has_own).then_some(due)
+    }
+
+    pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
+        let round = std::mem::take(&mut self.next);
+        let since_last = (now - self.last_began).min(LATENCY_TARGET);
+        self.bytes = self.bytes * MEMORY + round.bytes as f64;
+        self.seconds = self.seconds * MEMORY + since_last.as_secs_f64();
+        let until_worthy =
+            Duration::from_secs_f64(self.seconds * WORTHY_BYTES / self.bytes.max(1.0));
+        // A forwarded write takes about as long again, to come here and to hear of its commit.
+        let transit = commit_time * (1 + u32::from(round.has_forwarded));
+        let gap_max = until_worthy.min(LATENCY_TARGET.saturating_sub(transit)).max(STREAM_GAP_MIN);
+        let gap = match round.has_overlapped {
+            true => self.gap + 2 * STEP,
+            false => self.gap.saturating_sub(STEP),
+        };
+        (self.gap, self.last_began) = (gap.min(gap_max), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::Pace;
+
+    use super::*;
+
+    const TICK: Duration = Duration::from_micros(10);
+
+    /// Periods are in ticks. Each of the `callers` sends again as soon as its last is answered.
+    #[derive(Clone, Copy)]
+    struct Load {
+        own_period: Option<u32>,
+        forwarded_period: Option<u32>,
+        callers: u32,
+        commit_time: Duration,
+        has_cadence: bool,
+    }
+
+    const IDLE: Load = Load {
+        own_period: None,
+        forwarded_period: None,
+        callers: 0,
+        commit_time: Duration::from_micros(1200),
+        has_cadence: true,
+    };
+
+    /// Returns the rounds and the own node's requests of a second, once the gap has had 100 ms to settle.
+    fn run(load: Load) -> (usize, usize) {
+        let (mut cadence, mut proposer, mut reserved) = (Cadence::default(), Pace::default(), None);
+        let at = |tick: u32| Instant::default() + Duration::from_secs(1) + TICK * tick;
+        let mut sends = Vec::from_iter((0..load.callers).map(|caller| at(caller * 17)));
+        let (mut rounds, mut requests, mut others, mut ends) = (0, 0, 0, Instant::default());
+        for tick in 0..110_000 {
+            if tick == 10_000 {
+                (rounds, requests) = (0, 0);
+            }
+            let (now, comes) =
+                (at(tick), |period: Option<u32>| period.is_some_and(|it| tick % it == 0));
+            if comes(load.forwarded_period) {
+                cadence.note_forwarded(100, now < ends);
+            }
+            others += usize::from(comes(load.own_period));
+            let waiting = others + sends.iter().filter(|sent| **sent <= now).count();
+            let reserve = || cadence.reserve(proposer.last_began(), now < ends);
+            if waiting > 0
+                && (now >= *reserved.get_or_insert_with(reserve) || !load.has_cadence)
+                && proposer.wait_until(now, now < ends).is_none()
+            {
+                proposer.begin_round(now, waiting);
+                cadence.note_own(100 * waiting);
+                (requests, others, reserved) = (requests + waiting, 0, None);
+                let answered = sends.iter_mut().filter(|sent| **sent <= now);
+                answered.for_each(|sent| *sent = now + load.commit_time);
+            }
+            if cadence.next.bytes > 0 && cadence.wait_until(now).is_none() {
+                cadence.begin_round(now, load.commit_time);
+                (rounds, ends) = (rounds + 1, now + load.commit_time);
+            }
+        }
+        (rounds, requests)
+    }
+
+    fn gap_micros(load: Load) -> usize {
+        1_000_000 / run(load).0
+    }
+
+    #[test]
+    fn a_steady_stream_waits_for_as_long_as_the_target_leaves_it() {
+        let stream = Load { own_period: Some(50), ..IDLE };
+        assert!(run(Load { has_cadence: false, ..stream }).0 >= 1000);
+        assert!((4750..4850).contains(&gap_micros(stream)));
+        let taking = |millis| Load { commit_time: Duration::from_millis(millis), ..stream };
+        assert!((2950..3050).contains(&gap_micros(taking(3))));
+        assert!((1950..2050).contains(&gap_micros(taking(30))));
+    }
+
+    #[test]
+    fn a_heavy_stream_is_not_gathered_into_large_batches() {
+        let (rounds, requests) = run(Load { own_period: Some(1), ..IDLE });
+        assert!(100 * requests / rounds <= 25 << 10, "{requests} in {rounds}");
+    }
+
+    #[test]
+    fn forwarded_records_share_rounds_with_each_other_and_with_the_own_nodes() {
+        for own_period in [None, Some(50), Some(230)] {
+            let gap = gap_micros(Load { own_period, forwarded_period: Some(31), ..IDLE });
+            assert!((3500..3700).contains(&gap), "{own_period:?}: {gap}");
         }
     }
 
-    pub fn note_overlap(&mut self) {
-        self.has_overlapped = true;
-    }
-
-    pub fn begin_round(&mut self, now: Instant, round: Round) {
-        let target = micros!("target", 6000);
-        let since_last = (now - self.last_began).min(target);
-        self.bytes = self.bytes * MEMORY + round.bytes as f64;
-        self.seconds = self.seconds * MEMORY + since_last.as_secs_f64();
-        let until_worthy = self.seconds * knob!("worthy", 32 << 10) as f64 / self.bytes.max(1.0);
-        // A forwarded write takes about as long again, to come here and to hear of its commit.
-        let transit = round.commit_time * (1 + u32::from(round.has_forwarded));
-        let gap_max = Duration::from_secs_f64(until_worthy).min(target.saturating_sub(transit));
-        let gap = match std::mem::take(&mut self.has_overlapped) {
-            true => self.gap + knob!("steps", 2) as u32 * STEP,
-            false => self.gap.saturating_sub(STEP),
-        };
-        (self.gap, self.last_began) = (gap.min(gap_max.max(micros!("floor", 2000))), now);
+    #[test]
+    fn senders_who_wait_for_their_answers_lose_nothing() {
+        for callers in [1, 2, 4, 16, 64] {
+            let [plain, spaced] =
+                [false, true].map(|has_cadence| run(Load { callers, has_cadence, ..IDLE }).1);
+            assert!(spaced * 100 >= plain * 99, "{callers}: {spaced} against {plain}");
+        }
     }
 }

@@ -52,6 +52,37 @@ fn a_bare_majority_syncs_each_round_and_the_others_soon_have_it_too() {
 }
 
 #[test]
+fn a_write_takes_one_round_trip_at_the_sequencer_and_two_elsewhere_and_distance_brings_no_hedges() {
+    simulate(&[], async |cluster| {
+        found(cluster).await;
+        cluster.sim.set_latency(ms(3)..ms(3) + ms(1) / 10);
+        // The first has to connect.
+        cluster.append(4, 1).await;
+        append_in_turn(cluster, 1, 50).await;
+        let hedges = cluster.sim.marked("native.round_hedged");
+        assert!(append_in_turn(cluster, 1, 100).await.1 < ms(7));
+        assert!(append_in_turn(cluster, 4, 100).await.1 < ms(14));
+        assert_eq!(cluster.sim.marked("native.round_hedged"), hedges);
+    });
+}
+
+#[test]
+fn streams_of_appends_from_other_nodes_share_rounds() {
+    simulate(&[], async |cluster| {
+        found(cluster).await;
+        let append = async |turn: u32| {
+            cluster.sim.sleep(turn * ms(1) / 5).await;
+            let began = cluster.sim.elapsed();
+            cluster.append(2 + turn % 4, 1).await;
+            cluster.sim.elapsed() - began
+        };
+        let times = futures::future::join_all((0..2500).map(append)).await;
+        assert!(times.iter().all(|time| *time < ms(7)), "{:?}", times.iter().max());
+        assert!(syncs(cluster, 1) < 150, "{} in half a second", syncs(cluster, 1));
+    });
+}
+
+#[test]
 fn a_disk_that_hangs_delays_one_append_briefly() {
     simulate(&["native.round_hedged"], async |cluster| {
         found(cluster).await;

@@ -167,6 +167,10 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn after_header<'a>(&self, entry: &'a [u8]) -> Option<&'a [u8]> {
         None
     }
+    /// Whether it has anything to [`announce`](Self::announce) to watchers.
+    fn has_events(&self) -> bool {
+        false
+    }
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
     /// While muted it drops its events.

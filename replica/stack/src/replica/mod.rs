@@ -12,6 +12,7 @@ mod format;
 mod inbox;
 mod lag;
 mod lane;
+mod lazy;
 mod leaving;
 mod levels;
 mod load;

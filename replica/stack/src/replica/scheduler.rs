@@ -48,7 +48,7 @@ pub(super) struct Scheduler {
     pub costly: Costly,
     /// The classes take turns, in this order.
     turns: [Class; 3],
-    pub pace: Pace,
+    pace: Pace,
     /// When the log wants the next batch of common commands, once it has been asked.
     round_due: Option<Instant>,
     /// Of the node's window, while the next bulky batch waits for it.
@@ -63,7 +63,19 @@ impl Scheduler {
         let (credit, bulky, costly, pace, round_due, share) = Default::default();
         let common = Lane::for_batches_of(batch_size::WEIGHT_MIN);
         let turns = [Class::Bulky, Class::Costly, Class::Common];
-        Self { credit, common, bulky, costly, turns, pace, round_due, share, host, share_granted, costly_pace }
+        Self {
+            credit,
+            common,
+            bulky,
+            costly,
+            turns,
+            pace,
+            round_due,
+            share,
+            host,
+            share_granted,
+            costly_pace,
+        }
     }
 
     pub fn lane(&mut self, class: Class) -> &mut Lane {
@@ -97,7 +109,7 @@ impl Scheduler {
     pub fn reserve_round(&mut self, log: &dyn Log) {
         let overlaps = self.credit.entries_in_flight(Class::Common) > 0;
         let reserve = || log.reserve_round(self.pace.last_began(), overlaps);
-        self.round_due = (!self.common.is_empty() && stratum_host::knob!("cadence", 1) == 1).then(|| self.round_due.unwrap_or_else(reserve));
+        self.round_due = (!self.common.is_empty()).then(|| self.round_due.unwrap_or_else(reserve));
     }
 
     /// If several classes wait, the limit that is named is that of the common commands.
@@ -146,7 +158,6 @@ impl Scheduler {
         self.credit.apply_pace.note_sent(weight_before - self.common.weight(), now);
         self.pace.begin_round(now, commands.len());
         self.round_due = None;
-        commands.iter().for_each(|it| stratum_host::stat!("w.gap", now - it.0.made, 1));
         Ok(Batch { class: Class::Common, commands })
     }
 

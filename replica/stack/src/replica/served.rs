@@ -196,6 +196,11 @@ impl<D: Database> Machine for Served<D> {
         if txn.ownership().hosts::<D>() { D::on_loss(txn, floor, datasets) } else { Ok(()) }
     }
 
+    fn has_events(&self) -> bool {
+        let output = self.output.lock();
+        !output.events.is_empty() || !output.logged_keys.is_empty()
+    }
+
     fn announce(&self, view: &View) {
         let Output { events, logged_keys: keys, .. } = &mut *self.output.lock();
         if !events.is_empty() || !keys.is_empty() {

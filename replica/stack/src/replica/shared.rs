@@ -17,6 +17,7 @@ use super::barriers::Behind;
 use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
+use super::lazy::Laziness;
 use super::load::Counts;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
+    pub(super) laziness: Laziness,
     pub counts: Counts,
     pub postponed: Counter,
     pub work: Counter,
@@ -95,6 +97,7 @@ impl Shared {
             behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            laziness: Laziness::default(),
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
@@ -170,7 +173,13 @@ impl Shared {
         Ok(tail)
     }
 
+    /// Ends a [lazy](super::lazy) player's rest.
+    pub(super) fn rouse_player(&self) {
+        self.laziness.rouse(self.peers.host().now());
+    }
+
     pub async fn catch_up_to(&self, tail: Position) -> Result<View, Failure> {
+        self.rouse_player();
         let mut status = self.status.subscribe();
         let is_settled = |now: &Status| !matches!(now.condition(), Condition::Playing(view) if view.position() < tail);
         let catching_up =

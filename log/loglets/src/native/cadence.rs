@@ -20,6 +20,8 @@ const WORTHY_BYTES: f64 = (24 << 10) as f64;
 const STREAM_GAP_MIN: Duration = Duration::from_millis(2);
 /// The gap grows by two steps when writes arrive during a round, and else shrinks by one.
 const STEP: Duration = Duration::from_micros(250);
+/// A stream has ended after this long without a round.
+const LULL: Duration = Duration::from_millis(20);
 /// How long after its time the own node's entry is waited for.
 const OWN_LATENESS_MAX: Duration = Duration::from_millis(1);
 /// How much of the past the rate keeps at each round.
@@ -76,6 +78,9 @@ impl Cadence {
 
     pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
         let round = std::mem::take(&mut self.next);
+        if now - self.last_began >= LULL {
+            self.gap = Duration::ZERO;
+        }
         let since_last = (now - self.last_began).min(LATENCY_TARGET);
         self.bytes = self.bytes * MEMORY + round.bytes as f64;
         self.seconds = self.seconds * MEMORY + since_last.as_secs_f64();
@@ -180,6 +185,17 @@ mod tests {
             let gap = gap_micros(Load { own_period, forwarded_period: Some(31), ..IDLE });
             assert!((3500..3700).contains(&gap), "{own_period:?}: {gap}");
         }
+    }
+
+    #[test]
+    fn a_lone_sender_is_not_delayed_for_a_stream_that_has_ended() {
+        let (mut cadence, mut now) = (Cadence::default(), Instant::default());
+        for (overlaps, pause) in [(true, STEP); 20].into_iter().chain([(false, LULL)]) {
+            now = now + pause;
+            cadence.note_forwarded(100, overlaps);
+            cadence.begin_round(now, Duration::ZERO);
+        }
+        assert_eq!((cadence.wait_until(now), cadence.reserve(now, false)), (None, now));
     }
 
     #[test]

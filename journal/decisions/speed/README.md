@@ -26,6 +26,7 @@
 - [A budget of rounds for the whole node](rounds-of-the-node.md)
 - [One scheduler for writes](one-scheduler-for-writes.md)
 - [One fair queue](one-fair-queue.md)
+- [The write round: one cadence, exact timers, and lazy followers](the-write-round.md)
 - [The second parser of HTTP/2 stays](the-second-parser-stays.md)
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)

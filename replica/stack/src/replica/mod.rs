@@ -13,6 +13,7 @@ mod inbox;
 mod lag;
 mod lag_reports;
 mod lane;
+mod lazy;
 mod leaving;
 mod levels;
 mod load;

@@ -18,6 +18,7 @@ use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::lag_reports::LagReports;
+use super::lazy::Laziness;
 use super::load::Counts;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
     pub(super) lag_reports: Mutex<LagReports>,
+    pub(super) laziness: Laziness,
     pub counts: Counts,
     pub postponed: Counter,
     pub work: Counter,
@@ -100,6 +102,7 @@ impl Shared {
             nudged: Notify::new(),
             lag: Mutex::default(),
             lag_reports: Mutex::default(),
+            laziness: Laziness::default(),
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
@@ -178,7 +181,13 @@ impl Shared {
         Ok(tail)
     }
 
+    /// Ends a [lazy](super::lazy) player's rest.
+    pub(super) fn rouse_player(&self) {
+        self.laziness.rouse(self.peers.host().now());
+    }
+
     pub async fn catch_up_to(&self, tail: Position) -> Result<View, Failure> {
+        self.rouse_player();
         let mut status = self.status.subscribe();
         let is_settled = |now: &Status| !matches!(now.condition(), Condition::Playing(view) if view.position() < tail);
         let catching_up =

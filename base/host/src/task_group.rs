@@ -39,7 +39,6 @@ impl Host {
     where
         W: Future<Output: Send> + Send + 'static,
     {
-        (if crate::knob!("groups", 1) == 1 { TaskGroup::new() } else { TaskGroup::default() })
-            .enter(|| self.run(work))
+        TaskGroup::new().enter(|| self.run(work))
     }
 }

@@ -15,7 +15,6 @@ use stratum_host::{FairQueue, Flow, Instant, Offer, Spared, Timing};
 use stratum_stack::Database;
 
 use crate::limits::SMALL_BYTES_MAX;
-use crate::wait_limit::WaitLimit;
 use crate::{Kind, Served};
 
 /// Enough that a full backlog is a late one, even of writes, which are quick to pass on.
@@ -37,9 +36,6 @@ pub struct Backlog<S, E> {
     /// Those that are shed, and the one whose turn it is.
     next: VecDeque<Part>,
     waiting: FairQueue<Part>,
-    wait_limit: WaitLimit,
-    /// Of the last turn in which calls were taken.
-    served_at: Option<Instant>,
     bytes: usize,
     charge: Charge,
 }
@@ -59,9 +55,7 @@ pub struct Part {
 impl<S: Stream<Item = Result<Bytes, E>> + Unpin, E> Backlog<S, E> {
     pub fn new(input: S, sort: SortCalls, served: &Served<impl Database>) -> Self {
         let (next, waiting) = (VecDeque::new(), FairQueue::new(SPARED));
-        let (ended, wait_limit, served_at, bytes) = Default::default();
-        let charge = served.account.hold(0);
-        Self { input, sort, ended, next, waiting, wait_limit, served_at, bytes, charge }
+        Self { input, sort, ended: None, next, waiting, bytes: 0, charge: served.account.hold(0) }
     }
 
     /// Takes what has come, and says whether that was all. If so, the task is woken by more.
@@ -85,7 +79,6 @@ impl<S: Stream<Item = Result<Bytes, E>> + Unpin, E> Backlog<S, E> {
     fn push(&mut self, served: &Served<impl Database>, calls: Bytes, arrived: Instant) {
         let (is_next, message_bytes) = (self.bytes == 0, Arc::new(calls.len() + MESSAGE_OVERHEAD));
         self.bytes += *message_bytes;
-        self.wait_limit.note_entry(arrived);
         if is_next && calls.len() <= SMALL_BYTES_MAX && !served.is_overloaded(arrived) {
             let whole = Part { calls, kind: None, arrived, is_shed: false, message_bytes };
             return self.next.push_back(whole);
@@ -107,23 +100,10 @@ impl<S: Stream<Item = Result<Bytes, E>> + Unpin, E> Backlog<S, E> {
 
     /// The part whose calls are next. One that was let in is served whole.
     pub fn front(&mut self, now: Instant) -> Option<&mut Part> {
-        self.served_at = Some(now);
         self.drop_finished();
         while self.next.is_empty() {
             let stale = self.pop_stale(now).map(|part| Part { is_shed: true, ..part });
             self.next.push_back(stale.or_else(|| self.waiting.pop(now))?);
-            if let Some(it) = self.next.back() {
-                stratum_host::stat!(
-                    if it.is_shed {
-                        "stale"
-                    } else if it.kind == Some(Kind::Read) {
-                        "backlog_get"
-                    } else {
-                        "backlog_other"
-                    },
-                    now - it.arrived
-                );
-            }
             self.drop_finished();
         }
         self.next.front_mut()
@@ -138,16 +118,9 @@ impl<S: Stream<Item = Result<Bytes, E>> + Unpin, E> Backlog<S, E> {
         }
     }
 
-    /// Charges the caller for what this holds. Call it once a turn, after taking calls. What an overload
-    /// has then left waiting for too long is shed.
+    /// Charges the caller for what this holds. Call it once a turn.
     pub fn account(&mut self) {
         self.drop_finished();
-        if let Some(now) = self.served_at.take() {
-            let is_overdue = |part: &Part| self.wait_limit.is_exceeded(part.arrived, now);
-            let excess = self.waiting.withdraw_excess(now, is_overdue);
-            excess.iter().for_each(|it| stratum_host::stat!("excess", now - it.arrived));
-            self.next.extend(excess.into_iter().map(|part| Part { is_shed: true, ..part }));
-        }
         self.charge.set(self.bytes);
     }
 

@@ -48,7 +48,6 @@ mod read_all;
 mod run_queue;
 mod served;
 pub mod testing;
-mod wait_limit;
 mod warming;
 mod watch;
 

@@ -77,15 +77,9 @@ impl<D: Database> Served<D> {
     }
 
     pub(crate) fn sheds(&self, kind: Kind, cost: usize, now: Instant) -> bool {
+        let all = &self.shared.run_queue.0;
         self.is_overloaded(now)
-            && self
-                .shared
-                .run_queue
-                .0
-                .lock()
-                .entry(self.instance_shard)
-                .or_default()
-                .is_heavy(kind, cost)
+            && all.lock().entry(self.instance_shard).or_default().is_heavy(kind, cost)
     }
 
     /// Now and then it queues an empty task, and times it.
@@ -105,9 +99,7 @@ impl<D: Database> Served<D> {
 
 impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
-        let is_late =
-            now - queued > std::time::Duration::from_millis(stratum_host::knob!("late", 25));
-        stratum_host::stat!("probe", now - queued);
+        let is_late = now - queued > Timing::QUEUE_WAIT_TOLERATED + Timing::QUEUE_WAIT_TARGET;
         self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
         let must_shed =
             is_late && (self.late_in_a_row >= LATE_PROBES_MIN || queued < self.overloaded_until);

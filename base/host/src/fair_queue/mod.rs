@@ -212,22 +212,6 @@ impl<T> FairQueue<T> {
         Some(work)
     }
 
-    /// In an overload, takes out the overdue work of the flows that have made it, to refuse that.
-    pub fn withdraw_excess(&mut self, now: Instant, is_overdue: impl Fn(&T) -> bool) -> Vec<T> {
-        if self.cost < self.spared.queue_cost || self.detector.overload_at(now).is_none() {
-            return Vec::new();
-        }
-        let is_heavy = |flow| self.flows[&flow].cost >= self.spared.flow_cost;
-        let excess = self.items.extract_if(.., |_, it| is_overdue(&it.work) && is_heavy(it.flow));
-        let excess = Vec::from_iter(excess);
-        let take_out = |(_, Item { flow, cost, work, .. })| {
-            self.forget(flow, cost);
-            self.detector.note_refused(0, now);
-            work
-        };
-        excess.into_iter().map(take_out).collect()
-    }
-
     /// Takes out the work that is not to be served after all, as when its caller has gone.
     pub fn withdraw(&mut self, mut is_unwanted: impl FnMut(&T) -> bool) -> Vec<T> {
         let unwanted = Vec::from_iter(self.items.extract_if(.., |_, it| is_unwanted(&it.work)));

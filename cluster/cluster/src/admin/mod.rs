@@ -72,7 +72,6 @@ impl Node {
             self.serve_address_lists(),
             self.serve_disk_surveys(),
             self.serve_port_questions(),
-            self.serve_instance_floors(),
             self.lend_map(),
         ]
     }

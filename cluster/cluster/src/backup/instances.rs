@@ -6,6 +6,7 @@ use stratum_stack::{Format, WallTime};
 use super::restore::{POSITIONS_SKIPPED, Rebuild};
 use super::{Backups, Contents, Destination};
 use crate::admin::{check_requested_floor, unavailable};
+use crate::instances::Beginning;
 use crate::{AdminError, InstanceChange, NewInstance};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,7 +95,8 @@ impl Backups {
                 )),
             }
         };
-        let shard = self.node.make_instance(&instance, start, fill).await?;
+        let beginning = Beginning { log_start: start, floor: None };
+        let shard = self.node.make_instance(&instance, beginning, fill).await?;
         self.node.announce_instance(shard, &instance).await
     }
 }

@@ -1,32 +1,21 @@
 //! Keeps a new instance's revisions or zxids above those of any that had its name or its port.
 //!
-//! A client of the old one may still hold them, for a comparison or as a fencing token. So the new one
-//! begins as a restored one does, with a leap to the [`TokenFloor`].
+//! A client of the old one may still hold them, for a comparison or as a fencing token. So the new one's
+//! log begins from an empty store that has leapt to a [`TokenFloor`]. That floor is in the shard's record,
+//! and every replica makes the same store of it, so none depends on the instance's maker.
 
-use serde::{Deserialize, Serialize};
-use stratum_net::{Handler, Message, Request};
-use stratum_stack::{Feature, TokenFloor};
+use std::time::Duration;
+
+use stratum_stack::{Fault, Feature, Replica, TokenFloor};
 use stratum_types::{LogId, Position};
 
-use crate::admin::unavailable;
+use super::making::{Beginning, START_WAIT};
+use crate::admin::Task;
 use crate::{AdminError, Instance, Node};
 
-/// Past zero, so that the replicas wait for a store.
+/// Past zero, so that a replica plays nothing before it has that store.
 const LOG_START: Position = Position(1);
-
-#[derive(Serialize, Deserialize)]
-struct BeginAbove {
-    shard: LogId,
-    floor: TokenFloor,
-}
-
-impl Message for BeginAbove {
-    const NAME: &'static str = "cluster.begin_instance_above";
-}
-
-impl Request for BeginAbove {
-    type Reply = Result<(), AdminError>;
-}
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 impl Node {
     pub(super) async fn make_empty_instance(
@@ -35,11 +24,13 @@ impl Node {
     ) -> Result<LogId, AdminError> {
         let floor = self.floor_for(instance).await?;
         if floor.value == 0 {
-            return self.make_instance(instance, Position::ZERO, |_| async { Ok(()) }).await;
+            return self.make_instance(instance, Beginning::default(), |_| async { Ok(()) }).await;
         }
-        let fill =
-            |shard| async move { self.fill_shard(shard, &BeginAbove { shard, floor }).await };
-        self.make_instance(instance, LOG_START, fill).await
+        let until_served = |shard| async move {
+            self.retry_for(START_WAIT, || self.delegate(shard, Task::Probe)).await.map(drop)
+        };
+        let beginning = Beginning { log_start: LOG_START, floor: Some(floor) };
+        self.make_instance(instance, beginning, until_served).await
     }
 
     /// A recovery or a restore may have lost all trace of a forerunner, but its floor is above that one too.
@@ -63,29 +54,24 @@ impl Node {
         }
     }
 
-    pub(crate) fn serve_instance_floors(&self) -> Handler {
-        let node = self.clone();
-        self.peers().serve(move |_, request: BeginAbove, responder| {
-            let building = node.clone();
-            let reply = async move { responder.reply(&building.begin_above(request).await) };
-            node.host().spawn(reply).detach();
-        })
-    }
-
-    async fn begin_above(&self, BeginAbove { shard, floor }: BeginAbove) -> Result<(), AdminError> {
-        let replica = self.replica_to_fill(shard).await?;
-        let building = async {
-            match replica.rebuild(LOG_START).await? {
-                Some(empty) => empty.finish(floor, Default::default()).await,
-                None => Ok(()),
-            }
+    /// Gives the first store to a replica that has none, while the log has all entries since.
+    pub(crate) async fn supply_first_store(self, replica: Replica) {
+        let shard = replica.shard();
+        let Some(floor) = self.map().shards.get(&shard).and_then(|it| it.first_floor) else {
+            return;
         };
-        tokio::select! {
-            biased;
-            () = self.until_map(|map| map.dropped_shards.contains(&shard)) => {
-                Err(unavailable(format!("{shard} was dropped meanwhile")))
-            }
-            built = building => built.map_err(unavailable),
+        while let Err(why) = make_first_store(&replica, floor).await {
+            tracing::warn!("cannot make the first store of {shard} yet: {why}");
+            self.host().sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+async fn make_first_store(replica: &Replica, floor: TokenFloor) -> Result<(), Fault> {
+    if replica.stored_position().await.is_ok_and(|it| it == Position::ZERO)
+        && let Some(empty) = replica.rebuild(LOG_START).await?
+    {
+        empty.finish(floor, Default::default()).await?;
+    }
+    Ok(())
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::Chain;
+use stratum_stack::TokenFloor;
 use stratum_types::{LogId, Position};
 
 use super::{InstanceChange, describe};
@@ -19,7 +20,7 @@ use crate::{AdminError, Instance, Node, Purpose};
 /// Each costs every node a port, and five nodes a store.
 const INSTANCES_MAX: usize = 256;
 /// For the new shard to take its first entries.
-const START_WAIT: Duration = Duration::from_secs(60);
+pub(super) const START_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +29,14 @@ pub struct NewInstance {
     pub name: String,
     /// On the first node. Where another node's own ports are higher, this one is higher by as much.
     pub port: u16,
+}
+
+/// Where a new instance's log begins. Past zero, its replicas wait for a store.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Beginning {
+    pub log_start: Position,
+    /// With one, they [make that store](super::floor) themselves.
+    pub floor: Option<TokenFloor>,
 }
 
 impl Node {
@@ -43,7 +52,7 @@ impl Node {
         for database in self.databases_apart_from_home() {
             if self.map().default_shard_of(&database).is_none() {
                 let instance = Instance::default_of(&database);
-                self.make_instance(&instance, Position::ZERO, |_| async { Ok(()) }).await?;
+                self.make_instance(&instance, Beginning::default(), |_| async { Ok(()) }).await?;
             }
         }
         Ok(())
@@ -90,14 +99,14 @@ impl Node {
         }
     }
 
-    /// Makes a shard whose log begins at `start`, and opens it once `fill` has succeeded.
+    /// Makes a shard, and opens it once `fill` has succeeded.
     pub(crate) async fn make_instance<F: Future<Output = Result<(), AdminError>>>(
         &self,
         instance: &Instance,
-        start: Position,
+        beginning: Beginning,
         fill: impl FnOnce(LogId) -> F,
     ) -> Result<LogId, AdminError> {
-        let shard = self.record_preparing(instance, start).await?;
+        let shard = self.record_preparing(instance, beginning).await?;
         let opening = async {
             self.displace_rivals(shard, instance).await?;
             if !instance.is_default() {
@@ -138,7 +147,7 @@ impl Node {
     async fn record_preparing(
         &self,
         instance: &Instance,
-        start: Position,
+        beginning: Beginning,
     ) -> Result<LogId, AdminError> {
         let unfit = self.nodes_unfit_for_new_shards().await;
         loop {
@@ -146,7 +155,8 @@ impl Node {
             let loglet = self.first_loglets([&purpose], |node| unfit.contains(&node)).pop();
             let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
             let record = ShardRecord::new(purpose, loglet.servers.clone());
-            let record = ShardRecord { stage: Stage::Preparing, ..record };
+            let Beginning { log_start: start, floor: first_floor } = beginning;
+            let record = ShardRecord { stage: Stage::Preparing, first_floor, ..record };
             let shard = self.claim_log(Chain::starting_at(start, loglet, self.new_salt())).await?;
             // Whoever makes a table's shard may take a chain that has no record yet.
             let claim = |taken: Option<ShardRecord>| taken.is_none().then(|| record.clone());

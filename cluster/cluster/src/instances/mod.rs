@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stratum_types::{LogId, NodeId};
 
+pub(crate) use self::making::Beginning;
 pub use self::making::NewInstance;
 pub(crate) use self::ports::Ports;
 pub(crate) use self::serving::CLIENTS_LEAVE_TIME;

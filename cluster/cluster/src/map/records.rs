@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
-use stratum_stack::{Era, Eras, Format, Skip};
+use stratum_stack::{Era, Eras, Format, Skip, TokenFloor};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{Instance, Lineage, Move, Stage};
@@ -129,6 +129,9 @@ pub(crate) struct ShardRecord {
     pub chosen_era: Option<Era>,
     #[serde(default, skip_serializing_if = "Stage::is_open")]
     pub stage: Stage,
+    /// Of an instance that began empty above it. Each replica makes that first store for itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_floor: Option<TokenFloor>,
 }
 
 impl ShardRecord {
@@ -151,6 +154,7 @@ impl ShardRecord {
             eras: Eras::default(),
             chosen_era: None,
             stage: Stage::Open,
+            first_floor: None,
         }
     }
 

@@ -229,6 +229,7 @@ impl Node {
             let stack = self.settings().stack.clone();
             let (replica, _running) = self.host().isolate(move || stack(parts).start()).await;
             let _suspension = self.suspend_lease_until_chosen(&replica);
+            let _supplying = self.host().spawn(self.clone().supply_first_store(replica.clone()));
             let _withholding = self.withhold_missing_databases(&replica);
             let started = self.started().clone();
             started.send_modify(|all| _ = all.insert(shard));

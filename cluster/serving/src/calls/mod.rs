@@ -218,9 +218,7 @@ impl<Q: Query> Calls<Q> {
         }
         let served = self.served.clone();
         self.waits.push(async move {
-            let began = served.host().now();
             let view = served.until(by, replica.read()).await.unwrap_or_else(|| Err(late()));
-            stratum_host::stat!("barrier", served.host().now() - began);
             Resumed::Barrier(replica, reads, view.map(|view| view.position()))
         });
     }

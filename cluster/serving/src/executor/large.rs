@@ -4,7 +4,6 @@ use stratum_host::{FairQueue, Flow, Instant, Offer, Spared};
 use stratum_stack::Database;
 
 use super::{Group, Outlet, Stage, Work};
-use crate::wait_limit::WaitLimit;
 
 /// So many wait, and are refused, together.
 const GROUP_READS_MAX: usize = 16;
@@ -13,17 +12,14 @@ const SPARED: Spared = Spared { flow_cost: GROUP_READS_MAX, queue_cost: 4 * GROU
 
 pub(super) struct Large<D: Database, W> {
     begun: Option<Group<D, W>>,
-    /// Each with when it came here.
-    waiting: FairQueue<(Instant, Group<D, W>)>,
-    wait_limit: WaitLimit,
+    waiting: FairQueue<Group<D, W>>,
     /// When the latest reads arrived, and how many did then.
     latest_burst: (Instant, usize),
 }
 
 impl<D: Database, W> Default for Large<D, W> {
     fn default() -> Self {
-        let (begun, wait_limit, latest_burst) = Default::default();
-        Self { begun, waiting: FairQueue::new(SPARED), wait_limit, latest_burst }
+        Self { begun: None, waiting: FairQueue::new(SPARED), latest_burst: Default::default() }
     }
 }
 
@@ -40,7 +36,6 @@ impl<D: Database, W: Work> Large<D, W> {
 
     /// Sheds the reads that an overload leaves no room for, unless they have cost a visit to the disk.
     pub fn offer(&mut self, mut group: Group<D, W>, outlet: &mut impl Outlet<W>, now: Instant) {
-        self.wait_limit.note_entry(now);
         while let Some(mut part) = group.take(GROUP_READS_MAX) {
             let flow = Flow { kind: part.stage as u32, ..Flow::default() };
             let offer = Offer { flow, cost: part.reads.len(), arrived: part.arrived(now) };
@@ -48,7 +43,7 @@ impl<D: Database, W: Work> Large<D, W> {
                 let (arrived, count) = self.latest_burst;
                 let earlier = if arrived == offer.arrived { count } else { 0 };
                 self.latest_burst = (offer.arrived, earlier + offer.cost);
-                self.waiting.push(offer, (now, part));
+                self.waiting.push(offer, part);
             } else {
                 part.shed(outlet);
             }
@@ -57,21 +52,11 @@ impl<D: Database, W: Work> Large<D, W> {
 
     /// The group whose turn it is. It stays so until all of its reads are taken.
     pub fn front(&mut self, outlet: &mut impl Outlet<W>, now: Instant) -> Option<&mut Group<D, W>> {
-        while let Some((_, mut stale)) = self.waiting.pop_stale(now) {
+        while let Some(mut stale) = self.waiting.pop_stale(now) {
             stale.shed(outlet);
         }
         if self.begun.as_ref().is_none_or(|group| group.reads.is_empty()) {
-            self.begun = self
-                .waiting
-                .pop(now)
-                .inspect(|it| stratum_host::stat!("large", now - it.0))
-                .map(|(_, group)| group);
-            let is_overdue = |(entered, group): &(Instant, Group<D, W>)| {
-                group.stage != Stage::Warmed && self.wait_limit.is_exceeded(*entered, now)
-            };
-            for (_, mut excess) in self.waiting.withdraw_excess(now, is_overdue) {
-                excess.shed(outlet);
-            }
+            self.begun = self.waiting.pop(now);
         }
         self.begun.as_mut()
     }

@@ -165,12 +165,11 @@ impl<P: Protocol> Hub<P> {
 
     /// Returns how many to wake next.
     async fn rest_after_waking(host: &Host, has_more: bool) -> usize {
-        let least = stratum_host::knob!("wakes", WAKES_PER_TURN as u64) as usize;
         let began = host.now();
         loop {
             stratum_host::yield_now().await;
             if !has_more || !host.have_clients_work() {
-                return least;
+                return WAKES_PER_TURN;
             }
             let waited = host.now() - began;
             if waited >= DRY_WAIT_MAX {

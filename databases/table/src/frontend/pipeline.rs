@@ -125,10 +125,6 @@ impl Pipeline {
         self.backlog.account();
         self.is_busy |= !self.exchange.advance(context);
         self.is_busy |= !wanted_calls && self.exchange.wants_calls();
-        stratum_host::stat!(
-            if wanted_calls { "turn" } else { "deaf_turn" },
-            self.exchange.served().host().now() - now
-        );
         let has_news = self.ended().is_some() || !self.exchange.outbox.is_empty();
         if self.is_busy || has_news { Poll::Ready(()) } else { Poll::Pending }
     }

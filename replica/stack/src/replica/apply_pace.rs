@@ -53,16 +53,9 @@ impl ApplyPace {
     pub fn note_sent(&mut self, weight: usize, now: Instant) {
         let own_share = (self.own_bytes / self.bytes.max(1.0)).clamp(OWN_SHARE_MIN, 1.0);
         let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
-        let stretch = STRETCH_MAX.min(stratum_host::knob!("stretch", 16) as f64).min(
-            1.0 + self
-                .lag
-                .saturating_sub(Duration::from_millis(stratum_host::knob!("dead", 4)))
-                .div_duration_f64(LAG_THAT_DOUBLES_GAPS / stratum_host::knob!("tight", 1) as u32),
-        );
-        let gap = gap.min(GAP_MAX).mul_f64(
-            stretch * 90.0 / stratum_host::knob!("share", 90) as f64 * BUSY_SHARE_MAX
-                / self.busy_share(now),
-        );
+        let excess = self.lag.saturating_sub(PLAYING_TIME);
+        let stretch = STRETCH_MAX.min(1.0 + excess.div_duration_f64(LAG_THAT_DOUBLES_GAPS));
+        let gap = gap.min(GAP_MAX).mul_f64(stretch * BUSY_SHARE_MAX / self.busy_share(now));
         self.played_by = self.played_by.max(now) + gap;
     }
 

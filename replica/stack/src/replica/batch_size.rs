@@ -32,8 +32,7 @@ impl BatchSize {
         if self.seconds == 0.0 {
             return WEIGHT_MAX;
         }
-        let weight = self.weight / self.seconds * PLAYING_TIME.as_secs_f64()
-            / stratum_host::knob!("small", 1) as f64;
+        let weight = self.weight / self.seconds * PLAYING_TIME.as_secs_f64();
         (weight as usize).clamp(WEIGHT_MIN, WEIGHT_MAX)
     }
 }

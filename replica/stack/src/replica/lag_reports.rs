@@ -59,7 +59,6 @@ impl Replica {
     /// The player calls it after each apply batch.
     pub(super) fn heed_lag(&self, now: Instant) {
         let (shared, lag) = (&self.shared, self.shared.lag.lock().at(now));
-        stratum_host::stat!("lag", lag);
         let mut reports = shared.lag_reports.lock();
         let heeded = lag.max(reports.of_majority(|| self.members().replicas.len(), now));
         let is_news = std::mem::replace(&mut reports.heeded, heeded) != heeded;
@@ -71,10 +70,7 @@ impl Replica {
         if is_news {
             shared.inbox.note_lag(heeded);
         }
-        if must_report
-            && shared.log.cluster_format().has(Feature::FollowersReportLag)
-            && stratum_host::knob!("reports", 1) == 1
-        {
+        if must_report && shared.log.cluster_format().has(Feature::FollowersReportLag) {
             let leader = self.members().leader;
             if leader != self.node() {
                 shared.peers.send(leader, &Lagging(lag));

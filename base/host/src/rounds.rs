@@ -39,6 +39,17 @@ impl<T: Clone> Rounds<T> {
         *self.next.lock() = None;
     }
 
+    pub fn is_joined(&self) -> bool {
+        self.next.lock().is_some()
+    }
+
+    /// For the task that answers. Others can still join the round, until it begins.
+    pub async fn until_joined(&self) {
+        while !self.is_joined() {
+            self.wanted.notified().await;
+        }
+    }
+
     /// Waits until someone has joined, and returns where to send that round's answer.
     pub async fn begin(&self) -> oneshot::Sender<T> {
         loop {

@@ -31,6 +31,8 @@ pub trait Message: Wire {
     /// It belongs to a stream that makes up for its own losses. Like replies, such messages make a
     /// link count as busy only if they are frequent.
     const IS_STREAMED: bool = false;
+    /// It answers one message of its receiver's, and so proves the link as the reply to a call does.
+    const IS_REPLY: bool = false;
     /// Whether a node that has joined no cluster takes this from one that has. Its handler must
     /// then keep nothing, or have the node join the sender's cluster first.
     const REACHES_BLANK_NODES: bool = false;

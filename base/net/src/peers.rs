@@ -280,9 +280,13 @@ impl Peers {
 
     /// Handles every `M`. The handler runs on the connection's task, so it must be brief.
     pub fn on<M: Message>(&self, handle: impl Fn(NodeId, M) + Send + Sync + 'static) -> Handler {
+        let awaiting_replies = M::IS_REPLY.then(|| self.clone());
         self.handlers().add::<M>(
             self.topic,
             Arc::new(move |from, _, body| {
+                if let Some(peers) = &awaiting_replies {
+                    peers.link(from).traffic.note_reply_heard();
+                }
                 wire::decode_message(body).map(|message| handle(from, message))
             }),
         )
@@ -326,6 +330,7 @@ impl Peers {
         let link = self.link(to);
         let counts = || match head {
             Envelope::Reply(_) => link.traffic.note_reply_sent(),
+            _ if M::IS_REPLY => link.traffic.note_reply_sent(),
             _ => !M::IS_STREAMED || link.traffic.note_streamed(),
         };
         if M::IS_ROUTINE {

@@ -223,6 +223,9 @@ impl Node {
         if self.peers().is_cluster_large() && map.format.has(Feature::FollowersShareSuspicions) {
             self.peers().start_sharing_suspicions();
         }
+        if map.format.has(Feature::SharedReadRounds) {
+            self.loglets().start_sharing_read_rounds();
+        }
         drop(map);
         self.0.map_changes.send_replace(());
     }

@@ -121,6 +121,8 @@ features! {
         ChainsGoToServers,
         /// In a large cluster, a follower that misses its leader has the others ping that at once.
         FollowersShareSuspicions,
+        /// A node asks each log server about all of its logs' tails in one message.
+        SharedReadRounds,
         /// A new cluster's etcd stores take their IDs from its random ID, and not from its name alone.
         ClustersShowTheirIds,
         /// A table's versions begin above those of every earlier table of its name.

@@ -9,9 +9,9 @@
 //! cargo run --release -p stratum-models -- log --entries 2 --recoverers 2
 //! ```
 //!
-//! No model has a network. A request may be handled at any time after it could have been sent, or
-//! never. A reply is credited to its receiver at once, and the receiver may act on it however late,
-//! which is the same as the reply being in flight for that long.
+//! Only [`read_rounds`] has a network. Elsewhere a request may be handled at any time after it could
+//! have been sent, or never. A reply is credited to its receiver at once, and the receiver may act on
+//! it however late, which is the same as the reply being in flight for that long.
 
 pub mod archive;
 mod check;
@@ -24,6 +24,7 @@ pub mod log;
 pub mod losses;
 pub mod points;
 mod quorum;
+pub mod read_rounds;
 mod set;
 
 pub use check::{Counterexample, Outcome, check, check_for};

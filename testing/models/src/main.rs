@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points,
+    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points, read_rounds,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -44,6 +44,13 @@ enum Command {
         bounds: log::Bounds,
         #[arg(long)]
         weaken: Option<log::Weakening>,
+    },
+    /// A node's read rounds, with lost and late messages.
+    ReadRounds {
+        #[command(flatten)]
+        bounds: read_rounds::Bounds,
+        #[arg(long)]
+        weaken: Option<read_rounds::Weakening>,
     },
     /// Taking a restore point.
     Points {
@@ -88,6 +95,9 @@ fn main() -> ExitCode {
             check(archive::Archive { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::ReadRounds { bounds, weaken } => {
+            check(read_rounds::ReadRounds { bounds, weakening: weaken })
+        }
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
         Command::Lifetimes { bounds, weaken } => {
             check(lifetimes::Lifetimes { bounds, weakening: weaken })

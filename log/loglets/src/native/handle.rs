@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use super::membership::Membership;
 use super::messages::Hurry;
 use super::monitor::Symptoms;
+use super::read_rounds::{LastConfirmers, ReadRounds};
 use super::seal::Evidence;
 use super::sequencer::{Event, Inbox};
 use super::server::Service;
@@ -32,14 +33,14 @@ pub(super) struct Native {
     pub membership: Membership,
     pub symptoms: watch::Sender<Symptoms>,
     pub condition: watch::Sender<Condition>,
-    /// The majority that answered the last read barrier.
-    pub last_confirmers: Mutex<Vec<NodeId>>,
+    pub last_confirmers: LastConfirmers,
     pub shared_reads: SharedReads,
     next_hurry: Mutex<Instant>,
 }
 
 struct Handle {
     native: Arc<Native>,
+    read_rounds: Arc<ReadRounds>,
     servers: Vec<NodeId>,
     way_in: WayIn,
     _tasks: Vec<Task>,
@@ -94,7 +95,8 @@ pub(crate) fn open(
             tasks.push(native.until_ended(|native| async move { native.forward(given).await }));
             WayIn::Forwarder(give)
         });
-    Ok(Arc::new(Handle { native, servers: config.servers.clone(), way_in, _tasks: tasks }))
+    let (read_rounds, servers) = (service.read_rounds.clone(), config.servers.clone());
+    Ok(Arc::new(Handle { native, read_rounds, servers, way_in, _tasks: tasks }))
 }
 
 impl Native {
@@ -177,7 +179,7 @@ impl Loglet for Handle {
 
     async fn check_tail(&self) -> Result<Offset, Unavailable> {
         self.native.hurry();
-        self.native.check_tail().await
+        self.read_rounds.check_tail(&self.native).await
     }
 
     fn trim(&self, before: Offset) {

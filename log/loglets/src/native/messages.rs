@@ -1,4 +1,4 @@
-//! All that the nodes of a native loglet say to each other.
+//! All that the nodes of a native loglet say to each other, but for their [read rounds](super::read_rounds).
 
 use std::sync::Arc;
 
@@ -36,7 +36,6 @@ message!(Relayed, "native.relayed", Data);
 message!(Ack, "native.ack", Control, streamed);
 message!(Hurry, "native.hurry", Control);
 message!(AwaitCommit, "native.await_commit", Control, replied with (Incarnation, Offset));
-message!(CheckTail, "native.check_tail", Control, replied with (Incarnation, Option<Progress>));
 message!(Survey, "native.survey", Control, replied with Outlook);
 message!(Seal, "native.seal", Control, replied with (Witness, Progress));
 message!(Repair, "native.repair", Data, replied with ());
@@ -135,10 +134,6 @@ pub(super) struct AwaitCommit {
     pub loglet: LogletId,
     pub known: Offset,
 }
-
-/// Is answered with the server's progress, unless it is sealed.
-#[derive(Serialize, Deserialize)]
-pub(super) struct CheckTail(pub LogletId);
 
 /// Asks which of these nodes a server can reach. One whose disk has failed does not answer.
 #[derive(Serialize, Deserialize)]

@@ -25,6 +25,7 @@ mod monitor;
 mod packed;
 mod plan;
 mod quorum;
+mod read_rounds;
 mod relays;
 mod seal;
 mod sequencer;
@@ -32,7 +33,6 @@ mod server;
 mod shared_reads;
 mod stream;
 mod survey;
-mod tail;
 mod thrifty;
 mod waits;
 

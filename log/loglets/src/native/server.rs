@@ -15,6 +15,7 @@ use super::blockage::Blockage;
 use super::forwarder::FORWARD_TIME_MAX;
 use super::membership::{Membership, Witness, majority};
 use super::messages::*;
+use super::read_rounds::ReadRounds;
 use super::sequencer::{Event, Inbox, Sequencer};
 use crate::Settings;
 use crate::copies::{Copies, Phase, Refusal, SegmentCopy};
@@ -30,6 +31,7 @@ pub(crate) struct Service {
     pub(super) copies: Arc<Copies>,
     pub(super) settings: Settings,
     pub(super) blockage: Arc<Blockage>,
+    pub read_rounds: Arc<ReadRounds>,
     pub is_busy: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The latest sequencer of each log. It stays when it stops, so that it never starts again.
     sequencers: Mutex<BTreeMap<LogId, (SegmentNumber, Inbox)>>,
@@ -39,7 +41,8 @@ impl Service {
     pub fn new(copies: Arc<Copies>, settings: Settings) -> Arc<Self> {
         let (blockage, (is_busy, sequencers)) =
             (Blockage::new(copies.peers.clone()), Default::default());
-        Arc::new(Self { copies, settings, blockage, is_busy, sequencers })
+        let read_rounds = ReadRounds::new(copies.clone());
+        Arc::new(Self { copies, settings, blockage, read_rounds, is_busy, sequencers })
     }
 
     pub fn serve(self: &Arc<Self>) -> Vec<Handler> {
@@ -58,7 +61,6 @@ impl Service {
             }),
             self.answer(Self::forward),
             self.answer(Self::await_commit),
-            self.answer(Self::check_tail),
             self.answer(Self::survey),
             self.answer(Self::seal),
             self.answer(Self::repair),
@@ -148,10 +150,6 @@ impl Service {
                 host.timeout(AWAIT_TIME_MAX, committed.wait_for(|it| *it > request.known)).await;
             Some((incarnation, copy.committed()))
         });
-    }
-
-    fn check_tail(&self, CheckTail(loglet): CheckTail, responder: Responder<CheckTail>) {
-        responder.reply(&(self.incarnation(), self.copies.of(loglet).progress_if_open()));
     }
 
     fn survey(&self, Survey(nodes): Survey, responder: Responder<Survey>) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,6 +57,7 @@ pub fn simulate_seeds(seeds: u64, paths: &[&str], story: impl AsyncFn(&Cluster))
             meta: Arc::default(),
             settings: Mutex::default(),
             resume_after: Mutex::default(),
+            has_legacy_read_rounds: AtomicBool::new(false),
             running: Mutex::default(),
             acknowledged: Mutex::default(),
         };
@@ -71,6 +73,7 @@ pub struct Cluster {
     /// For the nodes that boot from now on.
     pub settings: Mutex<stratum_loglets::Settings>,
     pub resume_after: Mutex<Option<Duration>>,
+    pub has_legacy_read_rounds: AtomicBool,
     running: Mutex<BTreeMap<u32, Node>>,
     acknowledged: Mutex<BTreeMap<Position, Bytes>>,
 }
@@ -134,6 +137,9 @@ impl Cluster {
             (1..=NODES_MAX).for_each(|it| peers.set_address(NodeId(it), format!("n{it}:7000")));
             let settings = self.settings.lock().clone();
             let loglets = Loglets::start(peers.clone(), storage.clone(), settings);
+            if !self.has_legacy_read_rounds.load(Relaxed) {
+                loglets.start_sharing_read_rounds();
+            }
             self.running.lock().insert(number, Node { peers, storage, loglets, log: None });
         }
     }

@@ -21,6 +21,7 @@ mod player;
 mod progress;
 mod proposer;
 mod read_ahead;
+mod read_pace;
 mod rebuild;
 mod recovery;
 mod salvage;

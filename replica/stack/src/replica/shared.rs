@@ -13,7 +13,7 @@ use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::{Notify, watch};
 
 use super::Levels;
-use super::barriers::Behind;
+use super::barriers::{Arrivals, Behind};
 use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
@@ -45,6 +45,7 @@ pub(crate) struct Shared {
     pub levels: OnceLock<Weak<Levels>>,
     pub status: watch::Sender<Status>,
     pub barriers: Rounds<Result<Position, Failure>>,
+    pub(super) arrivals: Arrivals,
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
@@ -92,6 +93,7 @@ impl Shared {
             peers: peers.about(shard),
             status: watch::Sender::default(),
             barriers: Rounds::default(),
+            arrivals: Arrivals::default(),
             behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),

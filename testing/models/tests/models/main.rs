@@ -42,4 +42,5 @@ mod lives;
 mod log;
 mod losses;
 mod points;
+mod read_rounds;
 mod shrinking;

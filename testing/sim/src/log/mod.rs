@@ -191,6 +191,10 @@ impl LogSystem {
         let storage = Storage::open(host.clone(), self.storage.clone()).await?;
         let (peers, meta) = self.site.join(node, &host, storage.incarnation()).await?;
         let loglets = Loglets::start(peers, storage, self.site.loglets(&self.loglets));
+        // As in the moments after an upgrade, some nodes' rounds are still those of the last format.
+        if !host.random().is_multiple_of(4) {
+            loglets.start_sharing_read_rounds();
+        }
         let clients = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let mut load = vec![host.spawn(self.site.clone().operate(meta.clone()))];
         for (&log, history) in &self.histories {

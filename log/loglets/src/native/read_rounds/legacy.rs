@@ -1,21 +1,19 @@
-//! The loglet's part of the read barrier.
-//!
-//! A majority of trusted, unsealed servers shares a server with every finished seal, so there is
-//! none, and only the sequencer has committed anything. If the sequencer is one of them, its commit
-//! point is the answer, and the read waits for no disk. If not, their highest tail is: they also
-//! share a server with every commit.
+//! The read rounds of format 7: each loglet calls its servers by itself. The next release deletes this.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use stratum_log::{Offset, Unavailable};
-use stratum_types::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_log::{LogletId, Offset, Unavailable};
+use stratum_net::{Handler, Message, Request};
+use stratum_types::{Incarnation, NodeId};
 
-use super::handle::Native;
-use super::membership::Standing;
-use super::messages::CheckTail;
-use crate::copies::Progress;
+use crate::copies::{Copies, Progress};
+use crate::native::handle::Native;
+use crate::native::membership::Standing;
 use crate::wording::list;
 
 const CHECK_TIME_MAX: Duration = Duration::from_millis(700);
@@ -23,8 +21,30 @@ const CHECK_TIME_MAX: Duration = Duration::from_millis(700);
 /// that a slow server adds to a read. Where no round trip is so short, every round asks them all.
 const HEDGE_AFTER: Duration = Duration::from_millis(1);
 
+/// The majority that answered a loglet's last round.
+pub(in crate::native) type LastConfirmers = Mutex<Vec<NodeId>>;
+
+/// Is answered with the server's progress, unless it is sealed.
+#[derive(Serialize, Deserialize)]
+struct CheckTail(LogletId);
+
+impl Message for CheckTail {
+    const NAME: &'static str = "native.check_tail";
+}
+
+impl Request for CheckTail {
+    type Reply = (Incarnation, Option<Progress>);
+}
+
+pub(super) fn serve(copies: Arc<Copies>) -> Handler {
+    copies.peers.clone().serve(move |_, CheckTail(loglet), responder| {
+        let incarnation = copies.peers.identity().incarnation;
+        responder.reply(&(incarnation, copies.of(loglet).progress_if_open()));
+    })
+}
+
 impl Native {
-    pub async fn check_tail(&self) -> Result<Offset, Unavailable> {
+    pub(super) async fn check_tail_by_calls(&self) -> Result<Offset, Unavailable> {
         let (request, majority) = (CheckTail(self.copy.id), self.membership.majority());
         let ask = |node| self.peers().call_unlimited(node, &request).map(move |it| (node, it));
         let (mut unasked, mut replies) = (self.peers_to_ask().into_iter(), FuturesUnordered::new());

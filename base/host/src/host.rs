@@ -23,6 +23,10 @@ pub trait Machine: Send + Sync + 'static {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task;
+    /// See [`Host::spawn_trailing`].
+    fn spawn_trailing(&self, task: BoxFuture<'static, ()>) -> Task {
+        self.spawn(task)
+    }
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
@@ -155,6 +159,12 @@ impl Host {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
         self.machine.spawn(Box::pin(self.enter(task)))
+    }
+
+    /// For a task that sends what others have queued. If it is a control task, it runs when no other
+    /// is ready, so that it takes all that one event has caused.
+    pub fn spawn_trailing(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        self.machine.spawn_trailing(Box::pin(self.enter(task)))
     }
 
     /// Runs `work` as a task of this host, from now until it ends or the result is dropped.

@@ -19,7 +19,7 @@ use crate::wording::list;
 const CHECK_TIME_MAX: Duration = Duration::from_millis(700);
 /// A bare majority has this long to answer, before the other servers are asked too. It is the most
 /// that a slow server adds to a read. Where no round trip is so short, every round asks them all.
-const HEDGE_AFTER: Duration = Duration::from_millis(1);
+const HEDGE_AFTER: Duration = Duration::from_millis(2);
 
 /// The majority that answered a loglet's last round.
 pub(in crate::native) type LastConfirmers = Mutex<Vec<NodeId>>;

@@ -338,7 +338,6 @@ impl Peers {
         } else if counts() {
             self.note_use(&link)
         }
-        if matches!(M::NAME, "native.questions" | "native.answers" | "native.ack") { return link.post_loose(by, head, body); }
         link.post(by, head, body)
     }
 

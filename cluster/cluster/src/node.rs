@@ -223,7 +223,7 @@ impl Node {
         if self.peers().is_cluster_large() && map.format.has(Feature::FollowersShareSuspicions) {
             self.peers().start_sharing_suspicions();
         }
-        if map.format.has(Feature::SharedReadRounds) && std::env::var("K_LEGACY").is_err() {
+        if map.format.has(Feature::SharedReadRounds) {
             self.loglets().start_sharing_read_rounds();
         }
         drop(map);

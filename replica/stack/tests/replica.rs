@@ -88,6 +88,43 @@ fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
 }
 
 #[test]
+fn a_steady_stream_of_reads_takes_few_barriers_and_none_waits_long() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(2);
+        let read_after = async |pause| {
+            sim.sleep(pause).await;
+            let began = sim.elapsed();
+            counters.read().await.unwrap();
+            sim.elapsed() - began
+        };
+        // They come in threes, 20 in a millisecond.
+        let pause = |read: u64| Duration::from_micros(read / 3 * 150);
+        let waits = join_all((0..6000).map(|read| read_after(pause(read)))).await;
+        assert!(shard.log.barriers() < 250, "{} in 300 ms", shard.log.barriers());
+        assert!(waits.iter().all(|wait| *wait < Duration::from_millis(2)));
+    });
+}
+
+#[test]
+fn readers_who_wait_for_their_answers_are_not_held_back() {
+    for readers in [1, 2, 8, 32] {
+        with_shard(async move |sim, shard| {
+            let (counters, began) = (shard.database::<Counters>(2), sim.elapsed());
+            let pause = Duration::from_micros(300);
+            let keep_reading = async || {
+                for _ in 0..1000 {
+                    counters.read().await.unwrap();
+                    sim.sleep(pause).await;
+                }
+            };
+            join_all((0..readers).map(|_| keep_reading())).await;
+            let took = sim.elapsed() - began;
+            assert!(took < 1100 * pause, "{readers} readers took {took:?}");
+        });
+    }
+}
+
+#[test]
 fn a_rejection_takes_back_only_its_own_writes_and_events() {
     with_shard(async |_, shard| {
         let counters = shard.database::<Counters>(1);

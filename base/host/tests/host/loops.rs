@@ -126,6 +126,25 @@ fn no_kind_of_work_starves_another() {
 }
 
 #[test]
+fn a_trailing_task_runs_after_the_control_tasks_that_are_ready_and_is_not_starved() {
+    with_loops(1, async |control, _| {
+        let _spinning = control.spawn(async {
+            loop {
+                yield_now().await;
+            }
+        });
+        let (own, (done, mut order)) = (control.clone(), tokio::sync::mpsc::unbounded_channel());
+        let last = done.clone();
+        let starting = async move {
+            own.spawn_trailing(async move { last.send("trailing").unwrap() }).detach();
+            own.spawn(async move { done.send("other").unwrap() }).detach();
+        };
+        control.run(starting).await;
+        assert_eq!([order.recv().await, order.recv().await], [Some("other"), Some("trailing")]);
+    });
+}
+
+#[test]
 fn control_tasks_run_one_at_a_time_on_whichever_loop() {
     with_loops(4, async |control, clients| {
         let threads = Arc::new(Mutex::new(HashSet::new()));

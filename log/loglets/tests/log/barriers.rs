@@ -1,10 +1,13 @@
 //! A barrier is never stale, and never hangs.
 
-use futures::future::join_all;
-use stratum_loglets::native;
-use stratum_types::Position;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::cluster::{FIVE, ms, simulate};
+use futures::future::join_all;
+use stratum_log::{LogletId, LogletProvider, Offset};
+use stratum_loglets::{Loglets, native};
+use stratum_types::{LogId, Position};
+
+use crate::cluster::{Cluster, FIVE, Node, ms, segment, simulate};
 
 #[test]
 fn one_round_serves_every_read_that_was_waiting() {
@@ -136,5 +139,120 @@ fn a_barrier_rides_out_a_failover_and_fails_without_a_majority() {
         let refusal = cluster.log(1).barrier().await.unwrap_err();
         assert!(refusal.0.ends_with("awaiting n3, n4, n5"), "{refusal}");
         assert!(cluster.sim.elapsed() - began < ms(2000));
+    });
+}
+
+/// How many messages of questions so many barriers on `node` send, one after another, and how many
+/// of those are hedges.
+async fn questions_of(cluster: &Cluster, node: u32, barriers: usize) -> [u64; 2] {
+    let count = || ["native.questions_sent", "native.tail_hedged"].map(|it| cluster.sim.marked(it));
+    let before = count();
+    for _ in 0..barriers {
+        cluster.log(node).barrier().await.unwrap();
+    }
+    [0, 1].map(|it| count()[it] - before[it])
+}
+
+#[test]
+fn one_message_asks_about_all_logs_and_a_seal_fails_only_its_own() {
+    simulate(&[], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        cluster.use_a_quick_network();
+        let open = |node, log| {
+            let id = LogletId { log: LogId(log), ..segment(0) };
+            cluster.node(node).loglets.open(id, &config).unwrap()
+        };
+        let loglets = Vec::from_iter((1..=20).map(|log| open(3, log)));
+        let check_all = || {
+            let loglets = loglets.clone();
+            cluster.on(3, async move { join_all(loglets.iter().map(|it| it.check_tail())).await })
+        };
+        check_all().await.unwrap();
+        cluster.sim.sleep(ms(100)).await;
+        let before = cluster.sim.marked("native.questions_sent");
+        assert_eq!(check_all().await.unwrap(), vec![Ok(Offset::ZERO); 20]);
+        assert_eq!(cluster.sim.marked("native.questions_sent") - before, 2);
+
+        cluster.cut(&[2], &[3]);
+        open(2, 7).seal(None).await.unwrap();
+        let checks = check_all().await.unwrap();
+        let refused = Vec::from_iter((1..).zip(checks).filter(|it| it.1.is_err()).map(|it| it.0));
+        assert_eq!(refused, [7]);
+    });
+}
+
+#[test]
+fn a_long_way_is_learnt_and_then_takes_no_hedges() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.use_a_quick_network();
+        cluster.delay(&[2, 3, 4, 5], 1, ms(5));
+        questions_of(cluster, 1, 30).await;
+        assert_eq!(questions_of(cluster, 1, 100).await, [200, 0]);
+    });
+}
+
+#[test]
+fn far_servers_are_passed_by_until_they_are_near_again() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.use_a_quick_network();
+        let time_of_100 = async || {
+            let began = cluster.sim.elapsed();
+            questions_of(cluster, 1, 100).await;
+            cluster.sim.elapsed() - began
+        };
+        for (far, near) in [([2, 3], [4, 5]), ([4, 5], [2, 3])] {
+            cluster.delay(&far, 1, ms(3));
+            cluster.delay(&near, 1, ms(0));
+            questions_of(cluster, 1, 3000).await;
+            assert!(time_of_100().await < ms(30));
+        }
+    });
+}
+
+#[test]
+fn questions_that_were_lost_are_repeated() {
+    simulate(&[], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        let loglet = cluster.loglet(1, &config);
+        loglet.check_tail().await.unwrap();
+        let deaf = [2, 3, 4].map(|node| cluster.node(node).peers.on(|_, _: Swallowed| {}));
+        let checking = cluster.on(1, async move { loglet.check_tail().await });
+        cluster.sim.sleep(ms(100)).await;
+        drop(deaf);
+        let Node { peers, storage, .. } = cluster.node(2);
+        let _answering = Loglets::start(peers, storage, Default::default());
+        assert_eq!(checking.await.unwrap(), Ok(Offset::ZERO));
+    });
+}
+
+/// Takes the place of the real questions.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Swallowed {
+    round: u64,
+    loglets: Vec<LogletId>,
+}
+
+impl stratum_net::Message for Swallowed {
+    const NAME: &'static str = "native.questions";
+}
+
+#[test]
+fn the_rounds_of_the_last_format_send_no_new_message_and_work_beside_the_new() {
+    simulate(&[], async |cluster| {
+        cluster.has_legacy_read_rounds.store(true, Relaxed);
+        cluster.found_five().await;
+        let end = cluster.append(1, 3).await;
+        assert_eq!(cluster.log(4).barrier().await, Ok(end));
+        assert_eq!(cluster.sim.marked("native.questions_sent"), 0);
+
+        cluster.node(5).loglets.start_sharing_read_rounds();
+        cluster.loglet(3, &cluster.log(3).chain().live().config).seal(None).await.unwrap();
+        let end = cluster.append(2, 1).await;
+        for node in [4, 5] {
+            assert_eq!(cluster.log(node).barrier().await, Ok(end));
+        }
+        assert!(cluster.sim.marked("native.questions_sent") > 0);
     });
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use stratum_host::Instant;
 
 /// What all the reads of a round wait for it to begin, together.
-const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(18);
+const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(30);
 const GAP_MAX: Duration = Duration::from_micros(1500);
 /// The gap and the round trip together stay within this, so far zones shorten the gap.
 const DELAY_MAX: Duration = Duration::from_millis(2);
@@ -63,21 +63,9 @@ impl ReadPace {
 
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
-        let worth = knob("WORTH", WAITS_WORTH_A_ROUND);
-        let squared = 2.0 * worth.as_secs_f64() * self.spacing.as_secs_f64();
+        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
         let limit =
-            knob("DELAY", DELAY_MAX).saturating_sub(self.round_trip).min(knob("GAPMAX", GAP_MAX));
+            DELAY_MAX.saturating_sub(self.round_trip).min(GAP_MAX);
         Duration::from_secs_f64(squared.sqrt()).min(limit)
     }
-}
-
-// KNOB
-fn knob(name: &str, default: Duration) -> Duration {
-    static ALL: std::sync::LazyLock<Vec<(String, Duration)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter(|it| it.0.starts_with("K_"))
-            .map(|(k, v)| (k[2..].into(), Duration::from_micros(v.parse().unwrap())))
-            .collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

@@ -142,6 +142,7 @@ impl ReadRounds {
             let is_down = |node| peers.health(node).is_down();
             let step = self.rounds.lock().step(host.now(), is_down);
             for (server, loglets) in step.questions {
+                host.mark("native.questions_sent");
                 peers.send(server, &Questions { round: step.round, loglets });
             }
             (0..step.hedges).for_each(|_| host.mark("native.tail_hedged"));

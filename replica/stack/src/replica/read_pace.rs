@@ -64,8 +64,7 @@ impl ReadPace {
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
         let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
-        let limit =
-            DELAY_MAX.saturating_sub(self.round_trip).min(GAP_MAX);
+        let limit = DELAY_MAX.saturating_sub(self.round_trip).min(GAP_MAX);
         Duration::from_secs_f64(squared.sqrt()).min(limit)
     }
 }

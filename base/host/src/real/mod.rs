@@ -42,12 +42,6 @@ pub fn host_on(network: Box<dyn Network>, data: &Path) -> io::Result<Host> {
     })))
 }
 
-/// The monotonic clock stops while the machine is suspended, which would stretch a lease.
-fn steady_clock() -> Instant {
-    let reading = clock_gettime(ClockId::Boottime);
-    Instant::after_boot(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
-}
-
 struct RealMachine {
     runtime: Handle,
     network: Box<dyn Network>,
@@ -56,7 +50,9 @@ struct RealMachine {
 
 impl Machine for RealMachine {
     fn now(&self) -> Instant {
-        steady_clock()
+        // The monotonic clock stops while the machine is suspended, which would stretch a lease.
+        let reading = clock_gettime(ClockId::Boottime);
+        Instant::after_boot(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
     }
 
     fn time_on_each_core(&self) -> Duration {

@@ -13,16 +13,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::Instant;
-use crate::real::steady_clock;
-
-/// Microseconds since boot.
+/// Microseconds on the monotonic clock.
 type Micros = u64;
 /// A deadline, and a number that tells its timers apart.
 type Key = (Micros, u64);
@@ -51,17 +48,17 @@ struct State {
 impl Timers {
     /// The loops' reactor must have been entered.
     pub fn new() -> io::Result<Self> {
-        let timerfd = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?;
+        let timerfd = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         #[expect(deprecated, reason = "it is unsound only for a file that it does not own")]
         let timerfd = AsyncFd::with_interest(timerfd, Interest::READABLE)?;
         Ok(Self { timerfd, passed: AtomicU64::new(0), state: Mutex::default() })
     }
 
-    /// Even with a deadline in the past it lasts until the next turn, so no task can spin on it.
-    pub fn sleep_until(&'static self, deadline: Instant) -> Sleep {
-        let now = micros(steady_clock());
-        let deadline = micros(deadline).max(now);
-        let grain = if deadline - now <= FINE_WAIT_MAX { FINE_GRAIN } else { COARSE_GRAIN };
+    /// Even with no `wait` it lasts until the next turn, so no task can spin on it.
+    pub fn sleep(&'static self, wait: Duration) -> Sleep {
+        let wait = wait.as_nanos().div_ceil(1000).try_into().unwrap_or(Micros::MAX);
+        let deadline = now().saturating_add(wait);
+        let grain = if wait <= FINE_WAIT_MAX { FINE_GRAIN } else { COARSE_GRAIN };
         let due = (deadline - deadline % grain).saturating_add(grain);
         Sleep { timers: self, due, registered: None }
     }
@@ -72,7 +69,7 @@ impl Timers {
     }
 
     pub fn wake_those_due(&self) {
-        let (now, mut due) = (micros(steady_clock()), Vec::new());
+        let (now, mut due) = (now(), Vec::new());
         let mut state = self.state.lock();
         self.passed.fetch_max(now, SeqCst);
         while let Some(timer) = state.waiting.first_entry().filter(|it| it.key().0 <= now) {
@@ -119,12 +116,13 @@ impl State {
     }
 }
 
-fn micros(time: Instant) -> Micros {
-    time.since_boot().as_micros().try_into().unwrap_or(Micros::MAX)
+fn now() -> Micros {
+    let reading = clock_gettime(ClockId::Monotonic);
+    reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1000
 }
 
 fn time_until(due: Micros) -> Duration {
-    Instant::after_boot(Duration::from_micros(due)) - steady_clock()
+    Duration::from_micros(due.saturating_sub(now()))
 }
 
 pub(super) struct Sleep {

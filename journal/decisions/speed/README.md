@@ -20,6 +20,7 @@
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 - [The read round](the-read-round.md)
+- [Read rounds belong to the node](read-rounds-of-the-node.md)
 - [One loop for control, apply and clients](one-loop.md)
 - [One table of rows, and an index of keys](one-table-of-rows.md)
 - [Thrifty rounds](thrifty-rounds.md)

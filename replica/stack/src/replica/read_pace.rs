@@ -17,7 +17,7 @@ const DELAY_MAX: Duration = Duration::from_millis(2);
 const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(10);
 /// Rounds that are not spaced wait once in this time, to see whether more reads would come.
 const TRIAL_PERIOD: Duration = Duration::from_millis(100);
-/// Each gap in whose last third a read came earns a credit, and each other one costs two.
+/// Each gap in whose last third a read came earns a credit, and each other one costs one.
 const CREDIT_MAX: u8 = 8;
 
 #[derive(Default)]
@@ -45,7 +45,7 @@ impl ReadPace {
         if self.credit > 0 {
             self.credit = match reads > 1 && kept_coming {
                 true => (self.credit + 1).min(CREDIT_MAX),
-                false => self.credit.saturating_sub(2),
+                false => self.credit.saturating_sub(1),
             };
             self.next_trial = now + TRIAL_PERIOD;
         } else if reads > 1 && now >= self.next_trial {

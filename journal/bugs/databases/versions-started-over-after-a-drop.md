@@ -25,7 +25,10 @@ Such a table can be made only while its shards serve.
 
 ## Instances
 A dropped instance's successor started its revisions or zxids over too. Clients choose an instance by its port, so one with another name on that port is a successor as well.
-It now begins as a restored instance does, from an empty store that has leapt to a new token floor. That needs no command in any database, and an etcd watch from an old revision is told that it is compacted.
+It now begins from an empty store that has leapt to a new token floor. That needs no command in any database, and an etcd watch from an old revision is told that it is compacted.
+
+At first the command had one replica build that store, as a restore does (30156004). A simulation then killed the maker, and the shard's replicas waited for a store for ever, so no move of it could end.
+The floor is now in the shard's record, and each empty replica makes the same store of it.
 
 The tables' way does not fit. A drop must work while the instance's shard is lost, and clients may write until every node has heard of it, so no highest revision can be collected.
 The price is that the cluster has a token floor from then on, so new tables' versions take eight bytes.

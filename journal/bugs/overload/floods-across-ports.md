@@ -1,6 +1,6 @@
 # Floods on one port delay reads on another
 
-Found by its author, in [the floods of the fair queue](../../decisions/speed/one-fair-queue.md#not-solved). **Both are open**, and no fix was tried. A second reader (a model) wrote the scripts.
+Found by its author, in [the floods of the fair queue](../../decisions/speed/one-fair-queue.md#not-solved). **Both are [mended](../../decisions/speed/herds-and-floods.md).** A second reader (a model) wrote the scripts.
 
 ## How they show
 At c6f276d1, on three cores of a busy machine:

@@ -1,6 +1,6 @@
 # A flood of large rows outlasts its cause
 
-**Open.** It is on the customer's list, and `large_rows_outlast_flood` shows it.
+**[Mended](../../decisions/speed/herds-and-floods.md)**, by the first option under "What was weighed", which the changelog names as a change. It is on the customer's list, and `large_rows_outlast_flood` shows it.
 
 ## Traced
 [We had guessed](../../decisions/speed/one-fair-queue.md#not-solved) that large messages wait for room at the node. But the backlog is in the client.

@@ -44,3 +44,4 @@
 - [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
 - [Stores beyond memory](stores-beyond-memory.md): cold gets, flushes by bytes, and one budget
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)
+- [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """`stratum bench` floods a table on the namespace's shard with puts, through the sequencer's node. The other four nodes share one core.
 
-Nothing paces the writes by those four, so they fall behind, and their ZooKeeper clients wait. No read may fail or take over a second.
+Unless the writes are paced by those four, they fall behind, and their ZooKeeper clients wait. No read may fail or take over a second.
 With CONTROL=1 there are only 1,000 puts a second.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """500 ZooKeeper sessions flood a node that has one thread with reads. A table client at the same address asks for 5,000 rows a second.
 
-The node takes turns by connection, so that client's few streams get almost none. No get may fail, be refused or take over a second.
+If the node takes turns only by connection, that client's few streams get almost none. No get may fail, be refused or take over a second.
 With CONTROL=1 five sessions send the flood.
 """
 import os

@@ -2,7 +2,7 @@
 """`stratum bench` offers 4 GB/s in rows of 200 KB for 3 s, and then 20 rows a second on the same connections.
 The three nodes share one core, since a quick shard works off the rest of the flood in time.
 
-What the shard cannot take should be refused at once. Instead the client's writes go on waiting for seconds.
+What the shard cannot take should be refused at once. Otherwise the client's writes go on waiting for seconds.
 From 3 s after the flood, no write may fail, be refused or have taken over a second. With CONTROL=1 there is no flood.
 """
 import os

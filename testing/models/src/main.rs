@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points,
+    archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -59,6 +59,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<archive::Weakening>,
     },
+    /// A gateway's change of replica.
+    Gateway {
+        #[command(flatten)]
+        bounds: gateway::Bounds,
+        #[arg(long)]
+        weaken: Option<gateway::Weakening>,
+    },
     /// Reads at the leaseholder.
     Lease {
         #[command(flatten)]
@@ -88,6 +95,9 @@ fn main() -> ExitCode {
             check(archive::Archive { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::Gateway { bounds, weaken } => {
+            check(gateway::Gateway { bounds, weakening: weaken })
+        }
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
         Command::Lifetimes { bounds, weaken } => {
             check(lifetimes::Lifetimes { bounds, weakening: weaken })

@@ -72,6 +72,16 @@ impl InstanceFrontend for AnyInstance {
     ) {
         frontend::serve(served, replica, entrance, Default::default()).await;
     }
+
+    async fn serve_as_gateway(
+        &self,
+        _: &Instance,
+        served: Served<Namespace>,
+        entrance: impl FnOnce() -> Entrance + Send,
+        departure: watch::Receiver<bool>,
+    ) {
+        frontend::serve_as_gateway(served, entrance(), Default::default(), departure).await;
+    }
 }
 
 fn frontend_address(node: NodeId) -> String {

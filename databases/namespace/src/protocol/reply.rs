@@ -80,11 +80,18 @@ pub fn notification_at(out: &mut Vec<u8>, zxid: Zxid, change: Change, path: &str
     reply(out, NOTIFICATION_XID, zxid, Ok((change as i32, CONNECTED, path)));
 }
 
+/// Only for a gateway: no later reply is older than `zxid`, so the notices up to there need not wait.
+pub fn release(out: &mut Vec<u8>, zxid: Zxid) {
+    frame(out, &zxid);
+}
+
 /// A frame that one of the functions here has made.
 pub struct Told<'a> {
     pub xid: i32,
     pub zxid: Zxid,
     pub is_success: bool,
+    /// See [`release`].
+    pub is_release: bool,
     /// All of it, with its length.
     pub frame: &'a [u8],
     body: &'a [u8],
@@ -96,8 +103,10 @@ impl<'a> Told<'a> {
         std::iter::from_fn(move || {
             let mut input = Input(Input(bytes).buffer().ok()??);
             let frame = bytes.split_off(..size_of::<i32>() + input.0.len())?;
-            let (xid, zxid, code): (_, _, i32) = input.read().ok()?;
-            Some(Self { xid, zxid, is_success: code == OK, frame, body: input.0 })
+            let is_release = input.0.len() == size_of::<Zxid>();
+            let (xid, zxid, code): (_, _, i32) =
+                if is_release { (0, input.read().ok()?, OK) } else { input.read().ok()? };
+            Some(Self { xid, zxid, is_success: code == OK, is_release, frame, body: input.0 })
         })
     }
 

@@ -5,8 +5,11 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Context;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use stratum_access::Permit;
 use stratum_frontend::FramedSocket;
 
@@ -18,6 +21,19 @@ use crate::frontend::traffic::Traffic;
 use crate::frontend::upstream::Channel;
 use crate::model::ConnectionEpoch;
 use crate::model::acl::Credentials;
+use crate::protocol::reply;
+
+const RELEASE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A gateway holds a client's notices back while that has calls under way. If those wait for long, and
+/// have no zxid yet, the delegate lets the notices go.
+#[derive(Default)]
+pub(super) enum Release {
+    #[default]
+    Needless,
+    After(BoxFuture<'static, ()>),
+    Due,
+}
 
 pub(in crate::frontend) struct Delegation {
     pub channel: Arc<Channel>,
@@ -56,6 +72,35 @@ impl<'a> Connection<'a> {
             }
             (this.turn_began, this.must_yield) = (None, false);
         }
+    }
+
+    /// Says whether one has just become due.
+    pub(super) fn poll_release(&mut self, context: &mut Context) -> bool {
+        let release = &mut self.calls.release;
+        if self.answered == self.begun || self.calls.writes.are_under_way() {
+            *release = Release::Needless;
+        } else if let Release::Needless = release {
+            *release = Release::After(self.frontend.host().sleep(RELEASE_INTERVAL));
+        }
+        let Release::After(pause) = release else { return false };
+        let is_due = pause.poll_unpin(context).is_ready();
+        if is_due {
+            *release = Release::Due;
+        }
+        is_due
+    }
+
+    /// For wherever another connection would tell its client of changes.
+    pub(super) fn release_notices_when_due(&mut self) -> Result<(), Hangup> {
+        if let Release::Due = self.calls.release
+            && !self.calls.writes.are_under_way()
+            && !self.socket.is_congested()
+        {
+            self.calls.release = Release::Needless;
+            self.last_notified = self.frontend.hub.moment()?.zxid;
+            reply::release(self.socket.output(), self.last_notified);
+        }
+        Ok(())
     }
 
     pub(super) fn is_delegate(&self) -> bool {

@@ -235,6 +235,9 @@ impl<B: Serve> Connection<'_, B> {
 
     /// What one watch has missed, another that was set a moment sooner may have heard. That is told once.
     pub(super) fn tell_missed(&mut self, missed: Vec<Missed>) -> Result<(), Hangup> {
+        if missed.is_empty() {
+            return Ok(());
+        }
         let mut told = HashSet::default();
         for event @ (zxid, change, path) in &missed {
             while self

@@ -11,6 +11,7 @@ use stratum_frontend::COPIES;
 use stratum_serving::Pinned;
 
 use super::barriers::Barriers;
+use super::delegate::Release;
 use super::parked::ParkedReads;
 use super::writes::Writes;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
@@ -34,14 +35,15 @@ pub(in crate::frontend) struct LocalCalls {
     pub(super) prefetched: u64,
     /// The session has been closed, and its client has yet to be told.
     pub(super) closed_at: Option<Zxid>,
+    pub(super) release: Release,
 }
 
 impl LocalCalls {
     /// For a client that may have seen all up to `zxid`.
     pub fn new(pinned: Pinned<Namespace>, listings: Arc<Listings>, zxid: Zxid) -> Self {
-        let (parked, barriers, prefetched, closed_at) = Default::default();
+        let (parked, barriers, prefetched, closed_at, release) = Default::default();
         let writes = Writes::since(zxid);
-        Self { pinned, listings, writes, parked, barriers, prefetched, closed_at }
+        Self { pinned, listings, writes, parked, barriers, prefetched, closed_at, release }
     }
 }
 
@@ -76,7 +78,10 @@ impl Serve for Local {
     }
 
     fn send_replies(this: &mut Connection) -> Result<(), Hangup> {
-        if this.is_settled() { Ok(()) } else { this.finish_writes() }
+        if !this.is_settled() {
+            this.finish_writes()?;
+        }
+        this.release_notices_when_due()
     }
 
     fn renew(this: &mut Connection) {
@@ -104,7 +109,8 @@ impl Serve for Local {
 
     fn advance(this: &mut Connection, context: &mut Context) -> Result<bool, Hangup> {
         this.retry_writes_when_due(context)?;
-        Ok(this.calls.barriers.advance(&this.calls.pinned, context))
+        let is_release_due = this.is_delegate() && this.poll_release(context);
+        Ok(this.calls.barriers.advance(&this.calls.pinned, context) || is_release_due)
     }
 
     fn held_bytes(calls: &LocalCalls) -> usize {

@@ -212,7 +212,7 @@ impl RemoteCalls {
     /// How many whole replies it has. It counts only as far as the doubt goes, and no request before
     /// that is about watches.
     fn replies_before_doubt(&self, answered: u64) -> u64 {
-        Told::all(&self.output).take(self.doubt_until.saturating_sub(answered) as usize).count() as u64
+        Told::all(&self.output).filter(|it| !it.is_release).take(self.doubt_until.saturating_sub(answered) as usize).count() as u64
     }
 }
 
@@ -331,7 +331,15 @@ impl Connection<'_, Remote> {
                     self.calls.missed_bytes += bytes_of(std::slice::from_ref(&missed));
                     self.calls.missed.push(missed);
                 }
-                None => self.pass_reply_on(&told)?,
+                None => {
+                    let missed = std::mem::take(&mut self.calls.missed);
+                    self.calls.missed_bytes = 0;
+                    self.tell_missed(missed)?;
+                    match told.is_release {
+                        true => self.notify_up_to(told.zxid)?,
+                        false => self.pass_reply_on(&told)?,
+                    }
+                }
             }
         }
         if passed < output.len() {
@@ -346,11 +354,6 @@ impl Connection<'_, Remote> {
     fn pass_reply_on(&mut self, told: &Told) -> Result<(), Hangup> {
         let call = self.calls.in_flight.pop_front().ok_or(Hangup::Unavailable)?;
         self.calls.bytes -= call.frame.len() + ITEM_BYTES;
-        if !self.calls.missed.is_empty() {
-            let missed = std::mem::take(&mut self.calls.missed);
-            self.calls.missed_bytes = 0;
-            self.tell_missed(missed)?;
-        }
         if call.purpose == Purpose::FindWatches && told.is_success {
             let (zxid, is_found) = self.find_watches(&call.frame)?;
             let result = if is_found { Ok(()) } else { Err(Code::NoWatcher) };

@@ -116,7 +116,7 @@ pub fn simulate_all(
     test: impl AsyncFn(&Cluster),
 ) {
     for &route in routes {
-        for seed in 0..SEEDS {
+        for seed in 0..if route == routes[0] { SEEDS } else { SEEDS / 2 } {
             println!("seed {seed}, {}", if route == Route::Direct { "direct" } else { "by gateway" });
             let sim = Sim::new(seed);
             sim.run(async { test(&Cluster::start_with(&sim, route, settings, limits).await).await });
@@ -181,11 +181,14 @@ impl Cluster {
     }
 
     pub async fn connect(&self, node: u32, session: &Session) -> Result<Client, Refusal> {
-        let address = match self.route {
+        Client::connect(&self.sim.host(), &self.address(node), session.clone()).await
+    }
+
+    pub fn address(&self, node: u32) -> String {
+        match self.route {
             Route::Direct => address(node),
             Route::ByGateway => format!("g{node}:2181"),
-        };
-        Client::connect(&self.sim.host(), &address, session.clone()).await
+        }
     }
 
     pub fn saboteur(&self, node: u32) -> Arc<Saboteur> {

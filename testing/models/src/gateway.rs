@@ -284,9 +284,10 @@ impl Model for Gateway {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(IN_ORDER, |_, it: &State| {
-                it.told_answers.iter().enumerate().all(|(call, &zxid)| {
-                    it.own_writes_up_to(zxid) == writes_before(call + 1)
-                })
+                it.told_answers
+                    .iter()
+                    .enumerate()
+                    .all(|(call, &zxid)| it.own_writes_up_to(zxid) == writes_before(call + 1))
             }),
             Property::always(ONCE, |_, it: &State| {
                 let count = |call| it.log.iter().filter(|&&entry| entry == Some(call)).count();

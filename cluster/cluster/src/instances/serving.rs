@@ -123,10 +123,13 @@ impl<F: InstanceFrontend> Instances<F> {
         let mut tasks = vec![relaying, self.host.spawn(gateway), self.host.spawn(serving)];
         if !instance.is_default() {
             let (this, entry) = (self.clone(), entry.clone());
-            tasks.push(self.host.spawn(async move {
-                let (_open, port) = this.node.open_port(shard, &instance).await;
-                match InstancePort::serve_port(&this.host, port, move |_| Some(entry.clone())).await {}
-            }));
+            tasks.push(
+                self.host.spawn(async move {
+                    let (_open, port) = this.node.open_port(shard, &instance).await;
+                    match InstancePort::serve_port(&this.host, port, move |_| Some(entry.clone()))
+                        .await {}
+                }),
+            );
         }
         (entry, tasks)
     }

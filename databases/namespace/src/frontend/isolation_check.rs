@@ -42,7 +42,9 @@ impl Frontend {
                 self.hub.dismiss(Hangup::Unavailable, |_| true);
             }
             self.dismiss_the_unrenewed(confirmed);
-            self.host().sleep_until((confirmed + patience_min).max(self.host().now() + ROUND)).await;
+            self.host()
+                .sleep_until((confirmed + patience_min).max(self.host().now() + ROUND))
+                .await;
         }
     }
 }

@@ -156,7 +156,8 @@ impl<'a> Caller<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Garbled> {
         let mut input = Input(bytes);
         let (session, since, has_certificate) = input.read()?;
-        let (epoch, client) = (ConnectionEpoch { session: SessionId(session), since }, name(&mut input)?);
+        let (epoch, client) =
+            (ConnectionEpoch { session: SessionId(session), since }, name(&mut input)?);
         Ok(Self { epoch, client, has_certificate, credentials: input.0 })
     }
 

@@ -2,7 +2,7 @@
 
 use crate::support::calls::*;
 use crate::support::client::say;
-use crate::support::cluster::{Route, simulate_only, address, simulate};
+use crate::support::cluster::{Route, address, simulate_only};
 
 #[test]
 fn each_word_tells_of_its_node() {

@@ -42,7 +42,11 @@ fn watches_hear_every_change_that_came_while_their_replica_was_dead_or_paused() 
             let machine = cluster.shard.machine(2);
             cluster.sim.cut("g2", "n1");
             cluster.sim.cut("g2", "n3");
-            if is_killed { machine.kill() } else { machine.pause() }
+            if is_killed {
+                machine.kill()
+            } else {
+                machine.pause()
+            }
             for change in [
                 set("/once", "1"),
                 set("/once", "2"),

@@ -12,7 +12,7 @@ use stratum_namespace::testing::Endings;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, event, refused};
-use crate::support::cluster::{Route, simulate_only, Cluster, simulate};
+use crate::support::cluster::{Cluster, Route, simulate, simulate_only};
 
 /// A client on n3 that has seen these nodes.
 async fn having_made(cluster: &Cluster, paths: &[&str]) -> Client {

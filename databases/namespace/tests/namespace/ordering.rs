@@ -13,7 +13,7 @@ use stratum_types::NodeId;
 
 use crate::support::calls::*;
 use crate::support::client::{Answer, Client, Message, event, refused};
-use crate::support::cluster::{Route, simulate_only, Cluster, NODES, simulate, simulate_within};
+use crate::support::cluster::{Cluster, NODES, Route, simulate, simulate_only, simulate_within};
 use crate::support::workload::Workload;
 
 /// Each succeeds only if just the ones before it have.

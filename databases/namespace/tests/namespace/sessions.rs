@@ -13,7 +13,9 @@ use tokio::io::AsyncWriteExt;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, Refusal, Session, event, refused};
-use crate::support::cluster::{Route, simulate_only, simulate_all, Cluster, NODES, address, simulate, simulate_with};
+use crate::support::cluster::{
+    Cluster, NODES, Route, address, simulate, simulate_all, simulate_only, simulate_with,
+};
 
 const SHORTEST: Duration = Duration::from_secs(4);
 

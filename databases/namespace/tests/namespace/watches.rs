@@ -10,7 +10,9 @@ use stratum_namespace::protocol::opcode::*;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, event};
-use crate::support::cluster::{Route, simulate_only, Cluster, NODES, simulate, simulate_with, simulate_within};
+use crate::support::cluster::{
+    Cluster, NODES, Route, simulate, simulate_only, simulate_with, simulate_within,
+};
 
 #[test]
 fn an_event_comes_after_the_reply_that_set_its_watch_and_before_any_that_shows_its_change() {

@@ -131,7 +131,11 @@ impl<D: Database> Shared<D> {
     }
 
     /// Succeeds once the frontend on `node` has taken the connection.
-    pub(in crate::gateway) async fn reach(&self, node: NodeId, client: &RelayedClient) -> io::Result<Tunnel> {
+    pub(in crate::gateway) async fn reach(
+        &self,
+        node: NodeId,
+        client: &RelayedClient,
+    ) -> io::Result<Tunnel> {
         let mut tunnel = self.peers.open_tunnel(node, client).await?;
         tunnel.stream.read_u8().await.map(|_accepted| tunnel)
     }

@@ -34,7 +34,11 @@ pub(in crate::gateway) fn take_hellos(peers: &Peers, frontend: Arrivals) -> Hand
 }
 
 impl<D: Database> Shared<D> {
-    pub(in crate::gateway) async fn pass_hello_on(&self, client: RelayedClient, stream: Box<dyn Connection>) {
+    pub(in crate::gateway) async fn pass_hello_on(
+        &self,
+        client: RelayedClient,
+        stream: Box<dyn Connection>,
+    ) {
         if let Ok(Ok(hello)) = self.host().timeout(HELLO_WAIT, first_frame(stream)).await
             && let Some(&replica) =
                 self.replicas_in_order().iter().find(|&&it| !self.peers.health(it).is_down())

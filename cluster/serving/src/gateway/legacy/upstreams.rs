@@ -21,9 +21,9 @@ use stratum_types::NodeId;
 use tokio::sync::{Notify, Semaphore, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::gateway::Shared;
 use super::relay::RelayedClient;
 use crate::PATIENCE;
+use crate::gateway::Shared;
 
 /// So that a storm of clients leaves room at the replica's port for its peers' own connections.
 const DIALS_AT_ONCE: usize = 128;

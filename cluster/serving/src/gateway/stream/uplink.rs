@@ -99,7 +99,19 @@ impl<D: Database> Uplink<D> {
         let help = "Streams that this gateway has opened to replicas";
         let moves = metrics.labelled("shard", shard).counter("gateway_streams_opened", help);
         let peers = served.peers_for_streams(shard);
-        Self { served, shard, peers, outbox, stream, sender, opened, wanted, confirmed, rate, moves }
+        Self {
+            served,
+            shard,
+            peers,
+            outbox,
+            stream,
+            sender,
+            opened,
+            wanted,
+            confirmed,
+            rate,
+            moves,
+        }
     }
 
     pub fn node(&self) -> NodeId {

@@ -51,7 +51,8 @@ impl<'a> Connection<'a> {
         Delegation { channel, epoch, credentials, writes_before }: Delegation,
     ) -> Result<(), Hangup> {
         let (zxid, listings) = frontend.hub.with_clients(|it| it.listings.clone());
-        let mut calls = LocalCalls::new(frontend.backend.pinned.by(socket.account()), listings, zxid);
+        let mut calls =
+            LocalCalls::new(frontend.backend.pinned.by(socket.account()), listings, zxid);
         calls.writes.go_on_from(writes_before);
         let attached = (Mailbox::of_delegate(channel.clone()), calls);
         // Only the gateway can tell that a client is too slow.

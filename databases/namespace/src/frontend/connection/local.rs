@@ -133,7 +133,9 @@ impl Connection<'_> {
             && let Some((kind, frame_bytes)) = self.peek()?
         {
             let is_due = match kind {
-                Kind::Write => !permit.drain().is_asked() && self.calls.writes.has_room_for(frame_bytes),
+                Kind::Write => {
+                    !permit.drain().is_asked() && self.calls.writes.has_room_for(frame_bytes)
+                }
                 Kind::Lookup => self.calls.barriers.is_fresh(self.begun + 1),
                 Kind::Ping | Kind::Other => true,
             };

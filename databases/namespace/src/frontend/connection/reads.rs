@@ -164,7 +164,9 @@ impl Connection<'_> {
         let bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes_of);
         let answer = match answer.filter(|_| bytes <= SMALL_BYTES_MAX) {
             Some(answer) => answer,
-            None => self.answer_in_turn(self.frontend.backend.handle.hold(view), query, bytes).await?,
+            None => {
+                self.answer_in_turn(self.frontend.backend.handle.hold(view), query, bytes).await?
+            }
         };
         self.reply_to_read(xid, zxid, answer)
     }

@@ -162,7 +162,8 @@ impl Serve for Remote {
         // First, so that the inbox has all that earlier streams have brought.
         let stream = this.frontend.backend.uplink.stream();
         let hangup = this.empty_inbox()?;
-        if this.answered + this.calls.replies_before_doubt(this.answered) >= this.calls.doubt_until {
+        if this.answered + this.calls.replies_before_doubt(this.answered) >= this.calls.doubt_until
+        {
             this.pass_output_on()?;
         }
         hangup.map_or(Ok(()), Err)?;
@@ -212,7 +213,10 @@ impl RemoteCalls {
     /// How many whole replies it has. It counts only as far as the doubt goes, and no request before
     /// that is about watches.
     fn replies_before_doubt(&self, answered: u64) -> u64 {
-        Told::all(&self.output).filter(|it| !it.is_release).take(self.doubt_until.saturating_sub(answered) as usize).count() as u64
+        Told::all(&self.output)
+            .filter(|it| !it.is_release)
+            .take(self.doubt_until.saturating_sub(answered) as usize)
+            .count() as u64
     }
 }
 
@@ -243,7 +247,9 @@ impl Connection<'_, Remote> {
             Request::Read { .. } => Purpose::Read,
             Request::Write(..) => Purpose::Write,
             Request::Close => Purpose::Close,
-            Request::Watch(WatchRequest::Check(..) | WatchRequest::Remove(..)) => Purpose::FindWatches,
+            Request::Watch(WatchRequest::Check(..) | WatchRequest::Remove(..)) => {
+                Purpose::FindWatches
+            }
             Request::Watch(request) => {
                 self.takes_event_zxids |= request.sets_lasting();
                 Purpose::SetWatches
@@ -257,7 +263,12 @@ impl Connection<'_, Remote> {
             calls.queued_until = self.begun;
         }
         calls.bytes += frame.len() + ITEM_BYTES;
-        calls.in_flight.push_back(InFlight { frame, purpose, writes_before: calls.writes, is_queued });
+        calls.in_flight.push_back(InFlight {
+            frame,
+            purpose,
+            writes_before: calls.writes,
+            is_queued,
+        });
         calls.writes += u64::from(kind == Kind::Write);
         Ok(None)
     }
@@ -326,7 +337,13 @@ impl Connection<'_, Remote> {
             passed += told.frame.len();
             // A client may give its request the number that notifications have.
             let sets_watches = |it: &&InFlight| it.purpose == Purpose::SetWatches;
-            match self.calls.in_flight.front().filter(sets_watches).and_then(|_| told.notification()) {
+            match self
+                .calls
+                .in_flight
+                .front()
+                .filter(sets_watches)
+                .and_then(|_| told.notification())
+            {
                 Some(missed) => {
                     self.calls.missed_bytes += bytes_of(std::slice::from_ref(&missed));
                     self.calls.missed.push(missed);
@@ -382,7 +399,8 @@ impl Connection<'_, Remote> {
     /// a close, since the log forgets the numbers of a session that has ended.
     fn change_stream(&mut self, stream: StreamNumber) -> Result<(), Hangup> {
         let (calls, answered) = (&mut self.calls, self.answered);
-        let tried = calls.in_flight.iter().take(calls.tried_until.saturating_sub(answered) as usize);
+        let tried =
+            calls.in_flight.iter().take(calls.tried_until.saturating_sub(answered) as usize);
         let last_write = tried.clone().rposition(|it| it.purpose == Purpose::Write);
         if answered < calls.watch_until
             || tried.clone().any(|it| !matches!(it.purpose, Purpose::Read | Purpose::Write))
@@ -394,9 +412,11 @@ impl Connection<'_, Remote> {
             self.frontend.host().mark("namespace.write_sent_again");
             calls.doubt_until = answered + index as u64 + 1;
         }
-        (calls.stream, calls.sent_until, calls.output, calls.credit) = (stream, answered, vec![], 0);
+        (calls.stream, calls.sent_until, calls.output, calls.credit) =
+            (stream, answered, vec![], 0);
         calls.pings_unsent += std::mem::take(&mut calls.pings_sent);
-        calls.owes_renewal |= calls.renewed >= self.frontend.backend.uplink.confirmed_at_last_move();
+        calls.owes_renewal |=
+            calls.renewed >= self.frontend.backend.uplink.confirmed_at_last_move();
         Ok(())
     }
 }

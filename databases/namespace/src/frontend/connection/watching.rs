@@ -134,8 +134,8 @@ impl Connection<'_> {
         last_seen: Zxid,
     ) -> Result<Option<Missed>, Hangup> {
         let (moment, missed) = self.frontend.hub.at_moment(|view, clients| {
-            let node =
-                Node::load(view, &path).map_err(|fault| self.frontend.backend.handle.report(fault))?;
+            let node = Node::load(view, &path)
+                .map_err(|fault| self.frontend.backend.handle.report(fault))?;
             let missed = missed(watched, node.as_ref(), last_seen);
             if missed.is_none() {
                 let is_of_children = matches!(watched, Watched::Children);
@@ -161,7 +161,8 @@ impl Connection<'_> {
     ) -> Result<Vec<Missed>, Hangup> {
         let (mut missed, mut seen) = (Vec::new(), HashSet::default());
         let (count, mut bytes) = (watches.len(), 0);
-        let _kept_for_the_crowd = self.frontend.backend.outlines.join(&self.frontend.backend.handle);
+        let _kept_for_the_crowd =
+            self.frontend.backend.outlines.join(&self.frontend.backend.handle);
         let mut turn = self.take_turn_if_needed(&watches, since).await?;
         for (number, (path, mode)) in (1..).zip(watches) {
             self.yield_if_turn_is_over().await?;

@@ -215,7 +215,8 @@ impl Backend for Remote {
         account: &Account,
     ) -> Result<(Mailbox, RemoteCalls), Hangup> {
         let mailbox = hub.attach_to_mirror(client, account)?;
-        let inbox = Arc::new(Inbox { notices: mailbox.notices.clone(), arrivals: Mutex::default() });
+        let inbox =
+            Arc::new(Inbox { notices: mailbox.notices.clone(), arrivals: Mutex::default() });
         let Channels { last, inboxes, .. } = &mut *self.channels.lock();
         *last += 1;
         inboxes.insert(*last, inbox.clone());
@@ -281,7 +282,8 @@ impl Downstream for Frontend<Remote> {
         self.dismiss_the_unrenewed(uplink.confirmed());
 
         let channels = &mut *channels.lock();
-        let (watches_heard, topics) = (channels.watches_heard, self.hub.take_unwanted(UNWATCHED_MAX));
+        let (watches_heard, topics) =
+            (channels.watches_heard, self.hub.take_unwanted(UNWATCHED_MAX));
         if std::mem::replace(&mut channels.watches_acknowledged, watches_heard) != watches_heard
             || !topics.is_empty()
         {

@@ -91,8 +91,9 @@ fn fire(
         }
     });
     let covers = |top| subscriptions.has(notices, GATEWAY_LABEL, Mode::Recursive.topic(top));
-    let is_covered =
-        has_prefixes && *change != crate::model::Change::Children && path::lineage(path).any(covers);
+    let is_covered = has_prefixes
+        && *change != crate::model::Change::Children
+        && path::lineage(path).any(covers);
     (is_named || is_covered).then_some(is_covered)
 }
 

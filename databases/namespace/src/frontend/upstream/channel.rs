@@ -46,7 +46,8 @@ struct State {
 impl Channel {
     pub(super) fn new(number: u64, outbox: Arc<Outbox>, caller: &[u8], account: &Account) -> Self {
         let (input, read, uncredited, is_waiting) = Default::default();
-        let state = Mutex::new(State { input, read, charge: account.hold(0), uncredited, is_waiting });
+        let state =
+            Mutex::new(State { input, read, charge: account.hold(0), uncredited, is_waiting });
         Self { number, outbox, caller: caller.into(), state, delegate: AtomicWaker::new() }
     }
 

@@ -56,7 +56,8 @@ impl Stream {
         let answer = if watch {
             let looked = self.frontend.hub.at_moment(|view, clients| {
                 let answer = read(view, clients.ending);
-                let outcome = answer.as_ref().map(|it| it.as_ref().map(drop).map_err(|&it| Some(it)));
+                let outcome =
+                    answer.as_ref().map(|it| it.as_ref().map(drop).map_err(|&it| Some(it)));
                 if let Some((mode, path)) = outcome.and_then(|it| watch_set_by(&query, |_| it)) {
                     clients.watch_for_gateway(&self.outbox, channel, mode, path);
                 }

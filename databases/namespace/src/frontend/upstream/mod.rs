@@ -168,7 +168,8 @@ impl Stream {
     /// Returns how many bytes of the batch it has done with.
     fn serve_queued(&self, batch: &[u8], allowance: &mut usize) -> Result<usize, Broken> {
         let mut retirements = self.outbox.lock().retirements;
-        let (mut moment, listings) = self.frontend.hub.at_moment(|_, it| Ok(it.listings.clone()))?;
+        let (mut moment, listings) =
+            self.frontend.hub.at_moment(|_, it| Ok(it.listings.clone()))?;
         let (mut rest, mut prefetched, mut lookups) = (batch, 0, 0);
         while *allowance > 0 && !rest.is_empty() {
             if prefetched == 0 {

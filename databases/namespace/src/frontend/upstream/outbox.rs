@@ -41,7 +41,10 @@ pub(super) struct Contents {
 }
 
 impl Outbox {
-    pub(super) fn new(Subscribed { notices, zxid, missed }: Subscribed, since: Option<Zxid>) -> Self {
+    pub(super) fn new(
+        Subscribed { notices, zxid, missed }: Subscribed,
+        since: Option<Zxid>,
+    ) -> Self {
         let mut contents = Contents { told_until: zxid, ..Contents::default() };
         match missed {
             Some(missed) => {

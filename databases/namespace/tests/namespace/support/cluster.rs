@@ -117,9 +117,14 @@ pub fn simulate_all(
 ) {
     for &route in routes {
         for seed in 0..if route == routes[0] { SEEDS } else { SEEDS / 2 } {
-            println!("seed {seed}, {}", if route == Route::Direct { "direct" } else { "by gateway" });
+            println!(
+                "seed {seed}, {}",
+                if route == Route::Direct { "direct" } else { "by gateway" }
+            );
             let sim = Sim::new(seed);
-            sim.run(async { test(&Cluster::start_with(&sim, route, settings, limits).await).await });
+            sim.run(async {
+                test(&Cluster::start_with(&sim, route, settings, limits).await).await
+            });
         }
     }
 }
@@ -127,8 +132,12 @@ pub fn simulate_all(
 async fn start_gateway(sim: &Sim, node: u32, settings: frontend::Settings, budget: Budget) -> Task {
     let (host, address) = (sim.machine(&format!("g{node}")).boot(), format!("g{node}:7000"));
     let incarnation = Incarnation { disk: DiskId(0), boot: BootId(host.random()) };
-    let identity =
-        Identity { cluster: "test".into(), node: NodeId(10 + node), incarnation, address: address.clone() };
+    let identity = Identity {
+        cluster: "test".into(),
+        node: NodeId(10 + node),
+        incarnation,
+        address: address.clone(),
+    };
     let peers = Peers::start(host.clone(), identity, &address).await.unwrap();
     let replicas = Vec::from_iter((0..NODES).map(|step| NodeId(1 + (node - 1 + step) % NODES)));
     replicas.iter().for_each(|&it| peers.set_address(it, format!("n{}:7000", it.0)));

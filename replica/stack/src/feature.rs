@@ -139,6 +139,8 @@ features! {
         BackupsSealLogins,
         /// A node without a replica ends ZooKeeper's protocol itself, and has one stream to a replica.
         Gateways,
+        /// A write to a table may have conditions on the values of columns.
+        ValueConditions,
     }
 }
 

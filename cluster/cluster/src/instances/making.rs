@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_log::Chain;
 use stratum_types::{LogId, Position};
 
-use super::{InstanceChange};
+use super::InstanceChange;
 use crate::admin::unavailable;
 use crate::map::{Key, ShardRecord, Stage, Switches};
 use crate::{AdminError, Instance, Node, Purpose};

@@ -31,7 +31,8 @@ fn a_client_with_one_address_keeps_its_lock_when_the_namespace_leaves_that_node(
     move_shard(&cluster, LogId(1), 2..=6);
     let (data, stat) = eventually(|| {
         let metrics = cluster.admin_at(node.id).get_text("/metrics")?;
-        let is_counted = |line: &str| line.contains("_connections{") && line.ends_with("gateway\"} 1");
+        let is_counted =
+            |line: &str| line.contains("_connections{") && line.ends_with("gateway\"} 1");
         ensure!(metrics.lines().any(is_counted), "the client is not at the gateway yet");
         Ok(runtime.block_on(client.get_data("/lock"))?)
     })
@@ -49,7 +50,8 @@ fn a_client_with_one_address_keeps_its_lock_when_the_namespace_leaves_that_node(
 fn each_zone_has_a_short_list_of_gateways_that_serve() {
     let cluster = &start(8, &["--zones", "1"]);
     move_shard(cluster, LogId(1), 1..=5);
-    let expected = [6, 7, 8].map(|it| cluster.node(NodeId(it)).zookeeper.clone().unwrap()).join(",");
+    let expected =
+        [6, 7, 8].map(|it| cluster.node(NodeId(it)).zookeeper.clone().unwrap()).join(",");
     let is_listed = |line, text: &str| {
         eventually(|| {
             let printed = run(cluster, line);

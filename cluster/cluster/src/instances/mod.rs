@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! making    claiming a name and a port, and opening the shard to clients
+//! floor     beginning above the revisions of one that was dropped
 //! dropping  taking one off the map, and its data off the disks
 //! serving   each node's gateways and frontends
 //! gateways  which nodes clients are advised to call
@@ -11,6 +12,7 @@
 //! ```
 
 mod dropping;
+mod floor;
 mod gateways;
 mod making;
 mod ports;

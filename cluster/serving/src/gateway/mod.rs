@@ -15,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stratum_access::Entrance;
+use stratum_access::{Entrance, Gate};
 use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Feature, Handle};
@@ -30,6 +30,7 @@ use crate::Served;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A connection stays where it is first sent, so a replica that is just starting here is worth a wait.
 const START_WAIT: Duration = Duration::from_millis(300);
+const GRANTS_WAIT: Duration = Duration::from_millis(500);
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
 
 /// One node's way in to one instance of a database. Clones share it.
@@ -45,7 +46,7 @@ struct Shared<D: Database> {
     /// The connections of that frontend, by the node that accepted them.
     connections: Mutex<draining::Relays>,
     /// There is none for a protocol that has no gateway.
-    to_gateway: Mutex<Option<(Arrivals, Drain)>>,
+    to_gateway: Mutex<Option<(Arrivals, Drain, Gate)>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
@@ -135,9 +136,9 @@ impl<D: Database> InstancePort<D> {
     }
 
     /// For the gateway. It gets the connections that no frontend here can serve, and they `drain` so.
-    pub fn gateway_listener(&self, drain: Drain) -> Box<dyn Listener> {
+    pub fn gateway_listener(&self, drain: Drain, gate: Gate) -> Box<dyn Listener> {
         let (to_gateway, arrivals) = mpsc::unbounded_channel();
-        *self.0.to_gateway.lock() = Some((to_gateway, drain));
+        *self.0.to_gateway.lock() = Some((to_gateway, drain, gate));
         Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
     }
 
@@ -163,7 +164,8 @@ impl<D: Database> InstancePort<D> {
                 if let Ok((stream, principal)) = handshake.await
                     && let Some(Self(instance)) = choose(&principal)
                 {
-                    instance.pass_on(Arrival::new(stream, principal, address, ration)).await;
+                    let arrival = Arrival::new(stream, principal.clone(), address, ration);
+                    instance.pass_on(&principal, arrival).await;
                 }
             });
             if (&mut admitting).now_or_never().is_none() {
@@ -178,17 +180,27 @@ impl<D: Database> Shared<D> {
         self.served.host()
     }
 
-    async fn pass_on(&self, arrival: Arrival) {
-        let has_gateways = self.served.common_format().has(Feature::Gateways);
-        let gateway = || self.to_gateway.lock().clone().filter(|_| has_gateways);
-        if self.serving_frontend().is_none() && gateway().is_some() {
-            self.is_about_to_serve().await;
+    async fn pass_on(&self, principal: &Principal, arrival: Arrival) {
+        let mut gateway = None;
+        if self.serving_frontend().is_none() {
+            gateway = Box::pin(self.gateway_for(principal)).await;
         }
         let (to, drain) = match self.serving_frontend() {
             Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
-            None => gateway().unwrap_or_else(|| (self.to_relay.clone(), Drain::NEVER)),
+            None => gateway.unwrap_or_else(|| (self.to_relay.clone(), Drain::NEVER)),
         };
         let _ = to.send(Arrival { drain, ..arrival });
+    }
+
+    /// A gateway checks rights itself. A node that has started while the MetaStore is down cannot.
+    async fn gateway_for(&self, principal: &Principal) -> Option<(Arrivals, Drain)> {
+        self.served.common_format().has(Feature::Gateways).then_some(())?;
+        let (gateway, drain, gate) = self.to_gateway.lock().clone()?;
+        if *principal != Principal::Anyone {
+            self.host().timeout(GRANTS_WAIT, gate.users()).await.ok()?;
+        }
+        self.is_about_to_serve().await;
+        Some((gateway, drain))
     }
 
     async fn is_about_to_serve(&self) -> bool {

@@ -282,7 +282,7 @@ impl<B: Backend> Frontend<B> {
             let connect = Connect {
                 resume: hello.resume,
                 password: session_password::stored(password),
-                timeout,
+                timeout: timeout + B::renewal_interval(timeout),
                 if_held_since,
             };
             let command = match claimant.as_adopter() {

@@ -15,7 +15,7 @@ use crate::protocol::jute::{Encode, Garbled, Input};
 
 /// From a gateway.
 pub(super) mod up {
-    /// A [`Call`](super::Call). It renews its session too.
+    /// A [`Call`](super::Call).
     pub const CALL: u8 = 0;
     /// A [`Renewal`](super::Renewal).
     pub const RENEW: u8 = 1;
@@ -107,6 +107,7 @@ pub(super) enum Remark {
 pub(super) struct Call<'a> {
     /// Whether it waits for a barrier, in order with the others that do.
     pub is_queued: bool,
+    pub renews: bool,
     /// How many of the connection's writes come before it.
     pub writes_before: u64,
     /// An answer of more bytes is metered.
@@ -118,17 +119,17 @@ pub(super) struct Call<'a> {
 
 impl<'a> Call<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let Self { is_queued, writes_before, room, caller, frame } = *self;
-        (is_queued, writes_before.cast_signed(), room as i32, caller).encode(out);
+        let Self { is_queued, renews, writes_before, room, caller, frame } = *self;
+        (is_queued, renews, writes_before.cast_signed(), room as i32, caller).encode(out);
         out.extend_from_slice(frame);
     }
 
     pub fn decode(body: &'a [u8]) -> Result<Self, Garbled> {
         let mut input = Input(body);
-        let (is_queued, writes_before, room): (_, i64, i32) = input.read()?;
+        let (is_queued, renews, writes_before, room): (_, _, i64, i32) = input.read()?;
         let (caller, room) = (input.buffer()?.ok_or(Garbled)?, room as usize);
         let writes_before = writes_before.cast_unsigned();
-        Ok(Self { is_queued, writes_before, room, caller, frame: input.0 })
+        Ok(Self { is_queued, renews, writes_before, room, caller, frame: input.0 })
     }
 }
 

@@ -225,6 +225,21 @@ fn a_session_outlives_a_replica_that_is_cut_off_on_one_connection() {
 }
 
 #[test]
+fn a_session_lasts_its_whole_timeout_from_a_call_that_brought_no_renewal() {
+    const LONG: Duration = Duration::from_secs(20);
+    simulate(async |cluster, _, mut rival| {
+        let mut holder = cluster.connect(2, &Session::new(LONG)).await.unwrap();
+        holder.ok(create("/lock", EPHEMERAL)).await;
+        cluster.sim.sleep(LONG / 10 - MOMENT).await;
+        holder.ok(exists("/lock")).await;
+        rival.ok(get_and_watch("/lock")).await;
+        let last_call = cluster.sim.elapsed();
+        assert_eq!(rival.next().await, Some(Message::Event(event(Change::Deleted, "/lock"))));
+        assert!((LONG..LONG * 6 / 5).contains(&(cluster.sim.elapsed() - last_call)));
+    });
+}
+
+#[test]
 fn a_gateway_that_is_cut_off_answers_no_ping_and_soon_hangs_up() {
     simulate(async |cluster, mut client, _| {
         for node in ["n1", "n2", "n3"] {

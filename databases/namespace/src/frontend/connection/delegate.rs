@@ -1,7 +1,7 @@
 //! A connection that serves a gateway's client for as long as that has requests under way.
 //!
-//! The gateway has checked the client's rights, and keeps its watches. The stream has renewed its session,
-//! and passed a barrier for each read.
+//! The gateway has checked the client's rights, and keeps its watches. The stream renews its session,
+//! and has passed a barrier for each read.
 
 use std::future::poll_fn;
 use std::sync::Arc;

@@ -76,6 +76,12 @@ pub(super) trait Serve: Sized + Send + Sync + 'static {
 
     fn send_calls(_: &mut Connection<Self>) {}
 
+    /// For so long after a renewal it may leave others out. The session's timeout in the log is that
+    /// much longer than the client's.
+    fn renewal_interval(_timeout: Duration) -> Duration {
+        Duration::ZERO
+    }
+
     /// The client has been heard, or has been sent something while it could not be.
     fn renew(this: &mut Connection<Self>);
 

@@ -29,6 +29,7 @@ const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
 /// Any more that wait for the replica get no pong.
 const PINGS_MAX: usize = 1 << 14;
+const RENEWAL_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// The answer to a lone call may have so many bytes without credit. With more in flight each gets less.
 const ROOM_MAX: usize = 32 << 10;
 const ROOM_MIN: usize = 1 << 10;
@@ -64,7 +65,8 @@ pub(in crate::frontend) struct RemoteCalls {
     pings_sent: usize,
     pings_unsent: usize,
     owes_renewal: bool,
-    renewed: Instant,
+    renewed: Option<Instant>,
+    heard: Instant,
 }
 
 struct InFlight {
@@ -88,7 +90,7 @@ impl RemoteCalls {
     pub fn new(channel: u64, inbox: Arc<Inbox>, stream: StreamNumber) -> Self {
         let (caller, in_flight, bytes, writes, output, credit) = Default::default();
         let (sent_until, tried_until, queued_until, doubt_until, watch_until) = Default::default();
-        let (missed, missed_bytes, pings_sent, pings_unsent, owes_renewal, renewed) =
+        let (missed, missed_bytes, pings_sent, pings_unsent, owes_renewal, renewed, heard) =
             Default::default();
         Self {
             channel,
@@ -111,6 +113,7 @@ impl RemoteCalls {
             pings_unsent,
             owes_renewal,
             renewed,
+            heard,
         }
     }
 }
@@ -170,8 +173,17 @@ impl Serve for Remote {
         if stream != this.calls.stream { this.change_stream(stream) } else { Ok(()) }
     }
 
+    /// Each renewal takes some of the expiry leader's control task, which read barriers wait for.
+    fn renewal_interval(timeout: Duration) -> Duration {
+        (timeout / 10).min(RENEWAL_INTERVAL_MAX)
+    }
+
     fn renew(this: &mut Connection<Self>) {
-        (this.calls.owes_renewal, this.calls.renewed) = (true, this.frontend.host().now());
+        let (calls, now) = (&mut this.calls, this.frontend.host().now());
+        if calls.renewed.is_none_or(|then| now - then >= Self::renewal_interval(this.timeout)) {
+            (calls.owes_renewal, calls.renewed) = (true, Some(now));
+        }
+        calls.heard = now;
     }
 
     fn hear_ping(this: &mut Connection<Self>) {
@@ -204,7 +216,7 @@ impl Serve for Remote {
                 put(batch, up::LEAVE, channel, &());
             });
         }
-        backend.close_channel(channel, this.calls.renewed + LINGER);
+        backend.close_channel(channel, this.calls.heard + LINGER);
         this.frontend.hub.detach(this.epoch, &this.mailbox);
     }
 }
@@ -279,7 +291,8 @@ impl Connection<'_, Remote> {
         let first_unsent = calls.sent_until.saturating_sub(answered) as usize;
         let has_calls = first_unsent < calls.in_flight.len();
         let wants_pong = calls.pings_sent == 0 && calls.pings_unsent > 0;
-        let renews = (std::mem::take(&mut calls.owes_renewal) && !has_calls) || wants_pong;
+        let mut owes_renewal = std::mem::take(&mut calls.owes_renewal);
+        let renews = (owes_renewal && !has_calls) || wants_pong;
         let credit = if self.socket.is_congested() { 0 } else { calls.credit };
         if !has_calls && !renews && credit == 0 {
             return;
@@ -296,7 +309,8 @@ impl Connection<'_, Remote> {
             for (index, it) in calls.in_flight.iter().enumerate().skip(first_unsent) {
                 let (&InFlight { writes_before, is_queued, .. }, frame) = (it, &*it.frame);
                 let room = (ROOM_MAX / (index + 1)).max(ROOM_MIN);
-                let call = Call { is_queued, writes_before, room, caller, frame };
+                let renews = std::mem::take(&mut owes_renewal);
+                let call = Call { is_queued, renews, writes_before, room, caller, frame };
                 put_record(batch, up::CALL, calls.channel, |batch| call.encode(batch));
             }
         });
@@ -415,8 +429,8 @@ impl Connection<'_, Remote> {
         (calls.stream, calls.sent_until, calls.output, calls.credit) =
             (stream, answered, vec![], 0);
         calls.pings_unsent += std::mem::take(&mut calls.pings_sent);
-        calls.owes_renewal |=
-            calls.renewed >= self.frontend.backend.uplink.confirmed_at_last_move();
+        let confirmed = self.frontend.backend.uplink.confirmed_at_last_move();
+        calls.owes_renewal |= calls.heard >= confirmed;
         Ok(())
     }
 }

@@ -97,8 +97,10 @@ impl Responder for Stream {
             match kind {
                 up::CALL => {
                     let call = Call::decode(body)?;
-                    let caller = Caller::decode(call.caller)?;
-                    self.frontend.backend.keep_alive(caller.epoch.session, caller.client);
+                    if call.renews {
+                        let caller = Caller::decode(call.caller)?;
+                        self.frontend.backend.keep_alive(caller.epoch.session, caller.client);
+                    }
                     is_queued |= call.is_queued;
                     if !call.is_queued && !self.pass_to_delegate(channel, &call) {
                         self.delegate(channel, &call)?;

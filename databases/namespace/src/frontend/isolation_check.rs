@@ -38,7 +38,7 @@ impl Frontend {
         let patience_min = patience(self.settings.session_timeout_min);
         loop {
             let confirmed = self.backend.liveness.confirmed();
-            if self.backend.handle.read_stale().is_err() {
+            if self.backend.handle.replica().was_found(|it| it.views.is_err()) {
                 self.hub.dismiss(Hangup::Unavailable, |_| true);
             }
             self.dismiss_the_unrenewed(confirmed);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Connection, Host, Instant};
 use stratum_net::Message;
-use stratum_stack::{Database, Handle};
+use stratum_stack::{Database, Handle, Readiness};
 use stratum_types::LogId;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
@@ -109,8 +109,9 @@ impl<D: Database> Served<D> {
 
 impl<D: Database, U: Upstream> Downlinks<D, U> {
     fn is_fit(&self) -> bool {
-        self.replica.read_stale().is_ok()
-            && !self.replica.replica().is_leaving()
+        let is_unfit =
+            |it: &Readiness| it.new_clients.is_err() || it.calls.is_err() || it.reads.is_err();
+        !self.replica.replica().was_found(is_unfit)
             && self.host.now() - self.upstream.confirmed() < UNCONFIRMED_MAX
     }
 
@@ -119,7 +120,7 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
     }
 
     async fn offer(&self, Inquiry { position, calls_per_second }: Inquiry) -> Option<Offer> {
-        (!self.replica.replica().is_leaving()).then_some(())?;
+        self.replica.replica().readiness().new_clients.ok()?;
         self.pass_barrier().await?;
         let has_room = self.is_fit() && self.rate.lock().reserve(calls_per_second, self.host.now());
         Some(Offer { can_resume: self.upstream.can_resume(position), has_room })

@@ -20,12 +20,14 @@
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 - [The read round](the-read-round.md)
+- [Read rounds belong to the node](read-rounds-of-the-node.md)
 - [One loop for control, apply and clients](one-loop.md)
 - [One table of rows, and an index of keys](one-table-of-rows.md)
 - [Thrifty rounds](thrifty-rounds.md)
 - [A budget of rounds for the whole node](rounds-of-the-node.md)
 - [One scheduler for writes](one-scheduler-for-writes.md)
 - [One fair queue](one-fair-queue.md)
+- [The write round: one cadence, exact timers, and lazy followers](the-write-round.md)
 - [The second parser of HTTP/2 stays](the-second-parser-stays.md)
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)
@@ -40,4 +42,5 @@
 - [Guiding the release build by a profile](guided-by-a-profile.md), not yet in use
 - [What bounds a flood of writes](what-bounds-a-flood.md)
 - [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
+- [Stores beyond memory](stores-beyond-memory.md): cold gets, flushes by bytes, and one budget
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)

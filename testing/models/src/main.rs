@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use stratum_models::{
     archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
+    read_rounds,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -44,6 +45,13 @@ enum Command {
         bounds: log::Bounds,
         #[arg(long)]
         weaken: Option<log::Weakening>,
+    },
+    /// A node's read rounds, with lost and late messages.
+    ReadRounds {
+        #[command(flatten)]
+        bounds: read_rounds::Bounds,
+        #[arg(long)]
+        weaken: Option<read_rounds::Weakening>,
     },
     /// Taking a restore point.
     Points {
@@ -97,6 +105,9 @@ fn main() -> ExitCode {
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Gateway { bounds, weaken } => {
             check(gateway::Gateway { bounds, weakening: weaken })
+        }
+        Command::ReadRounds { bounds, weaken } => {
+            check(read_rounds::ReadRounds { bounds, weakening: weaken })
         }
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
         Command::Lifetimes { bounds, weaken } => {

@@ -126,6 +126,25 @@ fn no_kind_of_work_starves_another() {
 }
 
 #[test]
+fn a_trailing_task_runs_after_the_control_tasks_that_are_ready_and_is_not_starved() {
+    with_loops(1, async |control, _| {
+        let _spinning = control.spawn(async {
+            loop {
+                yield_now().await;
+            }
+        });
+        let (own, (done, mut order)) = (control.clone(), tokio::sync::mpsc::unbounded_channel());
+        let last = done.clone();
+        let starting = async move {
+            own.spawn_trailing(async move { last.send("trailing").unwrap() }).detach();
+            own.spawn(async move { done.send("other").unwrap() }).detach();
+        };
+        control.run(starting).await;
+        assert_eq!([order.recv().await, order.recv().await], [Some("other"), Some("trailing")]);
+    });
+}
+
+#[test]
 fn control_tasks_run_one_at_a_time_on_whichever_loop() {
     with_loops(4, async |control, clients| {
         let threads = Arc::new(Mutex::new(HashSet::new()));
@@ -169,6 +188,26 @@ fn a_connections_tasks_never_run_at_once_and_two_connections_do() {
             })
         };
         assert_eq!(join_all((0..12).map(take_turns)).await, [true; 12]);
+    });
+}
+
+#[test]
+fn no_wake_up_is_lost_that_a_sync_or_the_control_tasks_after_it_cause() {
+    with_loops(2, async |control, clients| {
+        let keep_syncing = async |host: Host| {
+            for round in 0..1000 {
+                host.note_batch(if round % 200 == 0 { usize::MAX } else { 0 });
+                let pause = Duration::from_micros(round % 7 * 10);
+                host.unblock_timed(move || thread::sleep(pause)).await;
+                match round % 3 {
+                    0 => host.isolate_if_slow(|| ()).await,
+                    1 => host.for_clients().run(yield_now()).await,
+                    _ => host.sleep(pause).await,
+                }
+            }
+        };
+        control.run(keep_syncing(control.clone())).await;
+        join_all([&control, &control, &clients].map(|it| it.run(keep_syncing(it.clone())))).await;
     });
 }
 
@@ -249,5 +288,23 @@ fn every_socket_and_timer_is_served_while_loops_come_go_and_are_held() {
             let hosts = [(&control, true), (&clients, false)].repeat(each_kind);
             join_all(hosts.into_iter().map(&converse)).await;
         }
+    });
+}
+
+#[test]
+fn timers_end_and_never_early_whichever_thread_sets_them_and_whatever_others_are_dropped() {
+    with_loops(2, async |control, clients| {
+        let _distant = control.spawn(control.sleep(Duration::MAX));
+        let keep_sleeping = async |host: Host| {
+            for _ in 0..100 {
+                let [one, other] = [(); 2].map(|()| Duration::from_micros(host.random() % 3000));
+                let began = host.now();
+                let _ = host.timeout(one, host.sleep(other)).await;
+                assert!(host.now() - began >= one.min(other));
+            }
+        };
+        // From outside, while the loop waits for the distant one.
+        keep_sleeping(control.clone()).await;
+        join_all([&control, &clients, &clients].map(|it| it.run(keep_sleeping(it.clone())))).await;
     });
 }

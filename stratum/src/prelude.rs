@@ -14,7 +14,7 @@ pub use serde::{Deserialize, Serialize};
 pub use serde_json::json;
 pub use stratum_layers::jobs::Job;
 pub use stratum_layers::time::Timer;
-pub use stratum_serving::{Cause, KeyRange, Listing, Query, Served, Watchable};
+pub use stratum_serving::{Cause, KeyRange, Listing, Query, Served, Transacted, Watchable};
 pub use stratum_stack::{
     Abort, Addressed, Answer, Database, DatasetId, Description, Failure, FailureKind, Fault,
     Keyspace, Partition, Place, Priority, Read, RowKey, Sharded, Sharding, Stack, Txn, View,

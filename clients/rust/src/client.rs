@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_table_api::Stub;
 use stratum_table_api::pb::{self, Code};
@@ -125,6 +126,19 @@ impl Client {
         Table::new(self.clone(), routes.clone())
     }
 
+    /// Opens a session for the caller to keep, and to [number transactions](crate::Transaction::once) in. A shard
+    /// keeps its answers for six hours after its last use, 4 MiB of them at most. Open it after creating the tables.
+    pub async fn new_session(&self) -> Result<Bytes, Error> {
+        self.ask_for_session(Retry::within(self.settings().deadline, Effect::Reads)).await
+    }
+
+    async fn ask_for_session(&self, retry: Retry) -> Result<Bytes, Error> {
+        let answer = self.ask(retry, self.settings().patience, |mut stub| async move {
+            stub.open_session(pb::OpenSessionRequest {}).await
+        });
+        Ok(answer.await?.session)
+    }
+
     pub fn settings(&self) -> &Settings {
         &self.0.settings
     }
@@ -162,10 +176,7 @@ impl Client {
         }
         let mut retry = Retry::until(deadline, Effect::Reads);
         retry.preferred = self.0.opener.lock().take();
-        let answer = self.ask(retry, self.settings().patience, |mut stub| async move {
-            stub.open_session(pb::OpenSessionRequest {}).await
-        });
-        let session = Arc::new(Session::new(answer.await?.session));
+        let session = Arc::new(Session::new(self.ask_for_session(retry).await?));
         Ok(self.0.session.lock().insert(session).clone())
     }
 

@@ -26,12 +26,15 @@
 //! Each call goes straight to a node with its shard, and is retried through other nodes until its
 //! deadline. A write takes effect at most once, however often it is retried.
 //!
+//! [`Client::transact`] and [`Client::transaction`] read and write several partitions at one instant.
+//!
 //! The holder of a lock should write through [`Table::fenced`], so that it cannot overwrite its
 //! successor's rows after it has lost the lock.
 
 mod admin;
 mod client;
 mod condition;
+mod draft;
 mod error;
 mod mutation;
 mod nodes;
@@ -41,15 +44,18 @@ mod routes;
 mod row;
 mod session;
 mod table;
+mod transaction;
 mod watch;
 
 pub use admin::{Description, Index};
 pub use client::{Client, Settings};
 pub use condition::{Condition, Unmet};
+pub use draft::Draft;
 pub use error::Error;
 pub use mutation::{Mutation, Written};
 pub use pages::Query;
 pub use row::{IntoBytes, Key, Row, Value};
 pub use stratum_tls::{Dialer, Files};
 pub use table::{Page, Scan, Table};
+pub use transaction::{Committed, Transaction};
 pub use watch::{Change, ChangeKind, Changes, Watch, Watcher};

@@ -46,7 +46,7 @@ impl Node {
     pub fn link_for(&self, request: &Request) -> &Link {
         match request {
             Request::Scan(_) => &self.large,
-            Request::Write(_) | Request::ConditionalWrite(_)
+            Request::Write(_) | Request::ConditionalWrite(_) | Request::Transact(_)
                 if request.encoded_len() > SMALL_BYTES_MAX =>
             {
                 &self.large

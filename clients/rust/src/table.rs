@@ -24,7 +24,7 @@ pub struct Table {
     pub(crate) client: Client,
     routes: Arc<Routes>,
     pub(crate) deadline: Duration,
-    fence: Option<pb::Fence>,
+    pub(crate) fence: Option<pb::Fence>,
 }
 
 /// Which of a partition's rows to read.
@@ -219,7 +219,11 @@ impl Table {
         Retry::within(deadline, Effect::Reads)
     }
 
-    async fn read(&self, request: Request) -> Result<Response, Error> {
+    pub(crate) fn is_named_as(&self, other: &Self) -> bool {
+        self.routes.table == other.routes.table
+    }
+
+    pub(crate) async fn read(&self, request: Request) -> Result<Response, Error> {
         let mut retry = self.begin(&request, Effect::Reads)?;
         loop {
             match self.attempt(&request, &retry).await {
@@ -230,23 +234,25 @@ impl Table {
     }
 
     /// Every attempt has the same ID, unless the session expired before any can have had effect.
-    async fn write_once(&self, mut request: Request) -> Result<Response, Error> {
+    pub(crate) async fn write_once(&self, mut request: Request) -> Result<Response, Error> {
         let mut retry = self.begin(&request, Effect::Changes)?;
         let mut number = self.client.begin_write(retry.deadline).await?;
         loop {
-            if let Request::Write(write) | Request::ConditionalWrite(write) = &mut request {
-                write.id = Some(number.id());
+            match &mut request {
+                Request::Write(write) | Request::ConditionalWrite(write) => {
+                    write.id = Some(number.id())
+                }
+                Request::Transact(transaction) => {
+                    transaction.id = Some(number.id());
+                    // Only the first part's shard would know that an earlier attempt took effect.
+                    transaction.may_reorder &= !retry.may_have_changed();
+                }
+                Request::Get(_) | Request::Scan(_) => {}
             }
-            let (node, mut failure) = match self.attempt(&request, &retry).await {
+            let (node, failure) = match self.attempt(&request, &retry).await {
                 Ok(response) => return Ok(response),
                 Err(failed) => failed,
             };
-            if failure.code() == Code::Invalid && failure.message.contains(FOREIGN_SESSION) {
-                failure.set_code(Code::SessionExpired);
-            }
-            if failure.code() == Code::Invalid && failure.message.starts_with(UNKNOWN_CALL) {
-                failure = Code::Refused.because("the node is too old for this call; upgrade it");
-            }
             let has_expired = failure.code() == Code::SessionExpired;
             if has_expired {
                 self.client.open_next_session_at(node.clone());
@@ -255,6 +261,20 @@ impl Table {
             retry.after(&self.client, node, failure).await?;
             if has_expired {
                 number = self.client.begin_write(retry.deadline).await?;
+            }
+        }
+    }
+
+    /// For a write with an ID of the caller's own, which another process may have sent before.
+    pub(crate) async fn write_as_numbered(&self, request: Request) -> Result<Response, Error> {
+        let mut retry = self.begin(&request, Effect::Changes)?;
+        loop {
+            match self.attempt(&request, &retry).await {
+                Ok(response) => return Ok(response),
+                Err((_, failure)) if failure.code() == Code::SessionExpired => {
+                    return Err(Error::OutcomeUnknown(failure.message));
+                }
+                Err((node, failure)) => retry.after(&self.client, node, failure).await?,
             }
         }
     }
@@ -276,7 +296,7 @@ impl Table {
         let patience = retry.attempt_patience(self.client.settings().patience);
         let calling = node.link_for(request).call_with(request, patience);
         let failure = match calling.await {
-            Ok(Response::Failure(failure)) => failure,
+            Ok(Response::Failure(failure)) => understood(failure),
             Ok(response) => return Ok(response),
             Err(Lost { may_have_arrived: true, why }) => Code::OutcomeUnknown.because(&*why),
             Err(Lost { may_have_arrived: false, why }) => Code::Refused.because(&*why),
@@ -285,11 +305,24 @@ impl Table {
     }
 }
 
+fn understood(failure: Failure) -> Failure {
+    match failure.code() {
+        Code::Invalid if failure.message.contains(FOREIGN_SESSION) => {
+            Code::SessionExpired.because(failure.message)
+        }
+        Code::Invalid if failure.message.starts_with(UNKNOWN_CALL) => {
+            Code::Refused.because("the node is too old for this call; upgrade it")
+        }
+        _ => failure,
+    }
+}
+
 /// What a cluster says of a session from before its secret was changed, or before it was restored.
 const FOREIGN_SESSION: &str = "did not issue that session";
 /// What a node says of a kind of call that came after its release.
 const UNKNOWN_CALL: &str = "the call is empty";
-const WRONG_KIND: &str = "a node's reply does not fit the request; check that it runs Stratum";
+pub(crate) const WRONG_KIND: &str =
+    "a node's reply does not fit the request; check that it runs Stratum";
 
 pub(crate) fn rows(messages: Vec<pb::Row>) -> Vec<Row> {
     messages.into_iter().map(Row::from_message).collect()

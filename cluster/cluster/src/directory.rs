@@ -91,6 +91,11 @@ impl<D: Database> Directory<D> for Node {
         Node::replica(self, shard)?.database()
     }
 
+    fn replicas(&self) -> Vec<Handle<D>> {
+        let hosted = self.hosted().borrow();
+        hosted.values().filter_map(|it| it.replica.as_ref().ok()?.as_ref()?.database()).collect()
+    }
+
     fn home_shard(&self) -> Option<LogId> {
         self.map().default_shard_of(D::NAME)
     }

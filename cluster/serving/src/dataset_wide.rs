@@ -57,18 +57,26 @@ impl<D: Database> Served<D> {
         &self,
         mut write: Write<D>,
     ) -> Result<Answer<D>, Failure> {
+        let explain = self.deliver_for(&mut write).await?;
+        self.perform(D::SHARDING.place_of(&write.command), &write).await.map_err(explain)
+    }
+
+    /// Makes the write ready to be sent. The result explains the failure that it may then meet.
+    pub(crate) async fn deliver_for(
+        &self,
+        write: &mut Write<D>,
+    ) -> Result<impl FnOnce(Failure) -> Failure + use<D>, Failure> {
         let is_refusal =
             |it: &Failure| matches!(it.kind, FailureKind::DiskFull | FailureKind::Invalid);
-        let place = D::SHARDING.place_of(&write.command);
-        match self.patiently(self.deliver_dataset_wide(&write)).await {
-            Ok(()) => self.perform(place, &write).await,
+        let refusal = match self.patiently(self.deliver_dataset_wide(write)).await {
+            Ok(()) => None,
             Err(refusal) if is_refusal(&refusal) => {
                 write.attachments.refuse();
-                let answer = self.perform(place, &write).await;
-                answer.map_err(|why| if is_refusal(&why) { refusal } else { why })
+                Some(refusal)
             }
-            Err(failure) => Err(failure),
-        }
+            Err(failure) => return Err(failure),
+        };
+        Ok(move |why| refusal.filter(|_| is_refusal(&why)).unwrap_or(why))
     }
 
     /// Returns once every shard of the write's dataset has applied its dataset-wide attachments.

@@ -50,6 +50,11 @@ pub trait Directory<D: Database>: Send + Sync {
     /// This node's replica of a shard, in whatever condition. Cheap.
     fn replica(&self, shard: LogId) -> Option<Handle<D>>;
 
+    /// All of those. Transactions that were cut short are finished only on these.
+    fn replicas(&self) -> Vec<Handle<D>> {
+        Vec::new()
+    }
+
     /// The shard of the default instance of a database that is not sharded, once this node has heard of it.
     fn home_shard(&self) -> Option<LogId>;
 

@@ -159,7 +159,9 @@ impl<Q: ShardQuery> Job<Q::Database> for OnSlice<Asking<Q>> {
         served: &Served<Q::Database>,
         replica: &Handle<Q::Database>,
     ) -> Result<Self::Output, Failure> {
-        let (view, query) = (replica.read().await?, self.job.0.clone());
+        let Slice { dataset, first_hash, last_hash } = self.slice;
+        let view = served.read_past_holds(replica, dataset, first_hash..=last_hash).await?;
+        let query = self.job.0.clone();
         let slice = self.part_within(view.ownership().hashes(self.slice.dataset))?;
         let output = served.run_read(replica, view, move |view| query.read(view, slice)).await?;
         Ok(Covered { last_hash: slice.last_hash, output })

@@ -8,6 +8,7 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! dataset_wide  what every shard must hear before a command, such as a fencing token
+//! transactions  commands for several partitions, which take effect together
 //! read       queries
 //! executor   running them in batches; those whose rows are on the disk wait for `warming`
 //! pinned     the same for a frontend that is tied to one of this node's replicas
@@ -48,6 +49,7 @@ mod read_all;
 mod run_queue;
 mod served;
 pub mod testing;
+mod transactions;
 mod warming;
 mod watch;
 
@@ -66,4 +68,5 @@ pub use read_all::{
 };
 pub use run_queue::Kind;
 pub use served::Served;
+pub use transactions::{PARTS_MAX, Transacted, Transacting};
 pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

@@ -4,7 +4,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
-use stratum_stack::{Answer, Attachment, Attachments, Caller, Database, Failure, Handle};
+use stratum_stack::{
+    Answer, Attachment, Attachments, Caller, Database, Failure, FailureKind, Handle,
+};
 
 use crate::job::Job;
 use crate::limits::{SMALL_BYTES_MAX, unconfirmed};
@@ -85,7 +87,7 @@ impl<D: Database> Write<D> {
     }
 
     /// It is withdrawn if the result is dropped before its turn comes.
-    fn send(
+    pub fn send(
         &self,
         served: &Served<D>,
         replica: &Handle<D>,
@@ -102,6 +104,11 @@ impl<D: Database> Job<D> for Write<D> {
     type Output = Answer<D>;
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Answer<D>, Failure> {
-        self.send(served, replica).await
+        match self.send(served, replica).await {
+            Err(Failure { kind: FailureKind::Held, .. }) => {
+                Box::pin(served.write_in_turn(replica, self)).await
+            }
+            outcome => outcome,
+        }
     }
 }

@@ -21,6 +21,7 @@ use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
 use crate::run_queue::RunQueue;
+use crate::transactions::Coordination;
 use crate::warming::Warming;
 use crate::watch::Doorbells;
 use crate::{Directory, Frontends, Hosts};
@@ -29,7 +30,7 @@ use crate::{Directory, Frontends, Hosts};
 /// here. Clones are cheap, and any thread may use one.
 ///
 /// No call waits for ever. A [`Failure`] promises that the call changed nothing, unless its kind is
-/// `OutcomeUnknown`. Its kind is never `Moved`.
+/// `OutcomeUnknown`. Its kind is never `Moved`, `Held` or `Aborted`.
 pub struct Served<D: Database> {
     pub(crate) shared: Arc<Shared<D>>,
     /// Pays for what the calls hold.
@@ -59,6 +60,7 @@ pub(crate) struct Shared<D: Database> {
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
+    pub transactions: Coordination,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
@@ -88,6 +90,7 @@ impl<D: Database> Served<D> {
             run_queue: RunQueue::default(),
             costly_calls: CostlyCalls::default(),
             counters: Counters::new(&host, D::NAME),
+            transactions: Coordination::default(),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,

@@ -9,6 +9,8 @@ const SHALLOW: &[(&str, &[&str])] = &[
     ("ScanResponse", &["rows"]),
     ("WriteResponse", &["rows"]),
     ("Unmet", &["row"]),
+    ("TransactResponse", &[]),
+    ("PartResult", &["rows"]),
     ("RowsPage", &["rows"]),
     ("RowChange", &["row"]),
     ("WatchResponse", &[]),
@@ -35,14 +37,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     std::fs::create_dir_all(out.join("shallow"))?;
     let mut builder = (builder.build_client(false).out_dir(out.join("shallow")))
         .extern_path(format!("{PACKAGE}.Code"), "crate::pb::Code")
-        .extern_path(format!("{PACKAGE}.WriteRequest"), "crate::shallow::WriteRequest");
+        .extern_path(format!("{PACKAGE}.WriteRequest"), "crate::shallow::WriteRequest")
+        .extern_path(format!("{PACKAGE}.TransactRequest"), "crate::shallow::WriteRequest");
     for message in descriptors.file.iter_mut().flat_map(|file| &mut file.message_type) {
         let name = message.name().to_owned();
         if let Some((_, encoded)) = SHALLOW.iter().find(|(it, _)| *it == name) {
             for field in message.field.iter_mut().filter(|it| encoded.contains(&it.name())) {
                 (field.r#type, field.type_name) = (Some(TYPE_BYTES), None);
             }
-        } else if !matches!(&*name, "Calls" | "Replies" | "WriteRequest") {
+        } else if !matches!(&*name, "Calls" | "Replies" | "WriteRequest" | "TransactRequest") {
             builder =
                 builder.extern_path(format!("{PACKAGE}.{name}"), format!("crate::pb::{name}"));
         }

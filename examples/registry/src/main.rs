@@ -20,6 +20,7 @@ impl Extension for WithRegistry {
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
         let served = serve_database(node, config);
         let served = served.answering::<Lookup>().listing::<AllInstances>().answering_watches();
+        let served = served.transacting();
         let renew = |caller, request, path| send(caller, request, path, Action::Renew);
         let deregister = |caller, request, path| send(caller, request, path, Action::Deregister);
         let routes = Router::new()
@@ -27,6 +28,7 @@ impl Extension for WithRegistry {
             .route("/services/{service}/{id}", post(register))
             .route("/services/{service}/{id}/renew", post(renew))
             .route("/services/{service}/{id}/deregister", post(deregister))
+            .route("/services/{service}/{id}/rename/{to}", post(rename))
             .route("/instances", get(list))
             .route("/watch", get(watch))
             .route("/watch/{service}", get(watch));
@@ -40,13 +42,30 @@ async fn register(
     path: Path<(String, String)>,
     Json(instance): Json<Instance>,
 ) -> Reply<Answer<Registry>> {
+    send(caller, request, path, registering(instance)?).await
+}
+
+/// Moves an instance to another service, which may be on another shard. No lookup finds it in both, or in neither.
+async fn rename(
+    caller: Caller<Registry>,
+    request: RequestId,
+    Path((from, id, to)): Path<(String, String, String)>,
+    Json(instance): Json<Instance>,
+) -> Reply<Transacted<Registry>> {
+    let (from, to) = (partition(&caller, from).await?, partition(&caller, to).await?);
+    let leave = Command { service: from, id: id.clone(), action: Action::Deregister };
+    let join = Command { service: to, id, action: registering(instance)? };
+    Ok(Json(caller.transact_once(request, leave, [join]).await?))
+}
+
+fn registering(instance: Instance) -> Result<Action, Failed> {
     let Instance { address, metadata, ttl_seconds } = &instance;
     let metadata_bytes: usize = metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
     require((1..=86_400).contains(ttl_seconds), "a TTL is from 1 to 86400 seconds")?;
     require((1..=256).contains(&address.len()), "an address has 1 to 256 bytes")?;
     require(metadata.len() <= 16, "metadata has at most 16 keys")?;
     require(metadata_bytes <= 512, "metadata has at most 512 bytes")?;
-    send(caller, request, path, Action::Register(instance)).await
+    Ok(Action::Register(instance))
 }
 
 /// Takes effect once, however often a client sends the same `request`, and to whichever node.

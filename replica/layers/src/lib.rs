@@ -13,3 +13,4 @@ pub mod quota;
 pub mod sessions;
 pub mod split;
 pub mod time;
+pub mod transactions;

@@ -4,14 +4,19 @@
 //! any node may send one, any number of times and in any order, and the shards end up the same.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::{self, Wire};
 
 use crate::{
     Applied, Database, DatasetId, Entry, Failure, FailureKind, Fault, Handle, Layer, LayerTxn,
-    Proposal, Read, Tag, View,
+    Proposal, Read, Tag, View, WallTime, holds,
 };
+
+/// A change that waits for transactions is sent again this often, and keeps new ones out for so long.
+const HELD_PAUSE: Duration = Duration::from_millis(20);
+const CLOSED_FOR: Duration = Duration::from_secs(2);
 
 /// A sharded database whose datasets have settings, or can be dropped.
 ///
@@ -78,6 +83,21 @@ impl Configurations {
     }
 }
 
+/// Of the time until which a dataset takes no new transactions.
+fn closed_key(dataset: DatasetId) -> [u8; 5] {
+    let [a, b, c, d] = dataset.0.to_be_bytes();
+    [a, b, c, d, b'c']
+}
+
+impl LayerTxn {
+    /// Whether a change of this dataset's settings, or its drop, waits for its transactions to end.
+    pub fn is_closed(&mut self, dataset: DatasetId) -> Result<bool, Fault> {
+        let read = |txn: &mut Self| txn.get_value::<WallTime>(&closed_key(dataset));
+        let until = self.as_owner(const { Tag::of(Configurations::NAME) }, read)?;
+        Ok(until.is_some_and(|until| self.now() < until))
+    }
+}
+
 impl Layer for Configurations {
     const NAME: &'static str = "configurations";
     type Header = Header;
@@ -91,6 +111,11 @@ impl Layer for Configurations {
     ) -> Applied {
         let old = Self::of(&**txn, dataset)?;
         if new > old && !old.is_dropped {
+            if txn.holds().is_some_and(|it| it.delay_change_of(dataset, new.is_dropped)) {
+                let until = txn.now() + CLOSED_FOR;
+                txn.put_value(&closed_key(dataset), &until);
+                return Ok(Err(holds::held()));
+            }
             // A command that failed is sent again, so this must change nothing either. But one
             // that an operator skipped counts as done, or it would come back and halt the shard.
             let outcome = rest.apply(txn)?;
@@ -98,6 +123,9 @@ impl Layer for Configurations {
                 return Ok(outcome);
             }
             txn.put_value(&dataset.0.to_be_bytes(), &new);
+            if txn.get(&closed_key(dataset))?.is_some() {
+                txn.delete(&closed_key(dataset));
+            }
             if new.is_dropped {
                 let mut ownership = txn.ownership().clone();
                 ownership.drop_dataset(dataset);
@@ -128,9 +156,15 @@ impl<D: Configurable> Handle<D> {
             false => D::configure(dataset, configuration.settings::<D>()?),
         };
         // It keeps the highest priority, since a drop or a setting may be what frees a full disk.
-        let mut proposal = Proposal::of_command::<D>(&command, Some(dataset));
-        proposal.wrap::<Configurations>(&Header { dataset, configuration });
-        let answer = self.submit(proposal).await?;
+        let header = Header { dataset, configuration };
+        let answer = loop {
+            let mut proposal = Proposal::of_command::<D>(&command, Some(dataset));
+            proposal.wrap::<Configurations>(&header);
+            match self.submit(proposal).await {
+                Err(Failure { kind: FailureKind::Held, .. }) => self.host().sleep(HELD_PAUSE).await,
+                outcome => break outcome?,
+            }
+        };
         wire::decode(&answer).map_err(|why| FailureKind::OutcomeUnknown.because(why.to_string()))
     }
 }

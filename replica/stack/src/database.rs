@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_types::wire::Wire;
+use stratum_types::wire::{self, Wire};
 
-use crate::{Applied, DatasetId, Encoded, Fault, Priority, Sharding, Txn, Upcoming};
+use crate::{
+    Applied, DatasetId, Encoded, Failure, FailureKind, Fault, Priority, Sharding, Txn, Upcoming,
+};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -129,6 +131,28 @@ pub(crate) enum Response<Reply, Rejection> {
     Replied(Reply),
     Rejected(Rejection),
     OverBudget,
+}
+
+/// Whether an encoded answer is a reply, so that its command was accepted.
+pub fn is_acceptance(answer: &[u8]) -> bool {
+    answer.starts_with(&wire::encode(&Response::<(), ()>::Replied(())))
+}
+
+/// For an answer as it comes down through the layers.
+pub fn decode_answer<D: Database>(answer: &[u8]) -> Result<Answer<D>, Failure> {
+    match wire::decode(answer) {
+        Ok(Response::Replied(reply)) => Ok(Ok(reply)),
+        Ok(Response::Rejected(rejection)) => Ok(Err(rejection)),
+        Ok(Response::OverBudget) => Err(FailureKind::OverBudget
+            .because("the write reads, changes or returns too much; split it into several")),
+        Err(error) if error.is_newer() => Err(FailureKind::OutcomeUnknown.because(format!(
+            "the answer that was kept is a newer build's, or another request's ({error}); \
+             upgrade this node, and use no request ID twice"
+        ))),
+        Err(error) => {
+            Err(FailureKind::Invalid.because(format!("the answer is another request's: {error}")))
+        }
+    }
 }
 
 /// Why [`Database::apply`] stopped early.

@@ -38,13 +38,15 @@ pub struct Entry<'a> {
     skips: &'a [Skip],
     /// Somebody waits for its outcome, and can send it again.
     pub(crate) has_proposer: bool,
+    /// What its command writes is to be taken back.
+    pub(crate) is_trial: bool,
     /// What the layers below want to have a say in.
     pub(crate) review: Option<&'a Review<'a>>,
 }
 
 impl<'a> Entry<'a> {
     pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels, skips: &'a [Skip]) -> Self {
-        Self { bytes, levels, passed: 0, skips, has_proposer: true, review: None }
+        Self { bytes, levels, passed: 0, skips, has_proposer: true, is_trial: false, review: None }
     }
 
     /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
@@ -89,6 +91,26 @@ impl<'a> Entry<'a> {
         check: impl Fn(&Effect) -> Result<(), Failure>,
     ) -> Applied {
         self.apply_under(txn, Judgement::Check(&check))
+    }
+
+    /// Gives the outcome that [`apply`](Self::apply) would, and takes the command's writes, events and
+    /// requests back. The rest of the entry must be one command, with no layer's header.
+    pub fn try_out(self, txn: &mut LayerTxn) -> Applied {
+        Entry { is_trial: true, ..self }.apply(txn)
+    }
+
+    /// The rest of the entry, which must be one command, to be kept for later.
+    pub fn to_addressed(&self) -> Addressed {
+        Addressed(Bytes::copy_from_slice(self.bytes))
+    }
+
+    /// Applies a command that was accepted when it was [tried out](Self::try_out), and whose place has been
+    /// held since. If its database rejects it all the same, the entry is stuck.
+    pub fn keep_promise(&self, txn: &mut LayerTxn, command: &Addressed) -> Result<(), Fault> {
+        txn.is_promised = true;
+        let applied = self.revive(command).apply(txn);
+        txn.is_promised = false;
+        applied.map(drop)
     }
 
     fn apply_under(self, txn: &mut LayerTxn, judgement: Judgement) -> Applied {
@@ -184,6 +206,10 @@ pub(crate) fn unreadable(why: impl std::fmt::Display) -> Fault {
 pub struct Addressed(pub(crate) Bytes);
 
 impl Addressed {
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn to<D: Database>(command: &D::Command) -> Self {
         Self(wire::encode(&(const { Tag::of(D::NAME) }, command)))
     }

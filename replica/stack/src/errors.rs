@@ -48,6 +48,10 @@ pub enum FailureKind {
     OverQuota,
     /// Its dataset has been dropped, or never was.
     NoSuchDataset,
+    /// A transaction holds its place. The serving path waits for that, and sends it again.
+    Held,
+    /// This attempt at a transaction must give up what it holds. The serving path begins another.
+    Aborted,
 }
 
 impl FailureKind {

@@ -139,6 +139,8 @@ features! {
         BackupsSealLogins,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,
+        /// Commands for several partitions may take effect together, by the transactions layer.
+        Transactions,
     }
 }
 

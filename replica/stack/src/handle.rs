@@ -7,16 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
 use stratum_host::{Host, Instant, Timing};
-use stratum_types::{Position, wire};
+use stratum_types::Position;
 use tokio::sync::oneshot;
 
-use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
     Answer, Attachment, Attachments, Caller, ClientId, Database, DatasetId, DatasetWide,
-    Description, Failure, FailureKind, Fault, Feature, Feed, Layer, Outcome, Priority, Proposal,
-    Replica, ReplyTo, Tag, View,
+    Description, Failure, Fault, Feature, Feed, Layer, Outcome, Priority, Proposal, Replica,
+    ReplyTo, Tag, View, decode_answer,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -52,6 +51,17 @@ impl<D: Database> Handle<D> {
             is_bulky: false,
             database: PhantomData,
         }
+    }
+
+    /// Like [`propose`](Self::propose) with no command, for a header to go [inside](Proposing::inside). It has
+    /// the highest priority. `needs_clock_poll` is for a command that the header revives.
+    pub fn propose_header(&self, needs_clock_poll: bool) -> Proposing<'_, D> {
+        let mut proposal = Proposal::joining(std::iter::empty());
+        (proposal.0.needs_poll, proposal.0.awaits_poll) = (needs_clock_poll, needs_clock_poll);
+        let shared = self.replica.shared();
+        let proposing = Proposing { shared, proposal, is_bulky: false, database: PhantomData };
+        // A whole flow waits with it for the poll.
+        proposing.of_kind(needs_clock_poll.into())
     }
 
     /// Has this shard apply an attachment with no command. Returns the dataset's hashes for which
@@ -151,6 +161,13 @@ impl<D: Database> Proposing<'_, D> {
         self
     }
 
+    /// Puts a layer's header right before the command, so that the layer applies it after all others
+    /// have. Unlike an attachment, it may be large.
+    pub fn inside<L: Layer>(mut self, header: &L::Header) -> Self {
+        self.proposal.wrap::<L>(header);
+        self
+    }
+
     /// Adds all that came with a command from elsewhere, such as from another node.
     pub fn with_all(mut self, attachments: &Attachments) -> Self {
         self.proposal.0.attachments.extend(attachments);
@@ -208,22 +225,19 @@ impl<D: Database> Proposing<'_, D> {
     }
 
     /// Sends the command. `receive` must be brief, and may run before this returns.
-    pub fn then(mut self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
-        let decode = |response: bytes::Bytes| match wire::decode(&response) {
-            Ok(Response::Replied(reply)) => Ok(Ok(reply)),
-            Ok(Response::Rejected(rejection)) => Ok(Err(rejection)),
-            Ok(Response::OverBudget) => Err(FailureKind::OverBudget
-                .because("the write reads, changes or returns too much; split it into several")),
-            Err(error) if error.is_newer() => Err(FailureKind::OutcomeUnknown.because(format!(
-                "the answer that was kept is a newer build's, or another request's ({error}); \
-                 upgrade this node, and use no request ID twice"
-            ))),
-            Err(error) => {
-                Err(FailureKind::Invalid
-                    .because(format!("the answer is another request's: {error}")))
-            }
-        };
-        self.proposal.redirect(|_| ReplyTo::new(move |outcome| receive(outcome.and_then(decode))));
+    pub fn then(self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
+        self.then_encoded(|outcome| receive(outcome.and_then(|it| decode_answer::<D>(&it))));
+    }
+
+    /// Sends it [inside](Self::inside) a layer that gives an answer of its own.
+    pub fn outcome(self) -> impl Future<Output = Outcome> + Send + use<D> {
+        let (outcome, told) = oneshot::channel();
+        self.then_encoded(move |result| drop(outcome.send(result)));
+        async move { told.await.expect("a proposer is always told") }
+    }
+
+    fn then_encoded(mut self, receive: impl FnOnce(Outcome) + Send + 'static) {
+        self.proposal.redirect(|_| ReplyTo::new(receive));
         self.shared.inbox.push(self.proposal, self.is_bulky, self.shared.peers.host().now());
     }
 }

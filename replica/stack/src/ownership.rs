@@ -12,7 +12,7 @@ use crate::{Database, DatasetId};
 const NO_HASHES: RangeInclusive<u64> = RangeInclusive::new(1, 0);
 
 /// Where a partition lies in a sharded database.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
     pub dataset: DatasetId,
     pub hash: u64,

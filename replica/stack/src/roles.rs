@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use stratum_host::Instant;
 use stratum_types::{Position, wire};
 
-use crate::{Fault, JobRows, Layer, LayerTxn, Proposal, View};
+use crate::{Fault, Holds, JobRows, Layer, LayerTxn, Proposal, View};
 
 /// Takes a method for each role that a layer or a service opts into:
 ///
@@ -41,6 +41,7 @@ pub(crate) struct Hooks {
     pub run: List<Start<()>>,
     pub take_asks: List<Write>,
     pub on_fork: List<Write>,
+    pub holds: Option<Box<dyn Fn() -> Holds + Send + Sync>>,
     pub lengths: List<Lengths>,
     pub job_rows: List<ReadJobRows>,
     pub played: List<dyn Fn(&View) + Send + Sync>,
@@ -148,6 +149,15 @@ impl<L: Layer> Roles<'_, L> {
     pub fn on_fork(&mut self, adapt: fn(&L, &mut LayerTxn) -> Result<(), Fault>) -> &mut Self {
         let owner = self.owner.clone();
         self.hooks.on_fork.push((self.level, Box::new(move |txn| adapt(&owner, txn))));
+        self
+    }
+
+    /// Keeps commands and reads off some places. It says which once it has loaded, and then
+    /// [edits](LayerTxn::edit_holds) them as it applies. Only one layer of a stack may.
+    pub fn holds_places(&mut self, loaded: fn(&L) -> Holds) -> &mut Self {
+        let owner = self.owner.clone();
+        let other = self.hooks.holds.replace(Box::new(move || loaded(&owner)));
+        assert!(other.is_none(), "{} is the second layer that holds places", L::NAME);
         self
     }
 

@@ -19,7 +19,7 @@ use serde_json::json;
 use stratum_access::Permit;
 use stratum_cluster::Node;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_serving::Served;
+use stratum_serving::{Served, Transacted, Transacting};
 use stratum_stack::{Answer, Database, Failure, FailureKind};
 
 use super::config::{Config, Port};
@@ -73,15 +73,38 @@ impl<D: Database> Caller<D> {
     /// through whichever nodes, it takes effect once and gets the first answer.
     pub async fn propose_once(
         &self,
-        RequestId(id): RequestId,
+        id: RequestId,
         command: D::Command,
     ) -> Result<Answer<D>, Failure> {
-        let Some((id, permit)) = id else { return self.propose(command).await };
+        match self.check(id, &command).await? {
+            Some(id) => self.propose(command).with(id).await,
+            None => self.propose(command).await,
+        }
+    }
+
+    /// The same for [`Served::transact`]. Every try must have the commands in the same order.
+    pub async fn transact_once(
+        &self,
+        id: RequestId,
+        first: D::Command,
+        others: impl IntoIterator<Item = D::Command>,
+    ) -> Result<Transacted<D>, Failure> {
+        let id = self.check(id, &first).await?;
+        let transacting = others.into_iter().fold(self.transact(first), Transacting::and);
+        id.into_iter().fold(transacting, Transacting::with).await
+    }
+
+    async fn check(
+        &self,
+        RequestId(id): RequestId,
+        command: &D::Command,
+    ) -> Result<Option<WriteId>, Failure> {
+        let Some((id, permit)) = id else { return Ok(None) };
         id.session.check_bound_if(permit.has_certificate())?;
-        if let Some(place) = D::SHARDING.place_of(&command) {
+        if let Some(place) = D::SHARDING.place_of(command) {
             id.session.check_fit_for(&*self.find_by_id(place.dataset).await?)?;
         }
-        self.propose(command).with(id).await
+        Ok(Some(id))
     }
 }
 
@@ -166,7 +189,9 @@ impl Failed {
             NoSuchDataset => (StatusCode::NOT_FOUND, "no_such_dataset"),
             Superseded => (StatusCode::CONFLICT, "fenced"),
             Expired => (StatusCode::GONE, "expired"),
-            Overloaded | Postponed => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Overloaded | Postponed | Held | Aborted => {
+                (StatusCode::TOO_MANY_REQUESTS, "overloaded")
+            }
             Unavailable | Moved | DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "refused"),
             OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
         };

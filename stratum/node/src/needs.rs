@@ -21,7 +21,7 @@ fn http(path: &str) -> Option<Need> {
     match path.split('/').collect::<Vec<_>>()[1..] {
         ["healthz"] | [""] | ["console", _] => Some(Need::Certificate),
         ["v1", "sessions" | "tree" | "instances"] => Some(Need::Certificate),
-        ["v1", "tables", ..] => Some(Need::Database(Table::NAME)),
+        ["v1", "tables", ..] | ["v1", "transactions"] => Some(Need::Database(Table::NAME)),
         ["metrics"] | ["v1", "status" | "history"] | ["v1", "shards", _, "chain" | "figures"] => {
             Some(Need::Cluster(Right::Read))
         }

@@ -25,6 +25,7 @@ pub mod losses;
 pub mod points;
 mod quorum;
 mod set;
+pub mod transactions;
 
 pub use check::{Counterexample, Outcome, check, check_for};
 

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points,
+    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -59,6 +59,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<archive::Weakening>,
     },
+    /// Transactions across shards.
+    Transactions {
+        #[command(flatten)]
+        bounds: transactions::Bounds,
+        #[arg(long)]
+        weaken: Option<transactions::Weakening>,
+    },
     /// Reads at the leaseholder.
     Lease {
         #[command(flatten)]
@@ -86,6 +93,9 @@ fn main() -> ExitCode {
         Command::Points { bounds, weaken } => check(points::Points { bounds, weakening: weaken }),
         Command::Archive { bounds, weaken } => {
             check(archive::Archive { bounds, weakening: weaken })
+        }
+        Command::Transactions { bounds, weaken } => {
+            check(transactions::Transactions { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),

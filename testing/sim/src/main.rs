@@ -47,6 +47,8 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// Transactions among accounts, while shards split and move.
+    Transactions,
     /// As `stack`, with one disk that hangs or fills, or replica that halts, and no other fault.
     Stalls,
     /// As `stack`, while all of a shard's replicas meet what looks like damage.
@@ -63,6 +65,8 @@ enum Subject {
     StackRelayed,
     /// A backup through faults and losses, and restores of what it offers.
     Backups,
+    /// Restores of points that were taken amid transactions.
+    RestoredTransactions,
     /// Lost majorities, and recoveries that are cut short or repeated.
     Disasters,
     /// The virtual log, its loglets and the MetaStore.
@@ -83,6 +87,10 @@ impl Subject {
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
+            Subject::Transactions => stratum_sim::stack::simulate_transactions,
+            Subject::RestoredTransactions => {
+                stratum_sim::stack::backups::transactions::no_restore_tears_a_transaction
+            }
             Subject::Stalls => stratum_sim::stack::simulate_stalls,
             Subject::Misreads => stratum_sim::stack::simulate_misreads,
             Subject::Growth => stratum_sim::stack::simulate_growth,

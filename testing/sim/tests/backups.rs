@@ -23,6 +23,8 @@ stories!(points:
     a_backup_goes_on_after_two_recoveries_that_miss_each_other,
 );
 
+stories!(transactions: no_restore_tears_a_transaction);
+
 stories!(legacy:
     a_lost_split_refuses_its_own_moments_and_no_later_one,
     no_moment_is_promised_between_a_lost_split_and_the_next_copy_of_the_map,

@@ -172,6 +172,16 @@ fn feeds_and_indexes_agree_with_the_rows() {
 }
 
 #[test]
+fn transactions_are_strictly_serializable() {
+    let report = run(stratum_sim::stack::simulate_transactions, 24);
+    assert_reached(&report, "transaction", "began_again read_waited write_waited in_doubt");
+    assert_reached(&report, "transaction", "resolved_to_commit resolved_to_abort record_driven");
+    assert_reached(&report, "client", "transaction_rejected transaction_answered_again");
+    assert_reached(&report, "fault", "coordinator_died coordinator_paused");
+    assert_reached(&report, "operator", "split");
+}
+
+#[test]
 fn the_cluster_looks_after_itself() {
     let report = run(stratum_sim::stack::simulate_upkeep, 24);
     assert_reached(&report, "fault", "controller_died controller_paused");

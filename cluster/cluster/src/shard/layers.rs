@@ -12,6 +12,7 @@ use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::Split;
 use stratum_layers::time::Time;
+use stratum_layers::transactions::Transactions;
 use stratum_services::backup::Backup;
 use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::{self, Snapshot};
@@ -45,6 +46,7 @@ pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings)
         .layer(Sessions::with(sessions))
         .layer(Quota::new)
         .layer(Fencing::new)
+        .layer(Transactions::new)
         .service(Snapshot::with(settings.snapshot))
         .service(Trim::with(settings.trim))
         .service(Backup::new)

@@ -24,7 +24,7 @@ use stratum_types::{LogId, Position};
 pub use self::debts::Owed;
 use self::debts::{Debts, Payer};
 use self::elsewhere::{Path, ReadsElsewhere, Waiting};
-use self::writes::Writes;
+use self::writes::{InFlight, Writes};
 use crate::executor::{Back, Executor, Outlet, Read, Source};
 use crate::forward::Detour;
 use crate::limits::{is_turn_full, late};
@@ -184,7 +184,11 @@ impl<Q: Query> Calls<Q> {
         self.writes.collect(self.served.host(), payer, context);
         self.executor.answer_small(payer, self.served.host());
         self.executor.answer_large(payer, self.served.host());
-        if self.follow_splits() | self.read_elsewhere(replies) | self.start_aside() {
+        if self.follow_splits()
+            | self.queue_held()
+            | self.read_elsewhere(replies)
+            | self.start_aside()
+        {
             context.waker().wake_by_ref();
         }
         self.debts.account(self.waits.bytes());
@@ -289,6 +293,16 @@ impl<Q: Query> Calls<Q> {
             self.write_elsewhere(write.owed, write.job, Path::Follow(write.shard), write.deadline);
         }
         true
+    }
+
+    /// Says whether there were any.
+    fn queue_held(&mut self) -> bool {
+        let is_any = !self.writes.held.is_empty();
+        for InFlight { owed, deadline, job, .. } in self.writes.held.drain(..) {
+            let writing = self.served.clone().write_at_leader(job, deadline);
+            self.waits.push(writing.map(|answer| Resumed::Written(owed, answer)));
+        }
+        is_any
     }
 
     /// Starts what needs another thread, and says whether there was any.

@@ -31,6 +31,8 @@ pub(super) struct Writes<D: Database> {
     alarm: Option<BoxFuture<'static, ()>>,
     /// Those that reached a shard which has given their place away, to be sent on.
     pub moved: Vec<InFlight<D>>,
+    /// Those whose place a transaction holds, to wait at their shard's leader.
+    pub held: Vec<InFlight<D>>,
 }
 
 pub(super) struct InFlight<D: Database> {
@@ -69,8 +71,8 @@ impl<D: Database> Mailbox<D> {
 
 impl<D: Database> Default for Writes<D> {
     fn default() -> Self {
-        let (in_flight, proposed, mailbox, caller, alarm, moved) = Default::default();
-        Self { in_flight, proposed, mailbox, caller, alarm, moved }
+        let (in_flight, proposed, mailbox, caller, alarm, moved, held) = Default::default();
+        Self { in_flight, proposed, mailbox, caller, alarm, moved, held }
     }
 }
 
@@ -113,6 +115,7 @@ impl<D: Database> Writes<D> {
             let Some(write) = self.in_flight.remove(&number) else { continue };
             match outcome {
                 Err(Failure { kind: FailureKind::Moved, .. }) => self.moved.push(write),
+                Err(Failure { kind: FailureKind::Held, .. }) => self.held.push(write),
                 outcome => payer.written(write.owed, outcome),
             }
             if payer.is_full() {

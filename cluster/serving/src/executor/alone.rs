@@ -42,6 +42,7 @@ impl<D: Database> Served<D> {
             // Boxed, so that the many reads that need none of this are small futures.
             let back = Box::pin(aside.start(self.clone(), None)).await;
             executor.resume(back, &mut outcome, self.host());
+            executor.answer_small(&mut outcome, self.host());
         }
         match outcome {
             Outcome::Answered(answer) => Some(answer),

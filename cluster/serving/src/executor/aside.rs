@@ -18,12 +18,15 @@ const COLD_READS_A_THREAD: usize = 8;
 pub(crate) enum Aside<D: Database, W> {
     Cold(Group<D, W>),
     Long(Handle<D>, HeldView, Read<W>),
+    /// One read, whose partition a transaction holds.
+    Held(Group<D, W>),
 }
 
 pub(crate) enum Back<D: Database, W: Work> {
     /// With whether the rows were read, or the disk is overloaded.
     Warmed(Group<D, W>, Result<bool, Failure>),
     Long(Read<W>, Result<W::Output, Failure>),
+    Released(Group<D, W>, Result<(), Failure>),
 }
 
 impl<D: Database, W: Work> Aside<D, W> {
@@ -64,11 +67,20 @@ impl<D: Database, W: Work> Aside<D, W> {
                     async move { Back::Warmed(group, by(&served, deadline, warming).await) },
                 )
             }
-            Self::Long(replica, view, read) => Either::Right(async move {
+            Self::Long(replica, view, read) => Either::Right(Either::Left(async move {
                 let reading = read_long(&served, &replica, view, &read.work);
                 let answer = by(&served, deadline, reading).await;
                 Back::Long(read, answer)
-            }),
+            })),
+            Self::Held(group) => Either::Right(Either::Right(Box::pin(async move {
+                let (Some(place), &Source::From(barrier)) =
+                    (group.reads[0].work.must_own(), &group.source)
+                else {
+                    unreachable!("no other read is held")
+                };
+                let released = served.until_released(&group.replica, place, barrier).await;
+                Back::Released(group, released)
+            }))),
         }
     }
 }

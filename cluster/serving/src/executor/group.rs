@@ -6,7 +6,7 @@ use stratum_host::Instant;
 use stratum_stack::{Database, Failure, Fault, Handle, HeldView, Position, View};
 use stratum_types::LogId;
 
-use super::{Outlet, Read, Work};
+use super::{Aside, Outlet, Read, Work};
 
 /// What reads are to see. It is no view, since a client may take for ever to read its replies, and
 /// a view keeps old data.
@@ -64,11 +64,13 @@ impl<D: Database, W: Work> Group<D, W> {
     }
 
     /// Fails all of the reads if there is none. Those that it may not answer are taken out: a shard
-    /// keeps the rows that it has given away for a while, and they grow stale.
+    /// keeps the rows that it has given away for a while, and they grow stale. So are those that must wait for a
+    /// transaction.
     pub(super) fn view(
         &mut self,
         outlet: &mut impl Outlet<W>,
         moved: &mut Vec<(LogId, Read<W>)>,
+        aside: &mut Vec<Aside<D, W>>,
     ) -> Option<View> {
         let view = self.source.view(&self.replica).map_err(|why| self.fail(&why, outlet)).ok()?;
         let ownership = view.ownership();
@@ -79,7 +81,20 @@ impl<D: Database, W: Work> Group<D, W> {
             moved.extend(foreign.into_iter().map(|read| (shard, read)));
             self.reads = own;
         }
+        if view.has_holds() && self.reads.iter().any(|read| self.is_held(read, &view)) {
+            for read in std::mem::take(&mut self.reads) {
+                match self.is_held(&read, &view) {
+                    true => aside.push(Aside::Held(self.with(Stage::Untried, [read].into()))),
+                    false => self.reads.push_back(read),
+                }
+            }
+        }
         Some(view)
+    }
+
+    pub(super) fn is_held(&self, read: &Read<W>, view: &View) -> bool {
+        let Source::From(barrier) = self.source else { return false };
+        read.work.must_own().is_some_and(|place| view.is_held_before(place, barrier))
     }
 
     pub(super) fn answer(

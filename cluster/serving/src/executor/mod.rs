@@ -5,6 +5,7 @@
 //! large  those that said or proved so; they are tried here too, but after the small ones
 //! cold   their rows are brought into memory on another thread, and they come back as large ones
 //! long   run on another thread, one at a time
+//! held   wait for a transaction to end, and come back as small ones
 //! ```
 
 mod alone;
@@ -130,6 +131,8 @@ impl<D: Database, W: Work> Executor<D, W> {
                     Err(late) => group.fail(&late, outlet),
                 }
             }
+            Back::Released(group, Ok(())) => self.small.push_back(group),
+            Back::Released(mut group, Err(why)) => group.fail(&why, outlet),
             Back::Long(read, answer) => {
                 self.awaits_long_read = false;
                 outlet.answer(read, answer);
@@ -143,7 +146,7 @@ impl<D: Database, W: Work> Executor<D, W> {
             && let Some(group) = self.small.front_mut()
         {
             let [mut large, mut long, mut cold] = [const { VecDeque::new() }; 3];
-            if let Some(view) = group.view(outlet, &mut self.moved) {
+            if let Some(view) = group.view(outlet, &mut self.moved, &mut self.aside) {
                 let (mut reader, mut taken) =
                     (LazyCell::new(|| BriefReader::new(view.clone())), 0_usize);
                 while !is_turn_full(outlet.waiting()) {
@@ -188,7 +191,7 @@ impl<D: Database, W: Work> Executor<D, W> {
         while !self.awaits_long_read
             && let Some(group) = large.front(outlet, host.now())
         {
-            if let Some(view) = group.view(outlet, &mut self.moved) {
+            if let Some(view) = group.view(outlet, &mut self.moved, &mut self.aside) {
                 let (mut reader, mut cold) = (BriefReader::new(view.clone()), VecDeque::new());
                 while left > 0
                     && outlet.waiting().1 < bytes_max

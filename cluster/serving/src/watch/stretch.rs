@@ -80,7 +80,12 @@ impl<D: Watchable> Job<D> for ReadStretch {
         let read_from = |view| self.read_small(served, replica, view);
         // Before the view is taken, so that no change falls between the two.
         let waiter = self.waits.then(|| served.wait_for_change(replica, &self.scope.prefix));
-        let (waiter, view) = (waiter.transpose()?, replica.read().await?);
+        let (waiter, Scope { dataset, hashes, .. }) = (waiter.transpose()?, &self.scope);
+        // A watch's first stretch never waits for a change, and must have all that was answered.
+        let view = match self.waits {
+            true => replica.read().await?,
+            false => served.read_past_holds(replica, *dataset, hashes.clone()).await?,
+        };
         let position = view.position();
         let stretch = read_from(view).await?;
         let is_idle = stretch.is_all

@@ -37,6 +37,7 @@ impl pb::call::Request {
             Self::Get(get) => &get.table,
             Self::Scan(scan) => &scan.table,
             Self::Write(write) | Self::ConditionalWrite(write) => &write.table,
+            Self::Transact(transact) => transact.parts.first().map_or("", |first| &first.table),
         }
     }
 
@@ -45,6 +46,7 @@ impl pb::call::Request {
         let key = match self {
             Self::Get(get) => get.key.as_ref(),
             Self::Scan(scan) => return &scan.partition,
+            Self::Transact(it) => return it.parts.first().map_or(&[], pb::Part::partition),
             Self::Write(write) | Self::ConditionalWrite(write) => {
                 write.mutations.first().and_then(|first| first.key.as_ref())
             }
@@ -53,7 +55,19 @@ impl pb::call::Request {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::ConditionalWrite(_))
+        !matches!(self, Self::Get(_) | Self::Scan(_))
+    }
+}
+
+impl pb::Part {
+    /// That of its first key. Empty if it has none.
+    pub fn partition(&self) -> &[u8] {
+        let first = self.mutations.first().map_or(self.gets.first(), |it| it.key.as_ref());
+        first.map_or(&[], |key| &key.partition)
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.mutations.iter().any(|mutation| mutation.change.is_some())
     }
 }
 

@@ -10,7 +10,7 @@ use crate::pb;
 
 include!(concat!(env!("OUT_DIR"), "/shallow/stratum.table.v1.rs"));
 
-/// Still encoded, so that its fields can be counted first.
+/// Or a `TransactRequest`. It is still encoded, so that its fields can be counted first.
 pub struct WriteRequest(pub Bytes);
 
 fn row(encoded: Bytes) -> Result<Option<pb::Row>, DecodeError> {
@@ -33,6 +33,9 @@ impl reply::Response {
                 let unmet = unmet.map(Unmet::decode_row).transpose()?;
                 Decoded::Write(pb::WriteResponse { applied, version, rows: rows(encoded)?, unmet })
             }
+            Self::Transact(response) => Decoded::Transact(pb::TransactResponse::decode(
+                Bytes::from(response.encode_to_vec()),
+            )?),
             Self::Failure(failure) => Decoded::Failure(failure),
         })
     }

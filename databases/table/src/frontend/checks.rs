@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use stratum_frontend::count_fields;
-use stratum_serving::CURSOR_EXTRA_BYTES_MAX;
+use stratum_serving::{CURSOR_EXTRA_BYTES_MAX, PARTS_MAX};
 use stratum_table_api::limits::{
     INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
     TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
@@ -14,7 +14,8 @@ use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::mutation::Change;
 use stratum_table_api::pb::value::Kind;
 use stratum_table_api::pb::{
-    Code, Condition, Failure, Key, Mutation, ScanRequest, Value, WriteRequest,
+    Code, Condition, Failure, Fence, Key, Mutation, Part, ScanRequest, TransactRequest, Value,
+    WriteId, WriteRequest,
 };
 
 type Checked = Result<(), Failure>;
@@ -26,6 +27,9 @@ pub(super) const NESTED_FIELDS_MAX: usize = WRITE_COLUMNS_MAX + 6 * MUTATIONS_MA
 /// The way from a `Call` to its write, that one's mutations, and their puts and updates.
 pub(super) const IN_CALL: &[&[u32]] = &[&[4, 5], &[3], &[3, 6], &[]];
 pub(super) const IN_WRITE: &[&[u32]] = IN_CALL.split_at(1).1;
+/// The same by way of a transaction and its parts.
+pub(super) const IN_CALL_TO_TRANSACT: &[&[u32]] = &[&[6], &[2], &[2], &[3, 6], &[]];
+pub(super) const IN_TRANSACTION: &[&[u32]] = IN_CALL_TO_TRANSACT.split_at(1).1;
 
 /// Refuses the request with the message unless the condition holds.
 macro_rules! require {
@@ -37,8 +41,11 @@ macro_rules! require {
 }
 
 pub(super) fn request(request: &Request) -> Checked {
-    table_name(request.table())?;
+    if !matches!(request, Request::Transact(_)) {
+        table_name(request.table())?;
+    }
     match request {
+        Request::Transact(request) => transaction(request),
         Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
         Request::Scan(request) => scan(request),
         Request::Write(request) => {
@@ -75,13 +82,13 @@ pub(super) fn too_many_columns() -> Failure {
     ))
 }
 
-pub(super) fn columns_named(write: &WriteRequest) -> usize {
-    let columns = write.mutations.iter().map(|mutation| match &mutation.change {
+pub(super) fn columns_named(mutations: &[Mutation]) -> usize {
+    let columns = mutations.iter().map(|mutation| match &mutation.change {
         Some(Change::Put(put)) => put.columns.len(),
         Some(Change::Update(update)) => update.columns.len() + update.remove.len(),
         _ => 0,
     });
-    columns.chain(write.mutations.iter().map(|mutation| mutation.conditions.len())).sum()
+    columns.chain(mutations.iter().map(|mutation| mutation.conditions.len())).sum()
 }
 
 pub(super) fn table_name(name: &str) -> Checked {
@@ -145,34 +152,63 @@ fn scan(scan: &ScanRequest) -> Checked {
 }
 
 fn write(write: &WriteRequest) -> Checked {
-    if columns_named(write) > WRITE_COLUMNS_MAX {
-        return Err(too_many_columns());
-    }
-    if write.encoded_len() > WRITE_BYTES_MAX {
-        return Err(Failure::oversized(write.encoded_len()));
-    }
+    size(columns_named(&write.mutations), write.encoded_len())?;
     let count = write.mutations.len();
     require!(
         (1..=MUTATIONS_MAX).contains(&count),
         "the write has {count} mutations; give it 1 to {MUTATIONS_MAX}"
     );
+    id_and_fence(&write.id, &write.fence)?;
+    let advice = "the mutations are in different partitions; send one write for each partition, or a transaction";
+    one_partition(&write.mutations, &[], advice)
+}
+
+fn transaction(request: &TransactRequest) -> Checked {
+    let (parts, count) = (&request.parts, request.parts.len());
     require!(
-        write.id.as_ref().is_none_or(|id| id.request > 0),
+        (1..=PARTS_MAX).contains(&count),
+        "the transaction has {count} parts; give it 1 to {PARTS_MAX}"
+    );
+    size(parts.iter().map(|part| columns_named(&part.mutations)).sum(), request.encoded_len())?;
+    let rows = |part: &Part| part.mutations.len() + part.gets.len();
+    require!(
+        parts.iter().map(rows).sum::<usize>() <= MUTATIONS_MAX,
+        "a transaction may have {MUTATIONS_MAX} mutations and gets; split it"
+    );
+    id_and_fence(&request.id, &request.fence)?;
+    parts.iter().try_for_each(|part| {
+        table_name(&part.table)?;
+        require!(rows(part) > 0, "a part is empty; give it a mutation or a get");
+        let advice = "a part's keys are in different partitions; make one part for each partition";
+        one_partition(&part.mutations, &part.gets, advice)
+    })
+}
+
+fn size(columns: usize, bytes: usize) -> Checked {
+    match (columns, bytes) {
+        (..=WRITE_COLUMNS_MAX, ..=WRITE_BYTES_MAX) => Ok(()),
+        (..=WRITE_COLUMNS_MAX, _) => Err(Failure::oversized(bytes)),
+        _ => Err(too_many_columns()),
+    }
+}
+
+fn id_and_fence(id: &Option<WriteId>, fence: &Option<Fence>) -> Checked {
+    require!(
+        id.as_ref().is_none_or(|id| id.request > 0),
         "the request number is 0; number a session's writes from 1"
     );
-    if let Some(fence) = &write.fence {
-        require!(!fence.lock.is_empty(), "the fence names no lock; name one");
-        key_size("lock's name", fence.lock.as_bytes(), KEY_BYTES_MAX)?;
-    }
+    let Some(fence) = fence else { return Ok(()) };
+    require!(!fence.lock.is_empty(), "the fence names no lock; name one");
+    key_size("lock's name", fence.lock.as_bytes(), KEY_BYTES_MAX)
+}
+
+fn one_partition(mutations: &[Mutation], gets: &[Key], advice: &str) -> Checked {
     let no_key = Key::default();
-    let mut keys = write.mutations.iter().map(|mutation| mutation.key.as_ref().unwrap_or(&no_key));
+    let mut keys = mutations.iter().map(|it| it.key.as_ref().unwrap_or(&no_key)).chain(gets);
     keys.clone().try_for_each(key)?;
     let partition = keys.next().map(|first| &first.partition);
-    require!(
-        keys.all(|key| Some(&key.partition) == partition),
-        "the mutations are in different partitions; send one write for each partition"
-    );
-    write.mutations.iter().try_for_each(change)
+    require!(keys.all(|key| Some(&key.partition) == partition), "{advice}");
+    mutations.iter().try_for_each(change)
 }
 
 fn condition(condition: &Condition) -> Checked {

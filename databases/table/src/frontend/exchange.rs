@@ -1,5 +1,6 @@
 //! The calls of one stream: each is checked, finds its table, and goes to the serving path.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -10,16 +11,19 @@ use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Calls, Owed, Replies, Served};
 use stratum_stack::Dataset;
-use stratum_table_api::pb::Failure;
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::{Failure, Mutation};
+use stratum_table_api::shallow::{TransactResponse, reply::Response};
 
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
-use super::{Frontend, checks, find, rights, writes};
+use super::{Frontend, checks, find, rights, transactions, writes};
 use crate::Table;
 
 const MUTATION_BYTES: usize = 512;
+/// A transaction's part has a future, a job and a copy at its coordinator.
+const PART_BYTES: usize = 4 << 10;
 pub(super) const COLUMN_BYTES: usize = 128;
 
 pub(super) struct Exchange {
@@ -31,6 +35,7 @@ pub(super) struct Exchange {
     last_name: String,
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
+    transactions: FuturesUnordered<BoxFuture<'static, (Owed, Result<TransactResponse, Failure>)>>,
     pub outbox: Outbox,
     /// When the message came whose calls are being admitted.
     pub arrived: Instant,
@@ -47,6 +52,7 @@ impl Exchange {
             last_table: None,
             last_name: String::new(),
             strangers: FuturesUnordered::new(),
+            transactions: FuturesUnordered::new(),
             frontend,
             permit,
         }
@@ -122,7 +128,22 @@ impl Exchange {
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             }
         }
+        if !self.transactions.is_empty() {
+            self.answer_transactions(context);
+        }
         self.calls.advance(context, &mut self.outbox)
+    }
+
+    fn answer_transactions(&mut self, context: &mut Context) {
+        while let Poll::Ready(Some((owed, answer))) =
+            pin!(tokio::task::unconstrained(self.transactions.next())).poll(context)
+        {
+            let tag = self.calls.withdraw(owed);
+            match answer {
+                Ok(response) => self.outbox.reply(tag, &Response::Transact(response)),
+                Err(failure) => self.outbox.refuse(tag, failure),
+            }
+        }
     }
 
     fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
@@ -131,6 +152,11 @@ impl Exchange {
             Request::Get(get) => {
                 let key = get.key.unwrap_or_default();
                 return self.calls.read(owed, Read::get(table.id, &key.partition, &key.sort));
+            }
+            Request::Transact(request) => {
+                let answering =
+                    transactions::answer(self.frontend.clone(), permit.clone(), request);
+                return self.transactions.push(Box::pin(async move { (owed, answering.await) }));
             }
             Request::Scan(scan) => return self.calls.read(owed, Read::scan(table.id, scan)),
             Request::Write(write) => writes::prepare(&self.frontend, permit, table, write),
@@ -147,6 +173,14 @@ impl Exchange {
 
 /// About what a request takes in memory besides its bytes: most for many small columns.
 fn decoded_bytes(request: &Request) -> usize {
-    let (Request::Write(write) | Request::ConditionalWrite(write)) = request else { return 0 };
-    write.mutations.len() * MUTATION_BYTES + checks::columns_named(write) * COLUMN_BYTES
+    let of =
+        |all: &[Mutation]| all.len() * MUTATION_BYTES + checks::columns_named(all) * COLUMN_BYTES;
+    match request {
+        Request::Get(_) | Request::Scan(_) => 0,
+        Request::Write(write) | Request::ConditionalWrite(write) => of(&write.mutations),
+        Request::Transact(transaction) => {
+            let parts = transaction.parts.iter();
+            parts.map(|it| PART_BYTES + of(&it.mutations) + it.gets.len() * MUTATION_BYTES).sum()
+        }
+    }
 }

@@ -11,6 +11,7 @@ use super::plain_get::CALL_TAG;
 const CALL_SCAN: u32 = 3;
 const CALL_WRITE: u32 = 4;
 const CALL_CONDITIONAL_WRITE: u32 = 5;
+const CALL_TRANSACT: u32 = 6;
 const WRITE_TABLE: u32 = 1;
 const WRITE_ID: u32 = 2;
 const WRITE_MUTATION: u32 = 3;
@@ -22,7 +23,10 @@ pub(super) fn kind_of(mut call: &[u8]) -> Kind {
     take_integer(CALL_TAG, &mut call);
     let conditional = take(CALL_CONDITIONAL_WRITE, &mut call);
     let Some(mut write) = conditional.or_else(|| take(CALL_WRITE, &mut call)) else {
-        return Kind::of_read(take(CALL_SCAN, &mut call).is_some());
+        return match take(CALL_TRANSACT, &mut call) {
+            Some(_) => Kind::Transaction,
+            None => Kind::of_read(take(CALL_SCAN, &mut call).is_some()),
+        };
     };
     take(WRITE_TABLE, &mut write);
     take(WRITE_ID, &mut write);

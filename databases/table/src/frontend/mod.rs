@@ -1,7 +1,7 @@
 //! The table store's gRPC frontend.
 //!
 //! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and its caller's
-//! `rights`, and hands it to the serving path as one of the `reads` or `writes`. Its reply collects
+//! `rights`, and hands it to the serving path as one of the `reads`, `writes` or `transactions`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
 //! more. `json` makes the same calls for HTTP.
@@ -19,6 +19,7 @@ mod rights;
 mod server;
 mod service;
 mod tables;
+mod transactions;
 mod watch;
 mod writes;
 
@@ -57,7 +58,7 @@ impl Frontend {
             tables: Tables::new(served.clone()),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
-            served: served.answering::<Read>(),
+            served: served.answering::<Read>().transacting(),
             host,
             secret,
         }

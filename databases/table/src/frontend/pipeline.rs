@@ -175,7 +175,9 @@ fn sort_calls(mut message: &[u8], note: &mut dyn FnMut(Kind, usize)) {
 fn admit(exchange: &mut Exchange, call: Bytes) -> Result<Option<(Bytes, Duration)>, DecodeError> {
     let fields = match call.len() > WRITE_BYTES_MAX + CALL_OVERHEAD_MAX {
         true => Err(Failure::oversized(call.len())),
-        false => checks::encoded_write(&call, checks::IN_CALL),
+        false => checks::encoded_write(&call, checks::IN_CALL).and_then(|fields| {
+            Ok(fields + checks::encoded_write(&call, checks::IN_CALL_TO_TRANSACT)?)
+        }),
     };
     match fields.map(|fields| FIELD_TIME * fields as u32) {
         Ok(work) if exchange.served().is_paced(work) => return Ok(Some((call, work))),
@@ -191,7 +193,7 @@ fn decode(exchange: &mut Exchange, call: Bytes) -> Result<(), DecodeError> {
             exchange.admit(tag, call.len(), request);
             return Ok(());
         }
-        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan or write"),
+        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan, write or transact"),
         Err(error) => Failure::malformed(&error),
     };
     turn_away(exchange, failure, &call)

@@ -4,7 +4,7 @@
 use stratum_access::{Keys, Need, Permit, Resource, Right};
 use stratum_stack::Database;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::pb::{Code, Failure};
+use stratum_table_api::pb::{Code, Failure, Fence};
 
 use crate::Table;
 
@@ -21,6 +21,7 @@ pub fn needs(path: &str) -> Option<Need> {
                 | "Scan"
                 | "Write"
                 | "ConditionalWrite"
+                | "Transact"
                 | "Pipeline"
                 | "ListTables"
                 | "DescribeTable"
@@ -47,14 +48,23 @@ pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
     let right = match request {
         Request::Get(_) | Request::Scan(_) => Right::Read,
         Request::Write(write) | Request::ConditionalWrite(write) => {
-            // A high token shuts out all who use the lock, so its name counts as a key.
-            if let Some(fence) = &write.fence {
-                table(permit, Right::Write, &write.table, Keys::One(fence.lock.as_bytes()))?;
-            }
+            fence(permit, &write.table, &write.fence)?;
             Right::Write
+        }
+        Request::Transact(transaction) => {
+            fence(permit, request.table(), &transaction.fence)?;
+            return transaction.parts.iter().try_for_each(|part| {
+                let right = if part.has_changes() { Right::Write } else { Right::Read };
+                table(permit, right, &part.table, Keys::One(part.partition()))
+            });
         }
     };
     table(permit, right, request.table(), Keys::One(request.partition()))
+}
+
+/// A high token shuts out all who use the lock, so its name counts as a key.
+fn fence(permit: &Permit, name: &str, fence: &Option<Fence>) -> Result<(), Failure> {
+    fence.iter().try_for_each(|it| table(permit, Right::Write, name, Keys::One(it.lock.as_bytes())))
 }
 
 /// For when the answer refuses no call, and so is not to be logged.

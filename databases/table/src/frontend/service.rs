@@ -95,6 +95,14 @@ impl TableStore for Service {
         self.write_encoded(request, call::Request::ConditionalWrite).await
     }
 
+    async fn transact(
+        &self,
+        request: Request<shallow::WriteRequest>,
+    ) -> Answer<shallow::TransactResponse> {
+        let request = self.decode(request, checks::IN_TRANSACTION).await?;
+        self.transact_decoded(request).await.map(Response::new)
+    }
+
     type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
@@ -210,16 +218,35 @@ impl Service {
         request: Request<shallow::WriteRequest>,
         as_call: fn(pb::WriteRequest) -> call::Request,
     ) -> Answer<shallow::WriteResponse> {
+        let request = self.decode(request, checks::IN_WRITE).await?;
+        self.write_decoded(request.map(as_call)).await.map(Response::new)
+    }
+
+    async fn decode<M: Message + Default>(
+        &self,
+        request: Request<shallow::WriteRequest>,
+        nested: &[&[u32]],
+    ) -> Result<Request<M>, Status> {
         let encoded = request.get_ref().0.clone();
         if encoded.len() > WRITE_BYTES_MAX {
             return Err(pb::Failure::oversized(encoded.len()).into());
         }
-        let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
+        let fields = checks::encoded_write(&encoded, nested)?;
         let served = self.0.served.by(permit_of(&request).account());
         served.pace(FIELD_TIME * fields as u32, 0).await;
         served.check_room_for(fields * COLUMN_BYTES).map_err(translate)?;
-        let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
-        self.write_decoded(request.map(|_| as_call(write))).await.map(Response::new)
+        let decoded = M::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
+        Ok(request.map(|_| decoded))
+    }
+
+    pub async fn transact_decoded(
+        &self,
+        request: Request<pb::TransactRequest>,
+    ) -> Result<shallow::TransactResponse, Status> {
+        match self.call_alone(request.map(call::Request::Transact)).await? {
+            reply::Response::Transact(response) => Ok(response),
+            other => Err(failed(other)),
+        }
     }
 
     pub async fn write_decoded(

@@ -24,21 +24,12 @@ pub(super) fn prepare(
     dataset: &Dataset,
     write: pb::WriteRequest,
 ) -> Result<(Command, Attachments), pb::Failure> {
-    let (table, mut attachments) = (dataset.id, Attachments::default());
-    if let Some(id) = &write.id {
-        attachments.attach(write_id(frontend, permit, dataset, id)?);
-    }
-    if let Some(lock) = &write.fence {
-        match lock.is_shard_local {
-            true => attachments.attach(ShardLocal(fence(table, lock))),
-            false => attachments.attach(fence(table, lock)),
-        }
-    }
+    let attachments = attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
     let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
     let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
     let mutations = write.mutations.into_iter().map(mutation);
     let mutations = mutations.collect::<Result<_, _>>()?;
-    Ok((Command::Write { table, partition, mutations }, attachments))
+    Ok((Command::Write { table: dataset.id, partition, mutations }, attachments))
 }
 
 /// The same for a `ConditionalWrite`.
@@ -46,21 +37,47 @@ pub(super) fn prepare_conditional(
     frontend: &Frontend,
     permit: &Permit,
     dataset: &Dataset,
-    mut write: pb::WriteRequest,
+    write: pb::WriteRequest,
 ) -> Result<(Command, Attachments), pb::Failure> {
     if !frontend.served.common_format().has(Feature::ValueConditions) {
         let why =
             "conditions on values need format 8; upgrade every node, and finalize the upgrade";
         return Err(Code::Refused.because(why));
     }
-    let conditions =
-        write.mutations.iter_mut().map(|it| it.conditions.drain(..).collect()).collect();
-    let (Command::Write { table, partition, mutations }, attachments) =
-        prepare(frontend, permit, dataset, write)?
-    else {
-        unreachable!("it prepares only writes")
-    };
-    Ok((Command::WriteIf { table, partition, mutations, conditions }, attachments))
+    let attachments = attachments(frontend, permit, dataset, (&write.id, &write.fence))?;
+    Ok((conditional(dataset.id, write.mutations, Vec::new())?, attachments))
+}
+
+pub(super) fn conditional(
+    table: DatasetId,
+    mut mutations: Vec<pb::Mutation>,
+    gets: Vec<pb::Key>,
+) -> Result<Command, pb::Failure> {
+    let first_key = mutations.first().map_or(gets.first(), |first| first.key.as_ref());
+    let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
+    let conditions = mutations.iter_mut().map(|it| it.conditions.drain(..).collect()).collect();
+    let mutations = mutations.into_iter().map(mutation).collect::<Result<_, _>>()?;
+    let gets = gets.into_iter().map(|key| key.sort).collect();
+    Ok(Command::WriteIf { table, partition, mutations, conditions, gets })
+}
+
+pub(super) fn attachments(
+    frontend: &Frontend,
+    permit: &Permit,
+    dataset: &Dataset,
+    (id, lock): (&Option<pb::WriteId>, &Option<pb::Fence>),
+) -> Result<Attachments, pb::Failure> {
+    let mut attachments = Attachments::default();
+    if let Some(id) = id {
+        attachments.attach(write_id(frontend, permit, dataset, id)?);
+    }
+    if let Some(lock) = lock {
+        match lock.is_shard_local {
+            true => attachments.attach(ShardLocal(fence(dataset.id, lock))),
+            false => attachments.attach(fence(dataset.id, lock)),
+        }
+    }
+    Ok(attachments)
 }
 
 fn write_id(
@@ -125,7 +142,7 @@ pub(super) fn reply(tag: u64, answer: Answer<Table>, outbox: &mut Outbox) {
     }
 }
 
-fn reply_written(tag: u64, Written { version, rows }: &Written, outbox: &mut Outbox) {
+fn reply_written(tag: u64, Written { version, rows, .. }: &Written, outbox: &mut Outbox) {
     let length = fields::integer_size(true.into())
         + fields::integer_size(*version)
         + rows.iter().map(|row| fields::size(row.len())).sum::<usize>();

@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::time::Time;
 use stratum_stack::{
@@ -53,12 +54,12 @@ impl Database for Table {
     }
 
     fn look_ahead(mut command: Upcoming<Self>) {
-        let (table, partition, mutations, is_conditional) = match command.decode() {
+        let (table, partition, mutations, gets) = match command.decode() {
             Some(Borrowed::Write { table, partition, mutations }) => {
-                (table, partition, mutations, false)
+                (table, partition, mutations, None)
             }
-            Some(Borrowed::WriteIf { table, partition, mutations, .. }) => {
-                (table, partition, mutations, true)
+            Some(Borrowed::WriteIf { table, partition, mutations, gets, .. }) => {
+                (table, partition, mutations, Some(gets))
             }
             _ => return,
         };
@@ -67,11 +68,12 @@ impl Database for Table {
         let partition = LazyCell::new(|| Partition::new(table, partition));
         for Mutation { sort, if_version, change } in mutations.as_ref() {
             let is_blind = matches!(change, None | Some(Change::Put(_) | Change::Delete));
-            let reads_row = is_followed || is_conditional || if_version.is_some() || !is_blind;
+            let reads_row = is_followed || gets.is_some() || if_version.is_some() || !is_blind;
             if reads_row && !command.will_get(&partition.key(sort)) {
                 return;
             }
         }
+        gets.iter().flatten().all(|sort| command.will_get(&partition.key(sort)));
     }
 
     /// New settings are taken even if they ask for an index. That is built once there is room.
@@ -98,8 +100,14 @@ impl Database for Table {
             [_] => u8::from(matches!(command, Command::WriteIf { .. })),
             _ => 2,
         };
+        // Sessions keep the rows that are returned.
+        let has_gets = matches!(command, Command::WriteIf { gets, .. } if !gets.is_empty());
         Description {
-            priority: if mutations.iter().any(adds) { Priority::Data } else { Priority::Cleanup },
+            priority: if has_gets || mutations.iter().any(adds) {
+                Priority::Data
+            } else {
+                Priority::Cleanup
+            },
             kind,
             needs_clock_poll: mutations.iter().any(has_ttl),
             ..Description::default()
@@ -159,8 +167,14 @@ fn apply<B: AsRef<[u8]>>(
         Command::Write { table, partition, mutations } => {
             return write(txn, table, partition.as_ref(), mutations.as_ref(), None);
         }
-        Command::WriteIf { table, partition, mutations, conditions } => {
-            return write(txn, table, partition.as_ref(), mutations.as_ref(), Some(&conditions));
+        Command::WriteIf { table, partition, mutations, conditions, gets } => {
+            return write(
+                txn,
+                table,
+                partition.as_ref(),
+                mutations.as_ref(),
+                Some((&conditions, &gets)),
+            );
         }
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
@@ -180,8 +194,9 @@ fn write(
     table: DatasetId,
     partition: &[u8],
     mutations: &[Mutation<impl AsRef<[u8]>>],
-    conditions: Option<&[Conditions]>,
+    conditions_and_gets: Option<(&[Conditions], &[Bytes])>,
 ) -> Step<Written> {
+    let (conditions, gets) = conditions_and_gets.unwrap_or_default();
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
     let mut write = Write {
@@ -193,11 +208,12 @@ fn write(
         bytes_returned: 0,
     };
     for (index, mutation) in mutations.iter().enumerate() {
-        match conditions.and_then(|all| all.get(index)) {
+        match conditions.get(index) {
             Some(conditions) => write.test(index, mutation, conditions)?,
             None => write.check(mutation)?,
         }
     }
+    gets.iter().try_for_each(|sort| write.get(sort))?;
     if mutations.iter().any(|mutation| mutation.change.is_some()) {
         write.written.version = head.next_version(write.txn, table);
     }
@@ -261,6 +277,18 @@ impl Write<'_> {
             return Err(self.txn.reject_for_lack_of_room(why, unmet));
         }
         Err(unmet.into())
+    }
+
+    fn get(&mut self, sort: &[u8]) -> Step {
+        self.txn.begin_part(ROW_ALLOWANCE);
+        let row =
+            self.read(sort)?.map(|it| it.to_message(self.partition.name, sort)).unwrap_or_default();
+        self.bytes_returned += row.len();
+        if self.bytes_returned > WRITE_ANSWER_BYTES_MAX {
+            return Err(Rejection::FoundTooLarge.into());
+        }
+        self.written.found.push(row);
+        Ok(())
     }
 
     fn change(&mut self, index: usize, mutation: &Mutation<impl AsRef<[u8]>>) -> Step {
@@ -342,7 +370,7 @@ impl Write<'_> {
         let row = StoredRow::new(self.written.version, expiry, &columns);
         let message = row.to_message(self.partition.name, sort);
         self.bytes_returned += message.len();
-        if self.bytes_returned > WRITE_ANSWER_BYTES_MAX {
+        if self.bytes_returned > WRITE_ANSWER_BYTES_MAX && !self.txn.is_promised() {
             return Err(Rejection::AnswerTooLarge.into());
         }
         self.written.rows.push(message);

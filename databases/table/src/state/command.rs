@@ -29,7 +29,14 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     /// Has a new table give out only versions above `floor`. From format 8 on.
     BeginAbove { table: DatasetId, floor: u64 },
     /// A `Write` that has `conditions` for each mutation, and says which did not hold. From format 8 on.
-    WriteIf { table: DatasetId, partition: B, mutations: M, conditions: Vec<Conditions> },
+    WriteIf {
+        table: DatasetId,
+        partition: B,
+        mutations: M,
+        conditions: Vec<Conditions>,
+        /// The sort keys of rows to return as they were. Only a transaction's part has any.
+        gets: Vec<Bytes>,
+    },
 }
 
 /// A command whose bytes are still those of its entry.
@@ -85,6 +92,8 @@ pub struct Written {
     pub version: u64,
     /// What each add produced, as a `Row` message.
     pub rows: Vec<Bytes>,
+    /// What each get found, likewise. No bytes are no row.
+    pub found: Vec<Bytes>,
 }
 
 /// Where there is a `mutation`, it is the place of the one at fault, from zero.
@@ -112,4 +121,6 @@ pub enum Rejection {
     /// It has that mutation's row as a `Row` message, or no bytes if there is none.
     #[error("the conditions of mutation {mutation} do not hold")]
     Unmet { mutation: usize, row: Bytes },
+    #[error("the gets return over {WRITE_ANSWER_BYTES_MAX} bytes of rows; ask for fewer")]
+    FoundTooLarge,
 }

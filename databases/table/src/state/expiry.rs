@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use stratum_layers::time::{Expiries, ExpiringRows, ExpiryProgress};
-use stratum_stack::{Abort, DatasetId, Fault, Read, Txn, WallTime};
+use stratum_stack::{Abort, DatasetId, Fault, Place, Read, Txn, WallTime};
 
 use super::chores::{self, Chores};
 use super::features::Followers;
@@ -54,6 +54,11 @@ impl ExpiringRows for RowsOf {
         let row = txn.get(&Space::Rows.key(self.0, &[address]))?.map(StoredRow);
         let is_owned = txn.ownership().hashes(self.0).contains(&Address::parse(address)?.hash);
         Ok(row.filter(|row| is_owned && row.expiry() == Some(end)))
+    }
+
+    fn is_held(&self, txn: &Txn, address: &[u8]) -> bool {
+        Address::parse(address)
+            .is_ok_and(|it| txn.is_held(Place { dataset: self.0, hash: it.hash }))
     }
 
     /// It is a write like any other: it takes a version, and indexes and the feed follow it.

@@ -57,7 +57,7 @@ impl Write<'_> {
         retention_ms: u64,
     ) -> Step {
         let (Self { table, partition, version, is_expiry }, time) = (self, txn.now());
-        if self.size_as_sent(&rows, time) > WRITE_CHANGES_BYTES_MAX {
+        if self.size_as_sent(&rows, time) > WRITE_CHANGES_BYTES_MAX && !txn.is_promised() {
             return Err(Rejection::ChangesTooLarge.into());
         }
         // Even a delete adds to the feed. Expiries are paced instead.

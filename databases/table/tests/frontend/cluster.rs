@@ -16,6 +16,7 @@ use stratum_layers::jobs::Jobs;
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
+use stratum_layers::transactions::Transactions;
 use stratum_net::{Identity, Peers};
 use stratum_services::reclaim::Reclaim;
 use stratum_serving::{Directory, Hosts, Served};
@@ -134,6 +135,10 @@ impl Directory<Table> for StaleDirectory {
 
     fn replica(&self, shard: LogId) -> Option<Handle<Table>> {
         self.replicas.lock().get(&shard).cloned()
+    }
+
+    fn replicas(&self) -> Vec<Handle<Table>> {
+        self.replicas.lock().values().cloned().collect()
     }
 
     fn home_shard(&self) -> Option<LogId> {
@@ -300,7 +305,7 @@ fn start_replica(
         .layer(Split::new)
         .service(Reclaim::new)
         .layer(Batching::new);
-    stack.layer(Sessions::with(sessions)).serve(Table).start()
+    stack.layer(Sessions::with(sessions)).layer(Transactions::new).serve(Table).start()
 }
 
 /// A partition that lives on `logs[shard]`.

@@ -74,6 +74,7 @@ pub async fn unary(stub: &mut Stub, request: Request) -> Result<Response, Status
         Request::Get(get) => Response::Get(stub.get(get).await?.into_inner()),
         Request::Scan(scan) => Response::Scan(stub.scan(scan).await?.into_inner()),
         Request::Write(write) => Response::Write(stub.write(write).await?.into_inner()),
+        Request::Transact(it) => Response::Transact(stub.transact(it).await?.into_inner()),
         Request::ConditionalWrite(write) => {
             Response::Write(stub.conditional_write(write).await?.into_inner())
         }

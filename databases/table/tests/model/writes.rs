@@ -249,5 +249,5 @@ pub fn command(write: &Write) -> Command {
         return Command::Write { table, partition, mutations };
     };
     let conditions = all.iter().map(|it| it.iter().cloned().collect()).collect();
-    Command::WriteIf { table, partition, mutations, conditions }
+    Command::WriteIf { table, partition, mutations, conditions, gets: Vec::new() }
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Feature, JobRows, Layer, LayerTxn, Position, Read,
-    Roles, Rule, Txn, View,
+    Addressed, Applied, Context, Entry, FailureKind, Fault, Feature, JobRows, Layer, LayerTxn,
+    Position, Read, Roles, Rule, Txn, View,
 };
 use tokio::sync::Notify;
 
@@ -114,6 +114,9 @@ impl Layer for Jobs {
         let began = self.context.host().now();
         let outcome = rest.revive(&record.step).apply_to_rows(txn, &mut rows)?;
         *self.last_step_took.lock() = self.context.host().now() - began;
+        if outcome.as_ref().is_err_and(|why| why.kind == FailureKind::Held) {
+            return rest.apply(txn);
+        }
         // A step fails if an operator has skipped it, or if it is another shard's after a split.
         match record.range.as_mut().zip(rows.cursor()).filter(|_| outcome.is_ok()) {
             Some(((from, _), cursor)) => {

@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Feature, Layer, LayerTxn, Position, Read, Roles,
-    Rule, Tag, View,
+    Addressed, Applied, Context, Entry, FailureKind, Fault, Feature, Layer, LayerTxn, Position,
+    Read, Roles, Rule, Tag, View,
 };
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
@@ -153,9 +153,15 @@ impl Liveness {
             return Ok(());
         }
         let row = txn.get_value::<Row>(&row_key(key))?;
-        if let Some((_, _, on_expiry)) = row.filter(|(_, started, _)| *started < as_of) {
+        if let Some(row @ (timeout, _, on_expiry)) =
+            row.as_ref().filter(|(_, started, _)| *started < as_of)
+        {
             self.stop(txn, key);
-            let _nobody_waits = entry.revive(&on_expiry).apply(txn)?;
+            if entry.revive(on_expiry).apply(txn)?.is_err_and(|why| why.kind == FailureKind::Held) {
+                // It expires after one more timeout, by when the transaction has most likely ended.
+                txn.put_value(&row_key(key), row);
+                self.state.lock().deadlines.start(key, *timeout, self.context.host().now());
+            }
             // The command may have stopped a watch that is next in this same entry.
             self.serve_asks(txn)?;
         }

@@ -38,6 +38,11 @@ impl Deadline {
         Self { named: end, end, ttl, earliest, pause_ms: 0, is_dated }
     }
 
+    /// For an end that has come, and cannot be acted on yet.
+    pub fn passed(named: WallTime) -> Self {
+        Self { named, end: named, ttl: Duration::ZERO, earliest: None, pause_ms: 0, is_dated: true }
+    }
+
     pub fn first_look(&self) -> WallTime {
         self.earliest.unwrap_or(self.named)
     }

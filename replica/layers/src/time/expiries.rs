@@ -18,7 +18,7 @@ use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::deadline::Deadline;
-use super::{Added, UNCERTAINTY_NEGLIGIBLE, legacy};
+use super::{Added, HELD_PAUSE, UNCERTAINTY_NEGLIGIBLE, legacy};
 
 /// These decide what an entry of the log does, so changing one needs a new format.
 const STEP_ENTRIES_MAX: usize = 500;
@@ -64,6 +64,11 @@ pub trait ExpiringRows {
 
     /// The row with this key, if it still has that [`end`](Expiry::end).
     fn find(&self, txn: &Txn, key: &[u8], end: WallTime) -> Result<Option<Self::Row>, Fault>;
+
+    /// Whether a transaction [holds](Txn::is_held) its partition. It then expires later.
+    fn is_held(&self, _txn: &Txn, _key: &[u8]) -> bool {
+        false
+    }
 
     fn expire(&self, txn: &mut Txn, key: &[u8], row: Self::Row) -> Result<(), Fault>;
 }
@@ -174,9 +179,14 @@ impl Expiries<'_> {
                 txn.put_value(&self.entry(at, key), deadline);
                 return Ok(Some(at));
             }
-            if at < named {
-                self.cancel(txn, key, named);
-            }
+        }
+        if row.is_some() && rows.is_held(txn, key) {
+            let later = txn.now() + HELD_PAUSE;
+            txn.put_value(&self.entry(later, key), &deadline.unwrap_or(Deadline::passed(named)));
+            return Ok(Some(later));
+        }
+        if at < named {
+            self.cancel(txn, key, named);
         }
         row.map_or(Ok(()), |row| rows.expire(txn, key, row)).map(|()| None)
     }

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
-use stratum_stack::{Addressed, Entry, Fault, Feature, LayerTxn, Read, Tag, View, WallTime};
+use stratum_stack::{
+    Addressed, Entry, FailureKind, Fault, Feature, LayerTxn, Read, Tag, View, WallTime,
+};
 use stratum_types::wire::{self, Appended};
 
 use super::deadline::{Deadline, NEVER};
 use super::queue::Queue;
-use super::{Added, Time, legacy};
+use super::{Added, HELD_PAUSE, Time, legacy};
 
 /// Followed by the asker and its key.
 pub(super) const TIMER: &[u8] = b"t";
@@ -99,7 +101,10 @@ impl Time {
                 self.insert_timer(txn, row, (at, command, Appended(deadline)));
                 continue;
             }
-            let _nobody_waits = tick.revive(&command).apply(txn)?;
+            if tick.revive(&command).apply(txn)?.is_err_and(|why| why.kind == FailureKind::Held) {
+                self.insert_timer(txn, row, (txn.now() + HELD_PAUSE, command, Appended(None)));
+                continue;
+            }
             // The command may have cancelled a timer that is due in this same tick.
             self.serve_asks(txn)?;
             if txn.has_done_enough_since(work_before) {

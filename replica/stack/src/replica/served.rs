@@ -14,6 +14,7 @@ use crate::change_log;
 use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
+use crate::holds;
 use crate::job_rows::JobFilter;
 use crate::review::Review;
 use crate::state::{Overrun, WantedRows, work};
@@ -69,11 +70,12 @@ impl<'a, D: Database> Encoded<'a, D> {
     /// The two functions must do what [`Sharded::place_of`](crate::Sharded::place_of) and [`Database::apply`] would.
     pub fn apply_as<C: Deserialize<'a>>(
         self,
-        place_of: impl FnOnce(&C) -> Option<Place>,
+        place_of: impl Fn(&C) -> Option<Place>,
         apply: impl FnOnce(&mut Txn, C, &mut Vec<D::Event>) -> Attempt<D>,
     ) -> Applied {
         let Self { served, txn, entry } = self;
-        let ((encoded, index), Entry { has_proposer, review, .. }) = (entry.as_command(), entry);
+        let ((encoded, index), Entry { has_proposer, is_trial, review, .. }) =
+            (entry.as_command(), entry);
         // Bytes that are left over are refused. They are a field that a newer build added, and to
         // ignore it would be to apply something else than that build does.
         let command = wire::decode_as::<D::Command, C>(encoded).map_err(unreadable)?;
@@ -83,6 +85,9 @@ impl<'a, D: Database> Encoded<'a, D> {
         }
         if let Some(Err(rejection)) = review.map(Review::admit) {
             return Ok(Err(rejection));
+        }
+        if txn.holds().is_some() && place_of(&command).is_some_and(|place| txn.is_held(place)) {
+            return Ok(Err(holds::held()));
         }
         let Output { events, logged_keys, answers } = &mut *served.output.lock();
         let (mark, earlier_events) = (txn.mark(), events.len());
@@ -103,7 +108,13 @@ impl<'a, D: Database> Encoded<'a, D> {
             None => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),
         };
         let veto = deferral.or(veto);
-        if !is_accepted || veto.is_some() {
+        let is_accepted = is_accepted && veto.is_none();
+        assert!(
+            is_accepted || !txn.is_promised,
+            "{} rejects a transaction's part that it accepted",
+            D::NAME
+        );
+        if !is_accepted || is_trial {
             txn.roll_back(mark);
             events.truncate(earlier_events);
             txn.logged_keys.clear();
@@ -115,7 +126,7 @@ impl<'a, D: Database> Encoded<'a, D> {
             Some(Overrun::Rejected) => Ok(wire::encode(&ResponseOf::<D>::OverBudget)),
             None => Ok(encode_answer(&response, response_bytes, answers)),
         };
-        if let Some(observe) = &served.observer {
+        if let Some(observe) = served.observer.as_ref().filter(|_| !is_trial) {
             let (outcome, events) = (&outcome, &events[earlier_events..]);
             observe(&Observed { command: encoded, index, outcome, events, txn, began: mark });
         }
@@ -136,7 +147,7 @@ fn respond<D: Database>(
         Err(fault) => Err(fault.into()),
     };
     let applied = applied.and_then(|reply| {
-        change_log::capture::<D>(txn, mark, !has_proposer)?;
+        change_log::capture::<D>(txn, mark, !has_proposer && !txn.is_promised)?;
         Ok(reply)
     });
     let _ = txn.spend(work::EVENT * events.len().saturating_sub(earlier_events) as Work);

@@ -114,9 +114,9 @@ impl Meter {
         }
     }
 
-    /// Counts an answer that a layer gives in a database's place, if the entry has room for it.
-    pub fn admit_answer(&mut self, bytes: usize) -> bool {
-        let (repeated, work) = (self.entry.repeated, work::of_bytes(bytes));
+    /// Counts what a layer does in a database's place, such as an answer, if the entry has room for it.
+    pub fn admit(&mut self, work: Work) -> bool {
+        let repeated = self.entry.repeated;
         let has_room = match self.entry.budget {
             Budget::Ordinary => work <= work::allowance(0) || repeated + work <= ENTRY_SLACK,
             Budget::Costly => repeated < STEP,

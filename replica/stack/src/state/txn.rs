@@ -21,7 +21,9 @@ use self::time::EntryTime;
 use self::writes::Writes;
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
-use crate::{Abort, Fault, Feature, Format, JobRows, Ownership, Read, Tag, View, Work};
+use crate::{
+    Abort, Fault, Feature, Format, Holds, JobRows, Ownership, Place, Read, Tag, View, Work,
+};
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
 /// memory. The second bounds what later entries' ranges pass without being metered for it.
@@ -57,6 +59,8 @@ pub struct Txn {
     now: WallTime,
     time: EntryTime,
     is_disk_full: bool,
+    /// While a transaction's part is applied for good.
+    pub(crate) is_promised: bool,
     batch_ends: bool,
 }
 
@@ -159,7 +163,20 @@ impl Txn {
     /// Whether new data was being refused when this entry was proposed. Background work that adds
     /// data should then wait. It is the same on every replica.
     pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full
+        self.is_disk_full && !self.is_promised
+    }
+
+    /// Whether this command is a part of a transaction that has taken effect. It was accepted on the
+    /// same partition and settings before, and must be now. So skip any limit that a later version or
+    /// time could put it over.
+    pub fn is_promised(&self) -> bool {
+        self.is_promised
+    }
+
+    /// Whether a transaction holds a partition. Work that names no place, such as expiry, must then
+    /// leave it as it is, and come back later.
+    pub fn is_held(&self, place: Place) -> bool {
+        self.base.held_since(place).is_some()
     }
 
     /// For work that goes over many partitions. Keys that it does not own may linger, or be gone.
@@ -262,6 +279,7 @@ impl Txn {
             now: WallTime::default(),
             time: EntryTime::default(),
             is_disk_full: false,
+            is_promised: false,
             batch_ends: false,
         }
     }
@@ -297,6 +315,10 @@ impl Txn {
         Self { position, now, time: self.time.clone(), is_disk_full, owner, ..Self::new(base) }
     }
 
+    pub(crate) fn holds(&self) -> Option<&Holds> {
+        self.base.holds.as_deref()
+    }
+
     pub(crate) fn has_asks(&self) -> bool {
         !self.asks.is_empty()
     }
@@ -319,6 +341,7 @@ impl Txn {
         let mark = Mark { position: self.position, ..self.base.mark };
         let mut view = View::new(snapshot, mark, PLAYER);
         view.ownership = self.base.ownership.clone();
+        view.holds = self.base.holds.clone();
         view.format = self.base.format;
         view
     }

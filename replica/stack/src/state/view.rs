@@ -10,7 +10,7 @@ use stratum_types::{Mark, Position, wire};
 use super::read::{open_range, store_key, untag};
 use super::{CONDEMNED, EARLIER_ERAS, ERA, Era, Eras, PLAYER, ReadMeter, cursor, work};
 use crate::ownership::UNDIVIDED;
-use crate::{Fault, Feature, Format, Ownership, Read, Tag, Work};
+use crate::{Fault, Feature, Format, Holds, Ownership, Read, Tag, Work};
 
 /// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
 /// it for long keeps old data in memory and on disk, so [hold](crate::Handle::hold) it across a wait.
@@ -21,13 +21,22 @@ pub struct View {
     pub(super) owner: Tag,
     /// `None` until the shard has had a part in a split, or dropped a dataset.
     pub(crate) ownership: Option<Arc<Ownership>>,
+    pub(crate) holds: Option<Arc<Holds>>,
     pub(crate) format: Format,
     meter: Option<Arc<ReadMeter>>,
 }
 
 impl View {
     pub(crate) fn new(snapshot: Arc<dyn Snapshot>, mark: Mark, owner: Tag) -> Self {
-        Self { snapshot, mark, owner, ownership: None, format: Format::First, meter: None }
+        Self {
+            snapshot,
+            mark,
+            owner,
+            ownership: None,
+            holds: None,
+            format: Format::First,
+            meter: None,
+        }
     }
 
     /// The player's keyspace of a store, at the store's cursor.

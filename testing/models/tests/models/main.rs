@@ -43,3 +43,4 @@ mod log;
 mod losses;
 mod points;
 mod shrinking;
+mod transactions;

@@ -18,6 +18,7 @@
 //! splits     an operator who splits shards, in runs of their own
 //! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
+//! transfers  transactions among accounts, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
 //! growth     a cluster that grew from one node, which returns on a wrong disk, in runs of their own
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
@@ -74,6 +75,7 @@ mod table;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod transfers;
 mod upkeep;
 mod wide;
 mod workload;
@@ -91,7 +93,7 @@ use stratum_layers::lease::Lease;
 use stratum_log::MetaStore;
 use stratum_stack::Format;
 use stratum_stack::Layer;
-use stratum_types::NodeId;
+use stratum_types::{LogId, NodeId};
 
 use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
@@ -108,6 +110,7 @@ use self::splits::Splits;
 pub use self::stalls::simulate_stalls;
 use self::table::TableStore;
 use self::tables::Tables;
+use self::transfers::Transfers;
 use self::upkeep::Upkeep;
 use self::workload::{Stage, Workload};
 use crate::cluster::Resuming;
@@ -128,6 +131,7 @@ struct StackSystem {
     /// Whether an operator switches leases on after the founding.
     has_leases: bool,
     has_splits: bool,
+    has_transactions: bool,
     /// Whether the ending makes sure that one replica starts from its store while the others go on.
     restarts_one: bool,
     upkeep: Option<Upkeep>,
@@ -237,6 +241,22 @@ pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
         let stage = &system.stage;
         let workloads = vec![TableStore::new(stage), Splits::alone(stage), Tables::new(stage) as _];
         StackSystem { workloads, has_splits: true, ..system }
+    })
+}
+
+/// Transfers among accounts on several shards, which split and move.
+pub fn simulate_transactions(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let mut system = if sim.chance(0.25) {
+            StackSystem::draw_with_upkeep(sim)
+        } else {
+            StackSystem::draw(sim)
+        };
+        system.stage.shards = (1..=*sim.pick(&[2, 3])).map(LogId).collect();
+        let stage = &system.stage;
+        let workloads =
+            vec![TableStore::new(stage), Splits::alone(stage), Transfers::new(stage) as _];
+        StackSystem { workloads, has_splits: true, has_transactions: true, ..system }
     })
 }
 
@@ -352,6 +372,7 @@ impl StackSystem {
             hazard,
             has_leases,
             has_splits: false,
+            has_transactions: false,
             restarts_one: false,
             upkeep: None,
             not_upgraded: Mutex::default(),
@@ -413,6 +434,12 @@ impl StackSystem {
             timed_faults.extend(steps.map(|step| crash_at(step, "fault.split_driver_died")));
             timed_faults.push(crash_at("split.handed_over", "fault.died_at_fork"));
             timed_faults.push(host.spawn(nemesis.clone().black_out_after("split.handed_over")));
+        }
+        if self.has_transactions {
+            timed_faults
+                .extend(transfers::STEPS.map(|step| crash_at(step, "fault.coordinator_died")));
+            timed_faults
+                .extend(transfers::STEPS.map(|step| pause_at(step, "fault.coordinator_paused")));
         }
         if self.upkeep.is_some() {
             timed_faults.extend(upkeep::STEPS.map(|step| crash_at(step, "fault.controller_died")));

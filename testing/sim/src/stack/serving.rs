@@ -118,6 +118,10 @@ impl<D: Database> Directory<D> for LaggingMap {
         self.map().replica(shard)
     }
 
+    fn replicas(&self) -> Vec<Handle<D>> {
+        self.map().replicas()
+    }
+
     fn home_shard(&self) -> Option<LogId> {
         self.map::<D>().home_shard()
     }

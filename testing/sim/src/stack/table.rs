@@ -20,9 +20,9 @@ use super::workload::{Stage, Workload};
 pub const NAME: &str = "t";
 pub const BALLAST_ROWS: usize = 30;
 pub const TABLE: DatasetId = DatasetId(1);
-const COLUMN: &str = "n";
+pub const COLUMN: &str = "n";
 /// Receipts sort after registers.
-const RECEIPT: &str = "r";
+pub const RECEIPT: &str = "r";
 
 /// The database and its first table, for the workloads that come after this one.
 pub struct TableStore(Stage);

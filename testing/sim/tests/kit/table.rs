@@ -32,7 +32,8 @@ fn conditional_command(sim: &Sim, written: &[Written]) -> Command {
         value: Some(Value { kind: Some(Kind::Integer(sim.below(5) as i64)) }),
     };
     let conditions = mutations.iter().map(|_| (0..sim.below(2)).map(condition).collect()).collect();
-    Command::WriteIf { table, partition, mutations, conditions }
+    let gets = (0..sim.below(2)).map(|_| sim.below(4).to_string().into()).collect();
+    Command::WriteIf { table, partition, mutations, conditions, gets }
 }
 
 /// A watch would end whenever the feed goes off, so this has none.

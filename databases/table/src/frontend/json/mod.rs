@@ -6,6 +6,7 @@ mod failure;
 mod reads;
 mod rows;
 mod tables;
+mod transactions;
 mod watch;
 mod writes;
 
@@ -39,6 +40,7 @@ type Answer = Result<Response, Failed>;
 pub(super) fn router(frontend: Arc<Frontend>) -> Router {
     Router::new()
         .route("/v1/sessions", any(serve))
+        .route("/v1/transactions", any(serve))
         .route("/v1/tables", any(serve))
         .route("/v1/tables/{*rest}", any(serve))
         .with_state(frontend)
@@ -85,6 +87,7 @@ async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer 
     let key = |partition, sort| Key { partition: bytes(partition), sort: bytes(sort) };
     match (method, steps[0], steps.get(2..)) {
         ("POST", "sessions", None) => writes::open_session(call).await,
+        ("POST", "transactions", None) => transactions::transact(call).await,
         ("GET", "tables", None) => tables::list(call).await,
         ("PUT", _, Some([])) => tables::create(call).await,
         ("GET", _, Some([])) => tables::describe(call).await,

@@ -27,7 +27,7 @@ type Conditions = Vec<Vec<Box<RawValue>>>;
 /// With no change, it is only a condition.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Written {
+pub(super) struct Written {
     sort: Option<Box<RawValue>>,
     if_version: Option<u64>,
     #[serde(default, rename = "if")]
@@ -51,6 +51,8 @@ struct Applied {
 struct NotApplied {
     code: &'static str,
     error: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    part: Option<u32>,
     mutation: u32,
     row: Option<Row>,
 }
@@ -88,7 +90,7 @@ pub(super) async fn several(mut call: Call, partition: Bytes) -> Answer {
 }
 
 impl Written {
-    fn into_mutation(self, partition: Bytes) -> Result<pb::Mutation, Failed> {
+    pub fn into_mutation(self, partition: Bytes) -> Result<pb::Mutation, Failed> {
         let key = Key { partition, sort: key_part("sort", self.sort.as_deref())? };
         let change = match (self.put, self.update, self.add, self.delete, self.ttl_ms) {
             (Some(columns), None, None, false, ttl_ms) => Some(putting(columns, ttl_ms)?),
@@ -157,7 +159,9 @@ fn values(columns: Columns) -> Result<BTreeMap<String, Value>, Failed> {
     columns.into_iter().map(parse).collect()
 }
 
-async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
+pub(super) fn id_and_fence(
+    call: &mut Call,
+) -> Result<(Option<pb::WriteId>, Option<pb::Fence>), Failed> {
     let id = match (call.token("session")?, call.number("request")?, call.number("settled_below")?)
     {
         (Some(session), Some(request), settled_below) => {
@@ -171,17 +175,32 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
         (None, None) => None,
         _ => return Err(invalid("give both `lock` and `token`, or neither")),
     };
+    Ok((id, fence))
+}
+
+/// With the part's number, for a transaction.
+pub(super) async fn not_applied(
+    call: &Call,
+    part: Option<u32>,
+    Unmet { mutation, row }: Unmet,
+) -> Answer {
+    let of_part = part.map_or(String::new(), |part| format!(" of part {part}"));
+    let error =
+        format!("the conditions of mutation {mutation}{of_part} do not hold, so nothing changed");
+    let row = call.pace_rows([row]).await.pop();
+    let body = NotApplied { code: "condition_failed", error, part, mutation, row };
+    Ok((StatusCode::PRECONDITION_FAILED, reply(body)).into_response())
+}
+
+async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
+    let (id, fence) = id_and_fence(&mut call)?;
     let request = call.request(
         pb::WriteRequest { table: call.table.clone(), id, mutations, fence }.into_call(),
     )?;
     let WriteResponse { applied, version, rows, unmet } =
         call.service.write_decoded(request).await?;
-    if let Some(Unmet { mutation, row }) = unmet {
-        let error =
-            format!("the conditions of mutation {mutation} do not hold, so nothing changed");
-        let row = call.pace_rows([row]).await.pop();
-        let body = NotApplied { code: "condition_failed", error, mutation, row };
-        return Ok((StatusCode::PRECONDITION_FAILED, reply(body)).into_response());
+    if let Some(unmet) = unmet {
+        return not_applied(&call, None, unmet).await;
     }
     if !applied {
         return Err(Failed {

@@ -11,7 +11,7 @@ use stratum_types::{Mark, SegmentId};
 
 use super::{Savepoint, Txn};
 use crate::state::{FORMAT, OWNERSHIP, PLAYER, work};
-use crate::{DatasetId, Failure, FailureKind, Fault, Format, Ownership, Tag, View, Work};
+use crate::{DatasetId, Failure, FailureKind, Fault, Format, Holds, Ownership, Tag, View, Work};
 
 /// A [`Txn`], and what only a layer may do with one. A database is given the `Txn` alone, and has
 /// no way back from that:
@@ -79,7 +79,12 @@ impl LayerTxn {
     /// For a layer that gives an answer of its own, and changes nothing for it. The failure is the
     /// outcome to give instead: the stack then sends the command again, in an entry that has room.
     pub fn admit_answer(&mut self, bytes: usize) -> Result<(), Failure> {
-        let has_room = self.txn.meter.admit_answer(bytes);
+        self.admit_work(work::of_bytes(bytes))
+    }
+
+    /// The same, before a [revived](crate::Entry::revive) command whose work is known.
+    pub fn admit_work(&mut self, work: Work) -> Result<(), Failure> {
+        let has_room = self.txn.meter.admit(work);
         if has_room { Ok(()) } else { Err(FailureKind::Postponed.because("")) }
     }
 
@@ -96,6 +101,13 @@ impl LayerTxn {
     pub fn set_ownership(&mut self, ownership: Ownership) {
         self.as_owner(PLAYER, |txn| txn.put_value(OWNERSHIP, &ownership));
         self.txn.base.ownership = Some(Arc::new(ownership));
+    }
+
+    /// For the layer that [holds places](crate::Roles::holds_places), as it changes its rows.
+    pub fn edit_holds(&mut self, edit: impl FnOnce(&mut Holds)) {
+        let holds = &mut self.txn.base.holds;
+        edit(Arc::make_mut(holds.get_or_insert_default()));
+        holds.take_if(|holds| holds.is_empty());
     }
 
     /// Lets the shard have a part of a dataset that is younger than it is.

@@ -7,6 +7,7 @@ pub mod legacy;
 mod model;
 mod play;
 pub mod points;
+pub mod transactions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use self::bucket::{Archiver, Bucket, Trouble, destination};
 use self::model::{Call, History, Model, State, Target};
 use super::history::Write;
 use super::table::{self, Receipts, TableStore};
-use super::workload::Stage;
+use super::workload::{Stage, Workload};
 use super::{Hazard, StackSystem};
 use crate::meta::site::{GROUP, Site};
 use crate::{Cluster, ms};
@@ -85,8 +86,19 @@ struct Scene {
 impl Scene {
     fn start(sim: &Sim, nodes: usize, format: Format, bucket: &Bucket) -> Self {
         let drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
+        Self::start_with(drawn, None, format, bucket)
+    }
+
+    fn start_with(
+        drawn: StackSystem,
+        more: Option<Arc<dyn Workload>>,
+        format: Format,
+        bucket: &Bucket,
+    ) -> Self {
+        let sim = &drawn.site.sim.clone();
         let archiver = Archiver(bucket.clone(), sim.clone());
-        let workloads = vec![TableStore::new(&drawn.stage), Arc::new(archiver.clone()) as _];
+        let mut workloads = vec![TableStore::new(&drawn.stage), Arc::new(archiver.clone()) as _];
+        workloads.extend(more);
         let system = Arc::new(StackSystem { workloads, hazard: Hazard::Loss, ..drawn });
         *system.announced_format.lock() = format;
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());

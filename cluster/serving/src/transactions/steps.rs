@@ -1,0 +1,149 @@
+//! What a coordinator or a resolver has a shard apply. Each goes to that shard's leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use stratum_host::FutureSet;
+use stratum_layers::transactions::{
+    Attempt, AttemptId, Ending, Header, Prepared, Transactions, Vote,
+};
+use stratum_stack::{Attachments, Caller, Database, Failure, FailureKind, Handle, Outcome};
+use stratum_types::{LogId, wire};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layer_of;
+use super::queues::Rank;
+use crate::Served;
+use crate::job::Job;
+use crate::limits::SMALL_BYTES_MAX;
+
+const COORDINATOR_CHECK: Duration = Duration::from_millis(25);
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Prepare<D: Database> {
+    pub attempt: Attempt,
+    pub command: Arc<D::Command>,
+    pub sender: String,
+    /// The attempt holds nothing else, so it can wait for any other with no deadlock.
+    pub is_alone: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Finish {
+    attempt: AttemptId,
+    ending: Ending,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Resolve {
+    pub attempt: Attempt,
+    pub vote: Vote,
+}
+
+/// Sends a client's command inside a header. It is withdrawn if the result is dropped before its turn.
+pub(super) fn send_inside<D: Database>(
+    served: &Served<D>,
+    replica: &Handle<D>,
+    header: &Header,
+    command: &D::Command,
+    attachments: &Attachments,
+) -> impl Future<Output = Outcome> + use<D> {
+    let (now, caller) = (served.host().now(), Caller::default());
+    let proposing = replica.propose(command).inside::<Transactions>(header).with_all(attachments);
+    let proposing = proposing.by(served.client).between(now, now + served.patience);
+    let proposing = proposing.of_kind(D::describe(command).kind).giving_way_above(SMALL_BYTES_MAX);
+    proposing.wanted_by(&caller).outcome().inspect(|_| drop(caller))
+}
+
+/// Sends a header that ends something, ahead of all commands.
+pub(super) fn send_first<D: Database>(
+    replica: &Handle<D>,
+    header: &Header,
+) -> impl Future<Output = Outcome> + use<D> {
+    let needs_clock_poll = matches!(header, Header::Finish { ending: Ending::Commit(vote), .. } if vote.needs_clock_poll);
+    replica.propose_header(needs_clock_poll).inside::<Transactions>(header).first().outcome()
+}
+
+fn decode<T: wire::Wire>(outcome: Outcome) -> Result<T, Failure> {
+    wire::decode_message(&outcome?)
+        .map_err(|why| FailureKind::OutcomeUnknown.because(why.to_string()))
+}
+
+impl<D: Database> Job<D> for Prepare<D> {
+    const NAME: &'static str = "serving.prepare";
+    const IS_WRITE: bool = true;
+    type Output = Prepared;
+
+    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Prepared, Failure> {
+        let Self { attempt, ref command, ref sender, is_alone } = *self;
+        let place = D::SHARDING.place_of(command).expect("its coordinator has checked that");
+        let (client, needs_clock_poll) =
+            (xxh3_64(sender.as_bytes()), D::describe(command).needs_clock_poll);
+        let header = Header::Prepare { attempt, place, client, needs_clock_poll };
+        let send = || send_inside(served, replica, &header, command, &Attachments::sent_by(sender));
+        let turn = (place, Rank::Prepare(attempt.age), (!is_alone).then_some(attempt.age));
+        decode(served.in_turn(&*layer_of(replica)?, turn, served.wait_deadline(), send).await)
+    }
+}
+
+/// It may be done any number of times, but goes where writes go.
+impl<D: Database> Job<D> for Finish {
+    const NAME: &'static str = "serving.finish";
+    const IS_WRITE: bool = true;
+    type Output = ();
+
+    async fn run(&self, _: &Served<D>, replica: &Handle<D>) -> Result<(), Failure> {
+        let Self { attempt, ending } = *self;
+        send_first(replica, &Header::Finish { attempt, ending }).await.map(drop)
+    }
+}
+
+impl<D: Database> Job<D> for Resolve {
+    const NAME: &'static str = "serving.resolve";
+    const IS_WRITE: bool = true;
+    /// There is none if the coordinator was still at work. It has most likely ended the intent since.
+    type Output = Option<Ending>;
+
+    async fn run(
+        &self,
+        served: &Served<D>,
+        replica: &Handle<D>,
+    ) -> Result<Option<Ending>, Failure> {
+        let Self { attempt, vote } = *self;
+        let is_coordinated = || served.shared.transactions.attempts.lock().contains(&attempt.id);
+        let (host, deadline) = (served.host(), served.wait_deadline());
+        while is_coordinated() && host.now() < deadline {
+            host.sleep(COORDINATOR_CHECK).await;
+            if !is_coordinated() {
+                return Ok(None);
+            }
+        }
+        decode(send_first(replica, &Header::Resolve { attempt, vote }).await).map(Some)
+    }
+}
+
+impl<D: Database> Served<D> {
+    /// Says whether the intent has surely ended. A dataset is dropped only once all of its have.
+    pub(super) async fn finish(self, attempt: AttemptId, ending: Ending) -> bool {
+        let finished = self.perform_at_leader(ending.place(), &Finish { attempt, ending }).await;
+        finished.err().is_none_or(|why| why.kind == FailureKind::NoSuchDataset)
+    }
+
+    /// For an attempt that has a record on `shard`. That may be forgotten once every part has answered.
+    pub(super) async fn commit_parts(&self, attempt: AttemptId, votes: Vec<Vote>, shard: LogId) {
+        let mut finishing = FutureSet::default();
+        votes
+            .into_iter()
+            .for_each(|it| finishing.push(self.clone().finish(attempt, Ending::Commit(it))));
+        let mut are_all_finished = true;
+        while let Some(is_finished) = finishing.next().await {
+            are_all_finished &= is_finished;
+        }
+        if are_all_finished {
+            self.shared.transactions.finished.lock().entry(shard).or_default().push(attempt);
+        }
+    }
+}

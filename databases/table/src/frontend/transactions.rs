@@ -1,0 +1,70 @@
+//! Transactions, and their replies.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_access::Permit;
+use stratum_serving::{Transacted, Transacting};
+use stratum_table_api::pb::{self, Code, Failure};
+use stratum_table_api::shallow::{GetResponse, PartResult, TransactResponse, Unmet};
+
+use super::{Frontend, find, translate, writes};
+use crate::{Rejection, Table, Written};
+
+/// Sets the `version` of the `Row` that it follows to zero.
+const NO_VERSION: &[u8] = &[3 << 3, 0];
+
+/// The request must have passed [`checks::request`](super::checks::request).
+pub(super) async fn answer(
+    frontend: Arc<Frontend>,
+    permit: Permit,
+    request: pb::TransactRequest,
+) -> Result<TransactResponse, Failure> {
+    let (pb::TransactRequest { id, parts, may_reorder, fence }, served) =
+        (request, frontend.served.by(permit.account()));
+    let mut transacting = None;
+    for pb::Part { table, mutations, gets } in parts {
+        let table = find(&served, &table).await?;
+        let command = writes::conditional(table.id, mutations, gets)?;
+        transacting = Some(match transacting {
+            None => {
+                let attachments = writes::attachments(&frontend, &permit, &table, (&id, &fence))?;
+                served.transact(command).with_all(attachments)
+            }
+            Some(earlier) => Transacting::and(earlier, command),
+        });
+    }
+    let transacting = transacting.expect("it was checked to have a part");
+    // A fence is checked where the transaction is decided, so its table must stay first.
+    response(transacting.may_reorder(may_reorder && fence.is_none()).await.map_err(translate)?)
+}
+
+fn response(transacted: Transacted<Table>) -> Result<TransactResponse, Failure> {
+    let not_applied = TransactResponse::default();
+    Ok(match transacted {
+        Transacted::Applied(all) => {
+            let results = all.into_iter().enumerate().map(result).collect();
+            TransactResponse { applied: true, results, ..not_applied }
+        }
+        Transacted::Rejected { part, rejection: Rejection::Unmet { mutation, row } } => {
+            let unmet = Some(Unmet { mutation: mutation as u32, row });
+            TransactResponse { failed_part: part as u32, unmet, ..not_applied }
+        }
+        Transacted::Rejected { part, rejection } => {
+            return Err(Code::Invalid.because(format!("in part {part}, {rejection}")));
+        }
+        Transacted::Reorder { part } => {
+            TransactResponse { reorder: Some(part as u32), ..not_applied }
+        }
+    })
+}
+
+/// The other parts' versions are those of a trial, and another write may get them.
+fn result((part, Written { version, rows, found }): (usize, Written)) -> PartResult {
+    let gets = found.into_iter().map(|row| GetResponse { row }).collect();
+    if part == 0 {
+        return PartResult { version, rows, gets };
+    }
+    let rows = rows.iter().map(|row| Bytes::from([row, NO_VERSION].concat())).collect();
+    PartResult { version: 0, rows, gets }
+}

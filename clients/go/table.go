@@ -107,10 +107,12 @@ func (t *Table) Write(ctx context.Context, partition string, mutations ...Mutati
 	}
 	r := t.client.retry(ctx, changes, callPatience)
 	defer r.end()
-	response, err := t.writeInSession(&r, key, write)
-	for err == errSessionExpired {
-		response, err = t.writeInSession(&r, key, write)
+	request := &pb.Call{Request: &pb.Call_Write{Write: write}}
+	if slices.ContainsFunc(write.Mutations, func(it *pb.Mutation) bool { return len(it.Conditions) > 0 }) {
+		request.Request = &pb.Call_ConditionalWrite{ConditionalWrite: write}
 	}
+	reply, err := t.callOnce(&r, key, request, &write.Id)
+	response := reply.GetWrite()
 	if err != nil {
 		return Written{}, err
 	}
@@ -127,20 +129,30 @@ func (t *Table) Write(ctx context.Context, partition string, mutations ...Mutati
 	return written, nil
 }
 
-// writeInSession gives every attempt the same ID.
-func (t *Table) writeInSession(r *retry, partition []byte, write *pb.WriteRequest) (*pb.WriteResponse, error) {
+// callOnce sets id, which is the request's. It takes a new session if no attempt has had any effect.
+func (t *Table) callOnce(r *retry, partition []byte, request *pb.Call, id **pb.WriteId) (*pb.Reply, error) {
+	reply, err := t.callInSession(r, partition, request, id)
+	for err == errSessionExpired {
+		reply, err = t.callInSession(r, partition, request, id)
+	}
+	return reply, err
+}
+
+// callInSession gives every attempt the same ID.
+func (t *Table) callInSession(r *retry, partition []byte, request *pb.Call, id **pb.WriteId) (*pb.Reply, error) {
 	session, err := t.client.liveSession(r.ctx, r.deadline)
 	if err != nil {
 		return nil, err
 	}
-	write.Id = session.begin()
-	defer session.settle(write.Id.Request)
-	request := &pb.Call{Request: &pb.Call_Write{Write: write}}
-	if slices.ContainsFunc(write.Mutations, func(it *pb.Mutation) bool { return len(it.Conditions) > 0 }) {
-		request.Request = &pb.Call_ConditionalWrite{ConditionalWrite: write}
-	}
+	*id = session.begin()
+	defer session.settle((*id).Request)
 	reply, err := t.call(r, partition, request, session)
-	return reply.GetWrite(), err
+	// Only the first part's shard would know that an earlier attempt took effect.
+	if reply.GetTransact().GetReorder() > 0 && r.mayHaveChanged() {
+		request.GetTransact().MayReorder = false
+		return t.call(r, partition, request, session)
+	}
+	return reply, err
 }
 
 // retryAnywhere begins a read that no route places. The routes still name the nodes to turn to.
@@ -200,5 +212,6 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 func fits(request *pb.Call, reply *pb.Reply) bool {
 	return request.GetGet() != nil && reply.GetGet() != nil ||
 		request.GetScan() != nil && reply.GetScan() != nil ||
+		request.GetTransact() != nil && reply.GetTransact() != nil ||
 		(request.GetWrite() != nil || request.GetConditionalWrite() != nil) && reply.GetWrite() != nil
 }

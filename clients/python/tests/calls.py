@@ -54,6 +54,37 @@ class Calls(unittest.TestCase):
         with self.assertRaises(stratum.Invalid):
             self.table.delete("p", "quota", only_if=("left", ">=", 1))  # type: ignore[arg-type]
 
+    def test_a_transaction_is_all_or_nothing_and_happens_once(self) -> None:
+        self.table.put("ada", "", {"n": 5})
+        transfer = stratum.Transaction().write(self.table, "grace", Add("", "n", 5))
+        transfer.write(self.table, "ada", Add("", "n", -5, only_if=[("n", ">=", 5)]))
+        transfer.get(self.table, "nobody").get(self.table, "ada")
+        session = self.client.new_session()
+        for _ in range(2):
+            committed = self.client.transact(transfer, once=(session, 1))
+            self.assertEqual([row and row["n"] for row in [*committed.found, *committed.added]], [None, 5, 5, 0])
+        with self.assertRaises(stratum.ConditionFailed) as raised:
+            self.client.transact(transfer)
+        self.assertEqual((raised.exception.mutation, raised.exception.row), (1, self.table.get("ada")))
+        self.assertEqual([row["n"] for row in self.table.scan("grace")], [5])
+
+    def test_a_body_runs_again_until_what_it_read_is_still_so(self) -> None:
+        self.table.put("next", "", {"n": 0})
+
+        def take_number(draft: stratum.Draft) -> int:
+            row = draft.get(self.table, "next")
+            number: int = row["n"] if row else -1
+            if number < 2:
+                self.table.add("next", "", "n")
+            draft.write(self.table, "taken", Put(str(number), {}, if_version=0))
+            return number
+
+        self.assertEqual(self.client.transaction(take_number), 2)
+        self.assertEqual([row.sort for row in self.table.scan("taken")], [b"2"])
+        with self.assertRaises(stratum.ConditionFailed) as raised:
+            self.client.transaction(take_number)
+        self.assertEqual(raised.exception.mutation, 0)
+
     def test_pages_follow_one_another(self) -> None:
         self.table.write("p", *(Put(f"{n:04}", {"n": n}) for n in range(1500)))
         self.table.create_index("n")

@@ -24,7 +24,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let client = Client::new(arguments.first().ok_or("name some nodes")?.split(','))?;
     client.drop_table(TABLE).await?;
     client.create_table(TABLE, None).await?;
-    let (table, seconds, zipf) = (client.table(TABLE), number(2)?, Zipf::new(ACCOUNTS, number(3)?)?);
+    let (table, seconds, zipf) =
+        (client.table(TABLE), number(2)?, Zipf::new(ACCOUNTS, number(3)?)?);
     let account = move || zipf.sample(&mut rand::rng()).to_string();
     transfer(client.clone(), table.clone(), "a".into(), "b".into()).await?;
 
@@ -46,9 +47,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     }
 }
 
-async fn transfer(client: Client, table: Table, from: String, to: String) -> Result<(), stratum_client::Error> {
+async fn transfer(
+    client: Client,
+    table: Table,
+    from: String,
+    to: String,
+) -> Result<(), stratum_client::Error> {
     let [debit, credit] = [-1, 1].map(|amount| [Mutation::add("", "balance", amount)]);
-    client.transact(Transaction::new().write(&table, from, debit).write(&table, to, credit)).await.map(drop)
+    client
+        .transact(Transaction::new().write(&table, from, debit).write(&table, to, credit))
+        .await
+        .map(drop)
 }
 
 async fn offer<F>(name: &str, rate: f64, seconds: f64, call: impl Fn() -> F)

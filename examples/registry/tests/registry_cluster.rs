@@ -186,6 +186,24 @@ fn watchers_see_every_event_once_though_shards_split_and_nodes_die() {
 }
 
 #[test]
+fn a_rename_is_all_or_nothing_across_shards() {
+    let cluster = ScratchCluster::start(PROGRAM, 5, &["--shards", "4"]).unwrap();
+    let (mut client, body) = (Client::new(&cluster), instance(3600));
+    client.send("s0/a", &body);
+    for from in 0..8 {
+        let path = format!("s{from}/a/rename/s{}", from + 1);
+        assert_eq!(client.send(&path, &body), json!({ "applied": [body, body] }));
+        assert_eq!(client.list(), [format!("s{}/a", from + 1)]);
+    }
+    let rejected = json!({ "rejected": { "part": 0, "rejection": "not_registered" } });
+    assert_eq!(client.send("s0/a/rename/s1", &body), rejected);
+    assert_eq!(client.list(), ["s8/a"]);
+    // The part that was held has set its timer.
+    client.send("s8/a/rename/s0", &instance(1));
+    assert!(comes_true(|| client.list().is_empty()));
+}
+
+#[test]
 fn the_api_keeps_its_limits_and_its_ttls() {
     let cluster = ScratchCluster::start(PROGRAM, 5, &[]).unwrap();
     let mut client = Client::new(&cluster);

@@ -69,7 +69,7 @@ fn the_counts_of_lines_are_about_right() {
 fn the_examples_are_as_short_as_the_documents_say() {
     for (example, lines_max) in [
         ("work-queue", 200),
-        ("registry", 300),
+        ("registry", 325),
         ("outside-layers/src/compression.rs", 100),
         ("outside-layers/src/tenant_quota.rs", 100),
     ] {

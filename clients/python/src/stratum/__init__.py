@@ -2,6 +2,7 @@
 
 from ._client import Client
 from ._conditions import Condition
+from ._draft import Draft
 from ._errors import (
     ConditionFailed,
     CursorTooOld,
@@ -18,6 +19,7 @@ from ._mutations import Add, Check, Delete, Mutation, Put, Require, Update, Writ
 from ._rows import Duration, Key, Row, Value
 from ._table import Description, Table
 from ._tls import Tls
+from ._transaction import Committed, Transaction
 from ._watch import Batch, Change, Kind, Watch
 
 __all__ = [
@@ -26,12 +28,14 @@ __all__ = [
     "Change",
     "Check",
     "Client",
+    "Committed",
     "Condition",
     "ConditionFailed",
     "CursorTooOld",
     "Delete",
     "Denied",
     "Description",
+    "Draft",
     "Duration",
     "Error",
     "Fenced",
@@ -46,6 +50,7 @@ __all__ = [
     "Row",
     "Table",
     "Tls",
+    "Transaction",
     "Unavailable",
     "Update",
     "Value",

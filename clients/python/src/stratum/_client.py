@@ -1,9 +1,10 @@
 """A cluster, as a client holds it."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from . import table_pb2 as pb
 from ._changes import CHANGE_PATIENCE, change_table
+from ._draft import Draft, Result, run
 from ._errors import NoSuchTable
 from ._nodes import Nodes
 from ._retry import Retry
@@ -12,6 +13,7 @@ from ._rows import Duration, to_seconds
 from ._session import Writer
 from ._table import Table
 from ._tls import Tls
+from ._transaction import Committed, Transaction
 
 
 class Client:
@@ -53,6 +55,30 @@ class Client:
             return
         retry = Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)
         retry.call(self._nodes, "DropTable", request, pb.DropTableResponse)
+
+    def transact(self, transaction: Transaction, *, once: tuple[bytes, int] | None = None) -> Committed:
+        """Does all of it at one instant, or changes nothing. It takes effect at most once, however it is retried.
+
+        `once` is an ID of the caller's own: a `new_session`, and a number from 1. Any process may then send the
+        very same transaction again, as after a crash, and gets the first answer. An error other than
+        `ConditionFailed` says nothing of the earlier calls. Its partitions keep their order, so name the busiest first.
+        """
+        return transaction._run(once)
+
+    def transaction(self, body: Callable[[Draft], Result]) -> Result:
+        """Runs `body`, and makes its writes if all that it read is still so. Otherwise it runs it again.
+
+        What the body raises is passed on only if that too rests on rows of one instant.
+        """
+        return run(body, self._timeout)
+
+    def new_session(self) -> bytes:
+        """For the caller to keep. Open it after creating the tables.
+
+        A shard keeps its answers for six hours after its last use, 4 MiB of them at most.
+        """
+        request, retry = pb.OpenSessionRequest(), Retry(self._timeout)
+        return retry.call(self._nodes, "OpenSession", request, pb.OpenSessionResponse).session
 
     def close(self) -> None:
         self._nodes.close()

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from . import table_pb2 as pb
 from ._errors import OutcomeUnknown
 from ._nodes import Nodes
-from ._retry import Retry, SessionExpired
+from ._retry import Reply, Retry, SessionExpired
 
 
 class _Session:
@@ -48,14 +48,34 @@ class Writer:
     def write(
         self, request: pb.WriteRequest, timeout: float, hinted: Callable[[], Iterable[str]]
     ) -> pb.WriteResponse:
-        retry = Retry(timeout, changes=True)
         method = "ConditionalWrite" if any(it.conditions for it in request.mutations) else "Write"
+        return self._once(
+            request, timeout, lambda retry: retry.call(self._nodes, method, request, pb.WriteResponse, hinted)
+        )
+
+    def transact(
+        self, request: pb.TransactRequest, timeout: float, hinted: Callable[[], Iterable[str]]
+    ) -> pb.TransactResponse:
+        def send(retry: Retry) -> pb.TransactResponse:
+            response = retry.call(self._nodes, "Transact", request, pb.TransactResponse, hinted)
+            if not (response.reorder and retry.is_in_doubt):
+                return response
+            # Only the first part's shard would know that an earlier attempt took effect.
+            request.may_reorder = False
+            return retry.call(self._nodes, "Transact", request, pb.TransactResponse, hinted)
+
+        return self._once(request, timeout, send)
+
+    def _once(
+        self, request: pb.WriteRequest | pb.TransactRequest, timeout: float, send: Callable[[Retry], Reply]
+    ) -> Reply:
+        retry = Retry(timeout, changes=True)
         while True:
             session = self._usable_session(retry.left())
             write_id = session.begin()
             try:
                 request.id.CopyFrom(write_id)
-                return retry.call(self._nodes, method, request, pb.WriteResponse, hinted)
+                return send(retry)
             except SessionExpired as expired:
                 self._opener = [expired.address]
                 session.is_expired = True

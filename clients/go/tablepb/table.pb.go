@@ -221,7 +221,7 @@ func (x RowChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RowChange_Kind.Descriptor instead.
 func (RowChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{46, 0}
+	return file_stratum_table_proto_rawDescGZIP(), []int{50, 0}
 }
 
 // Rows with the same partition live on one shard, ordered by `sort`, bytewise.
@@ -1606,6 +1606,277 @@ func (x *Condition) GetValue() *Value {
 	return nil
 }
 
+// Checks, reads and writes several partitions of any tables at one instant, or changes nothing. It is
+// strictly serializable with all other calls. Together its parts have the limits of one write.
+type TransactRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first part's shard keeps the answer, so every try with this ID must have the same order.
+	Id *WriteId `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 100 at most, each for another partition. All but the first are held for three commits, so put the
+	// busiest first.
+	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Lets the node answer with `reorder`. If an earlier try got no answer, keep the order and unset this.
+	MayReorder    bool   `protobuf:"varint,3,opt,name=may_reorder,json=mayReorder,proto3" json:"may_reorder,omitempty"`
+	Fence         *Fence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"` // for the first part's table
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactRequest) Reset() {
+	*x = TransactRequest{}
+	mi := &file_stratum_table_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactRequest) ProtoMessage() {}
+
+func (x *TransactRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
+func (*TransactRequest) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TransactRequest) GetId() *WriteId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *TransactRequest) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *TransactRequest) GetMayReorder() bool {
+	if x != nil {
+		return x.MayReorder
+	}
+	return false
+}
+
+func (x *TransactRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Mutations     []*Mutation            `protobuf:"bytes,2,rep,name=mutations,proto3" json:"mutations,omitempty"` // they may have conditions
+	Gets          []*Key                 `protobuf:"bytes,3,rep,name=gets,proto3" json:"gets,omitempty"`           // read before any change
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_stratum_table_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Part) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Part) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *Part) GetGets() []*Key {
+	if x != nil {
+		return x.Gets
+	}
+	return nil
+}
+
+type TransactResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Applied       bool                   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`                         // false: nothing changed, and `unmet` or `reorder` is set
+	Results       []*PartResult          `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`                          // one for each part
+	FailedPart    uint32                 `protobuf:"varint,3,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"` // the one with `unmet`, from 0; others may have failed too
+	Unmet         *Unmet                 `protobuf:"bytes,4,opt,name=unmet,proto3" json:"unmet,omitempty"`
+	Reorder       *uint32                `protobuf:"varint,5,opt,name=reorder,proto3,oneof" json:"reorder,omitempty"` // this part is busier than the first: swap the two, and send it again
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactResponse) Reset() {
+	*x = TransactResponse{}
+	mi := &file_stratum_table_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactResponse) ProtoMessage() {}
+
+func (x *TransactResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactResponse.ProtoReflect.Descriptor instead.
+func (*TransactResponse) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TransactResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
+func (x *TransactResponse) GetResults() []*PartResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *TransactResponse) GetFailedPart() uint32 {
+	if x != nil {
+		return x.FailedPart
+	}
+	return 0
+}
+
+func (x *TransactResponse) GetUnmet() *Unmet {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
+func (x *TransactResponse) GetReorder() uint32 {
+	if x != nil && x.Reorder != nil {
+		return *x.Reorder
+	}
+	return 0
+}
+
+type PartResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the first part has versions, here and in `rows`. The others get theirs after the answer.
+	Version       uint64         `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Rows          []*Row         `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"` // as in WriteResponse
+	Gets          []*GetResponse `protobuf:"bytes,3,rep,name=gets,proto3" json:"gets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartResult) Reset() {
+	*x = PartResult{}
+	mi := &file_stratum_table_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartResult) ProtoMessage() {}
+
+func (x *PartResult) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartResult.ProtoReflect.Descriptor instead.
+func (*PartResult) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PartResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PartResult) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *PartResult) GetGets() []*GetResponse {
+	if x != nil {
+		return x.Gets
+	}
+	return nil
+}
+
 type Calls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -1615,7 +1886,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_stratum_table_proto_msgTypes[21]
+	mi := &file_stratum_table_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1898,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[21]
+	mi := &file_stratum_table_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1911,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{21}
+	return file_stratum_table_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -1659,6 +1930,7 @@ type Call struct {
 	//	*Call_Scan
 	//	*Call_Write
 	//	*Call_ConditionalWrite
+	//	*Call_Transact
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1666,7 +1938,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_stratum_table_proto_msgTypes[22]
+	mi := &file_stratum_table_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1950,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[22]
+	mi := &file_stratum_table_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1963,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{22}
+	return file_stratum_table_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -1744,6 +2016,15 @@ func (x *Call) GetConditionalWrite() *WriteRequest {
 	return nil
 }
 
+func (x *Call) GetTransact() *TransactRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Transact); ok {
+			return x.Transact
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1764,6 +2045,10 @@ type Call_ConditionalWrite struct {
 	ConditionalWrite *WriteRequest `protobuf:"bytes,5,opt,name=conditional_write,json=conditionalWrite,proto3,oneof"` // its reply is a `write`
 }
 
+type Call_Transact struct {
+	Transact *TransactRequest `protobuf:"bytes,6,opt,name=transact,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Scan) isCall_Request() {}
@@ -1771,6 +2056,8 @@ func (*Call_Scan) isCall_Request() {}
 func (*Call_Write) isCall_Request() {}
 
 func (*Call_ConditionalWrite) isCall_Request() {}
+
+func (*Call_Transact) isCall_Request() {}
 
 type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1781,7 +2068,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_stratum_table_proto_msgTypes[23]
+	mi := &file_stratum_table_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2080,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[23]
+	mi := &file_stratum_table_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2093,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{23}
+	return file_stratum_table_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -1825,6 +2112,7 @@ type Reply struct {
 	//	*Reply_Scan
 	//	*Reply_Write
 	//	*Reply_Failure
+	//	*Reply_Transact
 	Response      isReply_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1832,7 +2120,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_stratum_table_proto_msgTypes[24]
+	mi := &file_stratum_table_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2132,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[24]
+	mi := &file_stratum_table_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2145,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{24}
+	return file_stratum_table_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -1910,6 +2198,15 @@ func (x *Reply) GetFailure() *Failure {
 	return nil
 }
 
+func (x *Reply) GetTransact() *TransactResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Reply_Transact); ok {
+			return x.Transact
+		}
+	}
+	return nil
+}
+
 type isReply_Response interface {
 	isReply_Response()
 }
@@ -1930,6 +2227,10 @@ type Reply_Failure struct {
 	Failure *Failure `protobuf:"bytes,5,opt,name=failure,proto3,oneof"`
 }
 
+type Reply_Transact struct {
+	Transact *TransactResponse `protobuf:"bytes,6,opt,name=transact,proto3,oneof"`
+}
+
 func (*Reply_Get) isReply_Response() {}
 
 func (*Reply_Scan) isReply_Response() {}
@@ -1937,6 +2238,8 @@ func (*Reply_Scan) isReply_Response() {}
 func (*Reply_Write) isReply_Response() {}
 
 func (*Reply_Failure) isReply_Response() {}
+
+func (*Reply_Transact) isReply_Response() {}
 
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1948,7 +2251,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_stratum_table_proto_msgTypes[25]
+	mi := &file_stratum_table_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2263,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[25]
+	mi := &file_stratum_table_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2276,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{25}
+	return file_stratum_table_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Failure) GetCode() Code {
@@ -1998,7 +2301,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_stratum_table_proto_msgTypes[26]
+	mi := &file_stratum_table_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2313,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[26]
+	mi := &file_stratum_table_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2326,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{26}
+	return file_stratum_table_proto_rawDescGZIP(), []int{30}
 }
 
 type ListTablesResponse struct {
@@ -2035,7 +2338,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_stratum_table_proto_msgTypes[27]
+	mi := &file_stratum_table_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2350,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[27]
+	mi := &file_stratum_table_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2363,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{27}
+	return file_stratum_table_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTablesResponse) GetTables() []string {
@@ -2079,7 +2382,7 @@ type DescribeTableRequest struct {
 
 func (x *DescribeTableRequest) Reset() {
 	*x = DescribeTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[28]
+	mi := &file_stratum_table_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2394,7 @@ func (x *DescribeTableRequest) String() string {
 func (*DescribeTableRequest) ProtoMessage() {}
 
 func (x *DescribeTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[28]
+	mi := &file_stratum_table_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2407,7 @@ func (x *DescribeTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTableRequest.ProtoReflect.Descriptor instead.
 func (*DescribeTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{28}
+	return file_stratum_table_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DescribeTableRequest) GetTable() string {
@@ -2127,7 +2430,7 @@ type DescribeTableResponse struct {
 
 func (x *DescribeTableResponse) Reset() {
 	*x = DescribeTableResponse{}
-	mi := &file_stratum_table_proto_msgTypes[29]
+	mi := &file_stratum_table_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2442,7 @@ func (x *DescribeTableResponse) String() string {
 func (*DescribeTableResponse) ProtoMessage() {}
 
 func (x *DescribeTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[29]
+	mi := &file_stratum_table_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2455,7 @@ func (x *DescribeTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTableResponse.ProtoReflect.Descriptor instead.
 func (*DescribeTableResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{29}
+	return file_stratum_table_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DescribeTableResponse) GetId() uint32 {
@@ -2200,7 +2503,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_stratum_table_proto_msgTypes[30]
+	mi := &file_stratum_table_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2515,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[30]
+	mi := &file_stratum_table_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2528,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{30}
+	return file_stratum_table_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Index) GetColumn() string {
@@ -2254,7 +2557,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[31]
+	mi := &file_stratum_table_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2569,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[31]
+	mi := &file_stratum_table_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2582,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{31}
+	return file_stratum_table_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -2305,7 +2608,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_stratum_table_proto_msgTypes[32]
+	mi := &file_stratum_table_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2620,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[32]
+	mi := &file_stratum_table_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2633,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{32}
+	return file_stratum_table_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DropTableResponse) GetDropped() bool {
@@ -2353,7 +2656,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[33]
+	mi := &file_stratum_table_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2668,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[33]
+	mi := &file_stratum_table_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2681,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{33}
+	return file_stratum_table_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateIndexRequest) GetTable() string {
@@ -2412,7 +2715,7 @@ type CreateIndexResponse struct {
 
 func (x *CreateIndexResponse) Reset() {
 	*x = CreateIndexResponse{}
-	mi := &file_stratum_table_proto_msgTypes[34]
+	mi := &file_stratum_table_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2727,7 @@ func (x *CreateIndexResponse) String() string {
 func (*CreateIndexResponse) ProtoMessage() {}
 
 func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[34]
+	mi := &file_stratum_table_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2740,7 @@ func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexResponse.ProtoReflect.Descriptor instead.
 func (*CreateIndexResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{34}
+	return file_stratum_table_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateIndexResponse) GetCreated() bool {
@@ -2465,7 +2768,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[35]
+	mi := &file_stratum_table_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2780,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[35]
+	mi := &file_stratum_table_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2793,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{35}
+	return file_stratum_table_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DropIndexRequest) GetTable() string {
@@ -2524,7 +2827,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_stratum_table_proto_msgTypes[36]
+	mi := &file_stratum_table_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2839,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[36]
+	mi := &file_stratum_table_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2852,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{36}
+	return file_stratum_table_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DropIndexResponse) GetDropped() bool {
@@ -2578,7 +2881,7 @@ type ConfigureFeedRequest struct {
 
 func (x *ConfigureFeedRequest) Reset() {
 	*x = ConfigureFeedRequest{}
-	mi := &file_stratum_table_proto_msgTypes[37]
+	mi := &file_stratum_table_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2893,7 @@ func (x *ConfigureFeedRequest) String() string {
 func (*ConfigureFeedRequest) ProtoMessage() {}
 
 func (x *ConfigureFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[37]
+	mi := &file_stratum_table_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2906,7 @@ func (x *ConfigureFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureFeedRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{37}
+	return file_stratum_table_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConfigureFeedRequest) GetTable() string {
@@ -2636,7 +2939,7 @@ type ConfigureFeedResponse struct {
 
 func (x *ConfigureFeedResponse) Reset() {
 	*x = ConfigureFeedResponse{}
-	mi := &file_stratum_table_proto_msgTypes[38]
+	mi := &file_stratum_table_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2951,7 @@ func (x *ConfigureFeedResponse) String() string {
 func (*ConfigureFeedResponse) ProtoMessage() {}
 
 func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[38]
+	mi := &file_stratum_table_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2964,7 @@ func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureFeedResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{38}
+	return file_stratum_table_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConfigureFeedResponse) GetOtherRevision() uint64 {
@@ -2682,7 +2985,7 @@ type BatchGetRequest struct {
 
 func (x *BatchGetRequest) Reset() {
 	*x = BatchGetRequest{}
-	mi := &file_stratum_table_proto_msgTypes[39]
+	mi := &file_stratum_table_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2997,7 @@ func (x *BatchGetRequest) String() string {
 func (*BatchGetRequest) ProtoMessage() {}
 
 func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[39]
+	mi := &file_stratum_table_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +3010,7 @@ func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{39}
+	return file_stratum_table_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BatchGetRequest) GetTable() string {
@@ -2735,7 +3038,7 @@ type BatchGetResponse struct {
 
 func (x *BatchGetResponse) Reset() {
 	*x = BatchGetResponse{}
-	mi := &file_stratum_table_proto_msgTypes[40]
+	mi := &file_stratum_table_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +3050,7 @@ func (x *BatchGetResponse) String() string {
 func (*BatchGetResponse) ProtoMessage() {}
 
 func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[40]
+	mi := &file_stratum_table_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +3063,7 @@ func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{40}
+	return file_stratum_table_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BatchGetResponse) GetResults() []*GetResponse {
@@ -2783,7 +3086,7 @@ type ScanTableRequest struct {
 
 func (x *ScanTableRequest) Reset() {
 	*x = ScanTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[41]
+	mi := &file_stratum_table_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3098,7 @@ func (x *ScanTableRequest) String() string {
 func (*ScanTableRequest) ProtoMessage() {}
 
 func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[41]
+	mi := &file_stratum_table_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3111,7 @@ func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTableRequest.ProtoReflect.Descriptor instead.
 func (*ScanTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{41}
+	return file_stratum_table_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ScanTableRequest) GetTable() string {
@@ -2849,7 +3152,7 @@ type QueryIndexRequest struct {
 
 func (x *QueryIndexRequest) Reset() {
 	*x = QueryIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[42]
+	mi := &file_stratum_table_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3164,7 @@ func (x *QueryIndexRequest) String() string {
 func (*QueryIndexRequest) ProtoMessage() {}
 
 func (x *QueryIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[42]
+	mi := &file_stratum_table_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3177,7 @@ func (x *QueryIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryIndexRequest.ProtoReflect.Descriptor instead.
 func (*QueryIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{42}
+	return file_stratum_table_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *QueryIndexRequest) GetTable() string {
@@ -2936,7 +3239,7 @@ type RowsPage struct {
 
 func (x *RowsPage) Reset() {
 	*x = RowsPage{}
-	mi := &file_stratum_table_proto_msgTypes[43]
+	mi := &file_stratum_table_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3251,7 @@ func (x *RowsPage) String() string {
 func (*RowsPage) ProtoMessage() {}
 
 func (x *RowsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[43]
+	mi := &file_stratum_table_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3264,7 @@ func (x *RowsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsPage.ProtoReflect.Descriptor instead.
 func (*RowsPage) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{43}
+	return file_stratum_table_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RowsPage) GetRows() []*Row {
@@ -2995,7 +3298,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_stratum_table_proto_msgTypes[44]
+	mi := &file_stratum_table_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3310,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[44]
+	mi := &file_stratum_table_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3323,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{44}
+	return file_stratum_table_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -3071,7 +3374,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_stratum_table_proto_msgTypes[45]
+	mi := &file_stratum_table_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3386,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[45]
+	mi := &file_stratum_table_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3399,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{45}
+	return file_stratum_table_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchResponse) GetChanges() []*RowChange {
@@ -3131,7 +3434,7 @@ type RowChange struct {
 
 func (x *RowChange) Reset() {
 	*x = RowChange{}
-	mi := &file_stratum_table_proto_msgTypes[46]
+	mi := &file_stratum_table_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3446,7 @@ func (x *RowChange) String() string {
 func (*RowChange) ProtoMessage() {}
 
 func (x *RowChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[46]
+	mi := &file_stratum_table_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3459,7 @@ func (x *RowChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
 func (*RowChange) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{46}
+	return file_stratum_table_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RowChange) GetKind() RowChange_Kind {
@@ -3192,7 +3495,7 @@ type Mutation_Put struct {
 
 func (x *Mutation_Put) Reset() {
 	*x = Mutation_Put{}
-	mi := &file_stratum_table_proto_msgTypes[48]
+	mi := &file_stratum_table_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3507,7 @@ func (x *Mutation_Put) String() string {
 func (*Mutation_Put) ProtoMessage() {}
 
 func (x *Mutation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[48]
+	mi := &file_stratum_table_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3554,7 @@ type Mutation_Add struct {
 
 func (x *Mutation_Add) Reset() {
 	*x = Mutation_Add{}
-	mi := &file_stratum_table_proto_msgTypes[49]
+	mi := &file_stratum_table_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3566,7 @@ func (x *Mutation_Add) String() string {
 func (*Mutation_Add) ProtoMessage() {}
 
 func (x *Mutation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[49]
+	mi := &file_stratum_table_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3604,7 @@ type Mutation_Delete struct {
 
 func (x *Mutation_Delete) Reset() {
 	*x = Mutation_Delete{}
-	mi := &file_stratum_table_proto_msgTypes[50]
+	mi := &file_stratum_table_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3616,7 @@ func (x *Mutation_Delete) String() string {
 func (*Mutation_Delete) ProtoMessage() {}
 
 func (x *Mutation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[50]
+	mi := &file_stratum_table_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3644,7 @@ type Mutation_Update struct {
 
 func (x *Mutation_Update) Reset() {
 	*x = Mutation_Update{}
-	mi := &file_stratum_table_proto_msgTypes[51]
+	mi := &file_stratum_table_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3656,7 @@ func (x *Mutation_Update) String() string {
 func (*Mutation_Update) ProtoMessage() {}
 
 func (x *Mutation_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[51]
+	mi := &file_stratum_table_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,24 +3825,50 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\fTEST_GREATER\x10\x05\x12\x11\n" +
 	"\rTEST_AT_LEAST\x10\x06\x12\x0f\n" +
 	"\vTEST_ABSENT\x10\a\x12\x10\n" +
-	"\fTEST_PRESENT\x10\b\"5\n" +
+	"\fTEST_PRESENT\x10\b\"\xba\x01\n" +
+	"\x0fTransactRequest\x12)\n" +
+	"\x02id\x18\x01 \x01(\v2\x19.stratum.table.v1.WriteIdR\x02id\x12,\n" +
+	"\x05parts\x18\x02 \x03(\v2\x16.stratum.table.v1.PartR\x05parts\x12\x1f\n" +
+	"\vmay_reorder\x18\x03 \x01(\bR\n" +
+	"mayReorder\x12-\n" +
+	"\x05fence\x18\x0f \x01(\v2\x17.stratum.table.v1.FenceR\x05fence\"\x81\x01\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x128\n" +
+	"\tmutations\x18\x02 \x03(\v2\x1a.stratum.table.v1.MutationR\tmutations\x12)\n" +
+	"\x04gets\x18\x03 \x03(\v2\x15.stratum.table.v1.KeyR\x04gets\"\xdf\x01\n" +
+	"\x10TransactResponse\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\x126\n" +
+	"\aresults\x18\x02 \x03(\v2\x1c.stratum.table.v1.PartResultR\aresults\x12\x1f\n" +
+	"\vfailed_part\x18\x03 \x01(\rR\n" +
+	"failedPart\x12-\n" +
+	"\x05unmet\x18\x04 \x01(\v2\x17.stratum.table.v1.UnmetR\x05unmet\x12\x1d\n" +
+	"\areorder\x18\x05 \x01(\rH\x00R\areorder\x88\x01\x01B\n" +
+	"\n" +
+	"\b_reorder\"\x84\x01\n" +
+	"\n" +
+	"PartResult\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.stratum.table.v1.RowR\x04rows\x121\n" +
+	"\x04gets\x18\x03 \x03(\v2\x1d.stratum.table.v1.GetResponseR\x04gets\"5\n" +
 	"\x05Calls\x12,\n" +
-	"\x05calls\x18\x01 \x03(\v2\x16.stratum.table.v1.CallR\x05calls\"\x91\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x16.stratum.table.v1.CallR\x05calls\"\xd2\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x03get\x18\x02 \x01(\v2\x1c.stratum.table.v1.GetRequestH\x00R\x03get\x123\n" +
 	"\x04scan\x18\x03 \x01(\v2\x1d.stratum.table.v1.ScanRequestH\x00R\x04scan\x126\n" +
 	"\x05write\x18\x04 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x05write\x12M\n" +
-	"\x11conditional_write\x18\x05 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x10conditionalWriteB\t\n" +
+	"\x11conditional_write\x18\x05 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x10conditionalWrite\x12?\n" +
+	"\btransact\x18\x06 \x01(\v2!.stratum.table.v1.TransactRequestH\x00R\btransactB\t\n" +
 	"\arequest\"<\n" +
 	"\aReplies\x121\n" +
-	"\areplies\x18\x01 \x03(\v2\x17.stratum.table.v1.ReplyR\areplies\"\xfe\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x17.stratum.table.v1.ReplyR\areplies\"\xc0\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
 	"\x03get\x18\x02 \x01(\v2\x1d.stratum.table.v1.GetResponseH\x00R\x03get\x124\n" +
 	"\x04scan\x18\x03 \x01(\v2\x1e.stratum.table.v1.ScanResponseH\x00R\x04scan\x127\n" +
 	"\x05write\x18\x04 \x01(\v2\x1f.stratum.table.v1.WriteResponseH\x00R\x05write\x125\n" +
-	"\afailure\x18\x05 \x01(\v2\x19.stratum.table.v1.FailureH\x00R\afailureB\n" +
+	"\afailure\x18\x05 \x01(\v2\x19.stratum.table.v1.FailureH\x00R\afailure\x12@\n" +
+	"\btransact\x18\x06 \x01(\v2\".stratum.table.v1.TransactResponseH\x00R\btransactB\n" +
 	"\n" +
 	"\bresponse\"O\n" +
 	"\aFailure\x12*\n" +
@@ -3640,7 +3969,7 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x14CODE_SESSION_EXPIRED\x10\x05\x12\x0f\n" +
 	"\vCODE_FENCED\x10\x0f\x12\x0f\n" +
 	"\vCODE_DENIED\x10\x0e\x12\x17\n" +
-	"\x13CODE_CURSOR_TOO_OLD\x10\x062\xdf\v\n" +
+	"\x13CODE_CURSOR_TOO_OLD\x10\x062\xb2\f\n" +
 	"\n" +
 	"TableStore\x12Z\n" +
 	"\vCreateTable\x12$.stratum.table.v1.CreateTableRequest\x1a%.stratum.table.v1.CreateTableResponse\x12Z\n" +
@@ -3649,7 +3978,8 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x03Get\x12\x1c.stratum.table.v1.GetRequest\x1a\x1d.stratum.table.v1.GetResponse\x12E\n" +
 	"\x04Scan\x12\x1d.stratum.table.v1.ScanRequest\x1a\x1e.stratum.table.v1.ScanResponse\x12H\n" +
 	"\x05Write\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12S\n" +
-	"\x10ConditionalWrite\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12B\n" +
+	"\x10ConditionalWrite\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12Q\n" +
+	"\bTransact\x12!.stratum.table.v1.TransactRequest\x1a\".stratum.table.v1.TransactResponse\x12B\n" +
 	"\bPipeline\x12\x17.stratum.table.v1.Calls\x1a\x19.stratum.table.v1.Replies(\x010\x01\x12W\n" +
 	"\n" +
 	"ListTables\x12#.stratum.table.v1.ListTablesRequest\x1a$.stratum.table.v1.ListTablesResponse\x12`\n" +
@@ -3679,7 +4009,7 @@ func file_stratum_table_proto_rawDescGZIP() []byte {
 }
 
 var file_stratum_table_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_stratum_table_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_stratum_table_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_stratum_table_proto_goTypes = []any{
 	(Code)(0),                     // 0: stratum.table.v1.Code
 	(Condition_Test)(0),           // 1: stratum.table.v1.Condition.Test
@@ -3705,43 +4035,47 @@ var file_stratum_table_proto_goTypes = []any{
 	(*WriteId)(nil),               // 21: stratum.table.v1.WriteId
 	(*Mutation)(nil),              // 22: stratum.table.v1.Mutation
 	(*Condition)(nil),             // 23: stratum.table.v1.Condition
-	(*Calls)(nil),                 // 24: stratum.table.v1.Calls
-	(*Call)(nil),                  // 25: stratum.table.v1.Call
-	(*Replies)(nil),               // 26: stratum.table.v1.Replies
-	(*Reply)(nil),                 // 27: stratum.table.v1.Reply
-	(*Failure)(nil),               // 28: stratum.table.v1.Failure
-	(*ListTablesRequest)(nil),     // 29: stratum.table.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 30: stratum.table.v1.ListTablesResponse
-	(*DescribeTableRequest)(nil),  // 31: stratum.table.v1.DescribeTableRequest
-	(*DescribeTableResponse)(nil), // 32: stratum.table.v1.DescribeTableResponse
-	(*Index)(nil),                 // 33: stratum.table.v1.Index
-	(*DropTableRequest)(nil),      // 34: stratum.table.v1.DropTableRequest
-	(*DropTableResponse)(nil),     // 35: stratum.table.v1.DropTableResponse
-	(*CreateIndexRequest)(nil),    // 36: stratum.table.v1.CreateIndexRequest
-	(*CreateIndexResponse)(nil),   // 37: stratum.table.v1.CreateIndexResponse
-	(*DropIndexRequest)(nil),      // 38: stratum.table.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),     // 39: stratum.table.v1.DropIndexResponse
-	(*ConfigureFeedRequest)(nil),  // 40: stratum.table.v1.ConfigureFeedRequest
-	(*ConfigureFeedResponse)(nil), // 41: stratum.table.v1.ConfigureFeedResponse
-	(*BatchGetRequest)(nil),       // 42: stratum.table.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),      // 43: stratum.table.v1.BatchGetResponse
-	(*ScanTableRequest)(nil),      // 44: stratum.table.v1.ScanTableRequest
-	(*QueryIndexRequest)(nil),     // 45: stratum.table.v1.QueryIndexRequest
-	(*RowsPage)(nil),              // 46: stratum.table.v1.RowsPage
-	(*WatchRequest)(nil),          // 47: stratum.table.v1.WatchRequest
-	(*WatchResponse)(nil),         // 48: stratum.table.v1.WatchResponse
-	(*RowChange)(nil),             // 49: stratum.table.v1.RowChange
-	nil,                           // 50: stratum.table.v1.Row.ColumnsEntry
-	(*Mutation_Put)(nil),          // 51: stratum.table.v1.Mutation.Put
-	(*Mutation_Add)(nil),          // 52: stratum.table.v1.Mutation.Add
-	(*Mutation_Delete)(nil),       // 53: stratum.table.v1.Mutation.Delete
-	(*Mutation_Update)(nil),       // 54: stratum.table.v1.Mutation.Update
-	nil,                           // 55: stratum.table.v1.Mutation.Put.ColumnsEntry
-	nil,                           // 56: stratum.table.v1.Mutation.Update.ColumnsEntry
+	(*TransactRequest)(nil),       // 24: stratum.table.v1.TransactRequest
+	(*Part)(nil),                  // 25: stratum.table.v1.Part
+	(*TransactResponse)(nil),      // 26: stratum.table.v1.TransactResponse
+	(*PartResult)(nil),            // 27: stratum.table.v1.PartResult
+	(*Calls)(nil),                 // 28: stratum.table.v1.Calls
+	(*Call)(nil),                  // 29: stratum.table.v1.Call
+	(*Replies)(nil),               // 30: stratum.table.v1.Replies
+	(*Reply)(nil),                 // 31: stratum.table.v1.Reply
+	(*Failure)(nil),               // 32: stratum.table.v1.Failure
+	(*ListTablesRequest)(nil),     // 33: stratum.table.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 34: stratum.table.v1.ListTablesResponse
+	(*DescribeTableRequest)(nil),  // 35: stratum.table.v1.DescribeTableRequest
+	(*DescribeTableResponse)(nil), // 36: stratum.table.v1.DescribeTableResponse
+	(*Index)(nil),                 // 37: stratum.table.v1.Index
+	(*DropTableRequest)(nil),      // 38: stratum.table.v1.DropTableRequest
+	(*DropTableResponse)(nil),     // 39: stratum.table.v1.DropTableResponse
+	(*CreateIndexRequest)(nil),    // 40: stratum.table.v1.CreateIndexRequest
+	(*CreateIndexResponse)(nil),   // 41: stratum.table.v1.CreateIndexResponse
+	(*DropIndexRequest)(nil),      // 42: stratum.table.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),     // 43: stratum.table.v1.DropIndexResponse
+	(*ConfigureFeedRequest)(nil),  // 44: stratum.table.v1.ConfigureFeedRequest
+	(*ConfigureFeedResponse)(nil), // 45: stratum.table.v1.ConfigureFeedResponse
+	(*BatchGetRequest)(nil),       // 46: stratum.table.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),      // 47: stratum.table.v1.BatchGetResponse
+	(*ScanTableRequest)(nil),      // 48: stratum.table.v1.ScanTableRequest
+	(*QueryIndexRequest)(nil),     // 49: stratum.table.v1.QueryIndexRequest
+	(*RowsPage)(nil),              // 50: stratum.table.v1.RowsPage
+	(*WatchRequest)(nil),          // 51: stratum.table.v1.WatchRequest
+	(*WatchResponse)(nil),         // 52: stratum.table.v1.WatchResponse
+	(*RowChange)(nil),             // 53: stratum.table.v1.RowChange
+	nil,                           // 54: stratum.table.v1.Row.ColumnsEntry
+	(*Mutation_Put)(nil),          // 55: stratum.table.v1.Mutation.Put
+	(*Mutation_Add)(nil),          // 56: stratum.table.v1.Mutation.Add
+	(*Mutation_Delete)(nil),       // 57: stratum.table.v1.Mutation.Delete
+	(*Mutation_Update)(nil),       // 58: stratum.table.v1.Mutation.Update
+	nil,                           // 59: stratum.table.v1.Mutation.Put.ColumnsEntry
+	nil,                           // 60: stratum.table.v1.Mutation.Update.ColumnsEntry
 }
 var file_stratum_table_proto_depIdxs = []int32{
 	3,  // 0: stratum.table.v1.Row.key:type_name -> stratum.table.v1.Key
-	50, // 1: stratum.table.v1.Row.columns:type_name -> stratum.table.v1.Row.ColumnsEntry
+	54, // 1: stratum.table.v1.Row.columns:type_name -> stratum.table.v1.Row.ColumnsEntry
 	12, // 2: stratum.table.v1.RoutesResponse.routes:type_name -> stratum.table.v1.Route
 	3,  // 3: stratum.table.v1.GetRequest.key:type_name -> stratum.table.v1.Key
 	5,  // 4: stratum.table.v1.GetResponse.row:type_name -> stratum.table.v1.Row
@@ -3754,79 +4088,92 @@ var file_stratum_table_proto_depIdxs = []int32{
 	5,  // 11: stratum.table.v1.Unmet.row:type_name -> stratum.table.v1.Row
 	3,  // 12: stratum.table.v1.Mutation.key:type_name -> stratum.table.v1.Key
 	23, // 13: stratum.table.v1.Mutation.conditions:type_name -> stratum.table.v1.Condition
-	51, // 14: stratum.table.v1.Mutation.put:type_name -> stratum.table.v1.Mutation.Put
-	52, // 15: stratum.table.v1.Mutation.add:type_name -> stratum.table.v1.Mutation.Add
-	53, // 16: stratum.table.v1.Mutation.delete:type_name -> stratum.table.v1.Mutation.Delete
-	54, // 17: stratum.table.v1.Mutation.update:type_name -> stratum.table.v1.Mutation.Update
+	55, // 14: stratum.table.v1.Mutation.put:type_name -> stratum.table.v1.Mutation.Put
+	56, // 15: stratum.table.v1.Mutation.add:type_name -> stratum.table.v1.Mutation.Add
+	57, // 16: stratum.table.v1.Mutation.delete:type_name -> stratum.table.v1.Mutation.Delete
+	58, // 17: stratum.table.v1.Mutation.update:type_name -> stratum.table.v1.Mutation.Update
 	1,  // 18: stratum.table.v1.Condition.test:type_name -> stratum.table.v1.Condition.Test
 	4,  // 19: stratum.table.v1.Condition.value:type_name -> stratum.table.v1.Value
-	25, // 20: stratum.table.v1.Calls.calls:type_name -> stratum.table.v1.Call
-	13, // 21: stratum.table.v1.Call.get:type_name -> stratum.table.v1.GetRequest
-	15, // 22: stratum.table.v1.Call.scan:type_name -> stratum.table.v1.ScanRequest
-	17, // 23: stratum.table.v1.Call.write:type_name -> stratum.table.v1.WriteRequest
-	17, // 24: stratum.table.v1.Call.conditional_write:type_name -> stratum.table.v1.WriteRequest
-	27, // 25: stratum.table.v1.Replies.replies:type_name -> stratum.table.v1.Reply
-	14, // 26: stratum.table.v1.Reply.get:type_name -> stratum.table.v1.GetResponse
-	16, // 27: stratum.table.v1.Reply.scan:type_name -> stratum.table.v1.ScanResponse
-	19, // 28: stratum.table.v1.Reply.write:type_name -> stratum.table.v1.WriteResponse
-	28, // 29: stratum.table.v1.Reply.failure:type_name -> stratum.table.v1.Failure
-	0,  // 30: stratum.table.v1.Failure.code:type_name -> stratum.table.v1.Code
-	33, // 31: stratum.table.v1.DescribeTableResponse.indexes:type_name -> stratum.table.v1.Index
-	3,  // 32: stratum.table.v1.BatchGetRequest.keys:type_name -> stratum.table.v1.Key
-	14, // 33: stratum.table.v1.BatchGetResponse.results:type_name -> stratum.table.v1.GetResponse
-	4,  // 34: stratum.table.v1.QueryIndexRequest.equals:type_name -> stratum.table.v1.Value
-	4,  // 35: stratum.table.v1.QueryIndexRequest.from:type_name -> stratum.table.v1.Value
-	4,  // 36: stratum.table.v1.QueryIndexRequest.to:type_name -> stratum.table.v1.Value
-	5,  // 37: stratum.table.v1.RowsPage.rows:type_name -> stratum.table.v1.Row
-	49, // 38: stratum.table.v1.WatchResponse.changes:type_name -> stratum.table.v1.RowChange
-	2,  // 39: stratum.table.v1.RowChange.kind:type_name -> stratum.table.v1.RowChange.Kind
-	5,  // 40: stratum.table.v1.RowChange.row:type_name -> stratum.table.v1.Row
-	4,  // 41: stratum.table.v1.Row.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	55, // 42: stratum.table.v1.Mutation.Put.columns:type_name -> stratum.table.v1.Mutation.Put.ColumnsEntry
-	56, // 43: stratum.table.v1.Mutation.Update.columns:type_name -> stratum.table.v1.Mutation.Update.ColumnsEntry
-	4,  // 44: stratum.table.v1.Mutation.Put.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	4,  // 45: stratum.table.v1.Mutation.Update.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	6,  // 46: stratum.table.v1.TableStore.CreateTable:input_type -> stratum.table.v1.CreateTableRequest
-	8,  // 47: stratum.table.v1.TableStore.OpenSession:input_type -> stratum.table.v1.OpenSessionRequest
-	10, // 48: stratum.table.v1.TableStore.Routes:input_type -> stratum.table.v1.RoutesRequest
-	13, // 49: stratum.table.v1.TableStore.Get:input_type -> stratum.table.v1.GetRequest
-	15, // 50: stratum.table.v1.TableStore.Scan:input_type -> stratum.table.v1.ScanRequest
-	17, // 51: stratum.table.v1.TableStore.Write:input_type -> stratum.table.v1.WriteRequest
-	17, // 52: stratum.table.v1.TableStore.ConditionalWrite:input_type -> stratum.table.v1.WriteRequest
-	24, // 53: stratum.table.v1.TableStore.Pipeline:input_type -> stratum.table.v1.Calls
-	29, // 54: stratum.table.v1.TableStore.ListTables:input_type -> stratum.table.v1.ListTablesRequest
-	31, // 55: stratum.table.v1.TableStore.DescribeTable:input_type -> stratum.table.v1.DescribeTableRequest
-	34, // 56: stratum.table.v1.TableStore.DropTable:input_type -> stratum.table.v1.DropTableRequest
-	36, // 57: stratum.table.v1.TableStore.CreateIndex:input_type -> stratum.table.v1.CreateIndexRequest
-	38, // 58: stratum.table.v1.TableStore.DropIndex:input_type -> stratum.table.v1.DropIndexRequest
-	40, // 59: stratum.table.v1.TableStore.ConfigureFeed:input_type -> stratum.table.v1.ConfigureFeedRequest
-	42, // 60: stratum.table.v1.TableStore.BatchGet:input_type -> stratum.table.v1.BatchGetRequest
-	44, // 61: stratum.table.v1.TableStore.ScanTable:input_type -> stratum.table.v1.ScanTableRequest
-	45, // 62: stratum.table.v1.TableStore.QueryIndex:input_type -> stratum.table.v1.QueryIndexRequest
-	47, // 63: stratum.table.v1.TableStore.Watch:input_type -> stratum.table.v1.WatchRequest
-	7,  // 64: stratum.table.v1.TableStore.CreateTable:output_type -> stratum.table.v1.CreateTableResponse
-	9,  // 65: stratum.table.v1.TableStore.OpenSession:output_type -> stratum.table.v1.OpenSessionResponse
-	11, // 66: stratum.table.v1.TableStore.Routes:output_type -> stratum.table.v1.RoutesResponse
-	14, // 67: stratum.table.v1.TableStore.Get:output_type -> stratum.table.v1.GetResponse
-	16, // 68: stratum.table.v1.TableStore.Scan:output_type -> stratum.table.v1.ScanResponse
-	19, // 69: stratum.table.v1.TableStore.Write:output_type -> stratum.table.v1.WriteResponse
-	19, // 70: stratum.table.v1.TableStore.ConditionalWrite:output_type -> stratum.table.v1.WriteResponse
-	26, // 71: stratum.table.v1.TableStore.Pipeline:output_type -> stratum.table.v1.Replies
-	30, // 72: stratum.table.v1.TableStore.ListTables:output_type -> stratum.table.v1.ListTablesResponse
-	32, // 73: stratum.table.v1.TableStore.DescribeTable:output_type -> stratum.table.v1.DescribeTableResponse
-	35, // 74: stratum.table.v1.TableStore.DropTable:output_type -> stratum.table.v1.DropTableResponse
-	37, // 75: stratum.table.v1.TableStore.CreateIndex:output_type -> stratum.table.v1.CreateIndexResponse
-	39, // 76: stratum.table.v1.TableStore.DropIndex:output_type -> stratum.table.v1.DropIndexResponse
-	41, // 77: stratum.table.v1.TableStore.ConfigureFeed:output_type -> stratum.table.v1.ConfigureFeedResponse
-	43, // 78: stratum.table.v1.TableStore.BatchGet:output_type -> stratum.table.v1.BatchGetResponse
-	46, // 79: stratum.table.v1.TableStore.ScanTable:output_type -> stratum.table.v1.RowsPage
-	46, // 80: stratum.table.v1.TableStore.QueryIndex:output_type -> stratum.table.v1.RowsPage
-	48, // 81: stratum.table.v1.TableStore.Watch:output_type -> stratum.table.v1.WatchResponse
-	64, // [64:82] is the sub-list for method output_type
-	46, // [46:64] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	21, // 20: stratum.table.v1.TransactRequest.id:type_name -> stratum.table.v1.WriteId
+	25, // 21: stratum.table.v1.TransactRequest.parts:type_name -> stratum.table.v1.Part
+	18, // 22: stratum.table.v1.TransactRequest.fence:type_name -> stratum.table.v1.Fence
+	22, // 23: stratum.table.v1.Part.mutations:type_name -> stratum.table.v1.Mutation
+	3,  // 24: stratum.table.v1.Part.gets:type_name -> stratum.table.v1.Key
+	27, // 25: stratum.table.v1.TransactResponse.results:type_name -> stratum.table.v1.PartResult
+	20, // 26: stratum.table.v1.TransactResponse.unmet:type_name -> stratum.table.v1.Unmet
+	5,  // 27: stratum.table.v1.PartResult.rows:type_name -> stratum.table.v1.Row
+	14, // 28: stratum.table.v1.PartResult.gets:type_name -> stratum.table.v1.GetResponse
+	29, // 29: stratum.table.v1.Calls.calls:type_name -> stratum.table.v1.Call
+	13, // 30: stratum.table.v1.Call.get:type_name -> stratum.table.v1.GetRequest
+	15, // 31: stratum.table.v1.Call.scan:type_name -> stratum.table.v1.ScanRequest
+	17, // 32: stratum.table.v1.Call.write:type_name -> stratum.table.v1.WriteRequest
+	17, // 33: stratum.table.v1.Call.conditional_write:type_name -> stratum.table.v1.WriteRequest
+	24, // 34: stratum.table.v1.Call.transact:type_name -> stratum.table.v1.TransactRequest
+	31, // 35: stratum.table.v1.Replies.replies:type_name -> stratum.table.v1.Reply
+	14, // 36: stratum.table.v1.Reply.get:type_name -> stratum.table.v1.GetResponse
+	16, // 37: stratum.table.v1.Reply.scan:type_name -> stratum.table.v1.ScanResponse
+	19, // 38: stratum.table.v1.Reply.write:type_name -> stratum.table.v1.WriteResponse
+	32, // 39: stratum.table.v1.Reply.failure:type_name -> stratum.table.v1.Failure
+	26, // 40: stratum.table.v1.Reply.transact:type_name -> stratum.table.v1.TransactResponse
+	0,  // 41: stratum.table.v1.Failure.code:type_name -> stratum.table.v1.Code
+	37, // 42: stratum.table.v1.DescribeTableResponse.indexes:type_name -> stratum.table.v1.Index
+	3,  // 43: stratum.table.v1.BatchGetRequest.keys:type_name -> stratum.table.v1.Key
+	14, // 44: stratum.table.v1.BatchGetResponse.results:type_name -> stratum.table.v1.GetResponse
+	4,  // 45: stratum.table.v1.QueryIndexRequest.equals:type_name -> stratum.table.v1.Value
+	4,  // 46: stratum.table.v1.QueryIndexRequest.from:type_name -> stratum.table.v1.Value
+	4,  // 47: stratum.table.v1.QueryIndexRequest.to:type_name -> stratum.table.v1.Value
+	5,  // 48: stratum.table.v1.RowsPage.rows:type_name -> stratum.table.v1.Row
+	53, // 49: stratum.table.v1.WatchResponse.changes:type_name -> stratum.table.v1.RowChange
+	2,  // 50: stratum.table.v1.RowChange.kind:type_name -> stratum.table.v1.RowChange.Kind
+	5,  // 51: stratum.table.v1.RowChange.row:type_name -> stratum.table.v1.Row
+	4,  // 52: stratum.table.v1.Row.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	59, // 53: stratum.table.v1.Mutation.Put.columns:type_name -> stratum.table.v1.Mutation.Put.ColumnsEntry
+	60, // 54: stratum.table.v1.Mutation.Update.columns:type_name -> stratum.table.v1.Mutation.Update.ColumnsEntry
+	4,  // 55: stratum.table.v1.Mutation.Put.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	4,  // 56: stratum.table.v1.Mutation.Update.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	6,  // 57: stratum.table.v1.TableStore.CreateTable:input_type -> stratum.table.v1.CreateTableRequest
+	8,  // 58: stratum.table.v1.TableStore.OpenSession:input_type -> stratum.table.v1.OpenSessionRequest
+	10, // 59: stratum.table.v1.TableStore.Routes:input_type -> stratum.table.v1.RoutesRequest
+	13, // 60: stratum.table.v1.TableStore.Get:input_type -> stratum.table.v1.GetRequest
+	15, // 61: stratum.table.v1.TableStore.Scan:input_type -> stratum.table.v1.ScanRequest
+	17, // 62: stratum.table.v1.TableStore.Write:input_type -> stratum.table.v1.WriteRequest
+	17, // 63: stratum.table.v1.TableStore.ConditionalWrite:input_type -> stratum.table.v1.WriteRequest
+	24, // 64: stratum.table.v1.TableStore.Transact:input_type -> stratum.table.v1.TransactRequest
+	28, // 65: stratum.table.v1.TableStore.Pipeline:input_type -> stratum.table.v1.Calls
+	33, // 66: stratum.table.v1.TableStore.ListTables:input_type -> stratum.table.v1.ListTablesRequest
+	35, // 67: stratum.table.v1.TableStore.DescribeTable:input_type -> stratum.table.v1.DescribeTableRequest
+	38, // 68: stratum.table.v1.TableStore.DropTable:input_type -> stratum.table.v1.DropTableRequest
+	40, // 69: stratum.table.v1.TableStore.CreateIndex:input_type -> stratum.table.v1.CreateIndexRequest
+	42, // 70: stratum.table.v1.TableStore.DropIndex:input_type -> stratum.table.v1.DropIndexRequest
+	44, // 71: stratum.table.v1.TableStore.ConfigureFeed:input_type -> stratum.table.v1.ConfigureFeedRequest
+	46, // 72: stratum.table.v1.TableStore.BatchGet:input_type -> stratum.table.v1.BatchGetRequest
+	48, // 73: stratum.table.v1.TableStore.ScanTable:input_type -> stratum.table.v1.ScanTableRequest
+	49, // 74: stratum.table.v1.TableStore.QueryIndex:input_type -> stratum.table.v1.QueryIndexRequest
+	51, // 75: stratum.table.v1.TableStore.Watch:input_type -> stratum.table.v1.WatchRequest
+	7,  // 76: stratum.table.v1.TableStore.CreateTable:output_type -> stratum.table.v1.CreateTableResponse
+	9,  // 77: stratum.table.v1.TableStore.OpenSession:output_type -> stratum.table.v1.OpenSessionResponse
+	11, // 78: stratum.table.v1.TableStore.Routes:output_type -> stratum.table.v1.RoutesResponse
+	14, // 79: stratum.table.v1.TableStore.Get:output_type -> stratum.table.v1.GetResponse
+	16, // 80: stratum.table.v1.TableStore.Scan:output_type -> stratum.table.v1.ScanResponse
+	19, // 81: stratum.table.v1.TableStore.Write:output_type -> stratum.table.v1.WriteResponse
+	19, // 82: stratum.table.v1.TableStore.ConditionalWrite:output_type -> stratum.table.v1.WriteResponse
+	26, // 83: stratum.table.v1.TableStore.Transact:output_type -> stratum.table.v1.TransactResponse
+	30, // 84: stratum.table.v1.TableStore.Pipeline:output_type -> stratum.table.v1.Replies
+	34, // 85: stratum.table.v1.TableStore.ListTables:output_type -> stratum.table.v1.ListTablesResponse
+	36, // 86: stratum.table.v1.TableStore.DescribeTable:output_type -> stratum.table.v1.DescribeTableResponse
+	39, // 87: stratum.table.v1.TableStore.DropTable:output_type -> stratum.table.v1.DropTableResponse
+	41, // 88: stratum.table.v1.TableStore.CreateIndex:output_type -> stratum.table.v1.CreateIndexResponse
+	43, // 89: stratum.table.v1.TableStore.DropIndex:output_type -> stratum.table.v1.DropIndexResponse
+	45, // 90: stratum.table.v1.TableStore.ConfigureFeed:output_type -> stratum.table.v1.ConfigureFeedResponse
+	47, // 91: stratum.table.v1.TableStore.BatchGet:output_type -> stratum.table.v1.BatchGetResponse
+	50, // 92: stratum.table.v1.TableStore.ScanTable:output_type -> stratum.table.v1.RowsPage
+	50, // 93: stratum.table.v1.TableStore.QueryIndex:output_type -> stratum.table.v1.RowsPage
+	52, // 94: stratum.table.v1.TableStore.Watch:output_type -> stratum.table.v1.WatchResponse
+	76, // [76:95] is the sub-list for method output_type
+	57, // [57:76] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_stratum_table_proto_init() }
@@ -3849,31 +4196,34 @@ func file_stratum_table_proto_init() {
 		(*Mutation_Delete_)(nil),
 		(*Mutation_Update_)(nil),
 	}
-	file_stratum_table_proto_msgTypes[22].OneofWrappers = []any{
+	file_stratum_table_proto_msgTypes[23].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[26].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Scan)(nil),
 		(*Call_Write)(nil),
 		(*Call_ConditionalWrite)(nil),
+		(*Call_Transact)(nil),
 	}
-	file_stratum_table_proto_msgTypes[24].OneofWrappers = []any{
+	file_stratum_table_proto_msgTypes[28].OneofWrappers = []any{
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
 		(*Reply_Write)(nil),
 		(*Reply_Failure)(nil),
+		(*Reply_Transact)(nil),
 	}
-	file_stratum_table_proto_msgTypes[31].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[33].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[35].OneofWrappers = []any{}
 	file_stratum_table_proto_msgTypes[37].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[43].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[51].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[39].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[41].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[47].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stratum_table_proto_rawDesc), len(file_stratum_table_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   54,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

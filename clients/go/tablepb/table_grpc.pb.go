@@ -28,6 +28,7 @@ const (
 	TableStore_Scan_FullMethodName             = "/stratum.table.v1.TableStore/Scan"
 	TableStore_Write_FullMethodName            = "/stratum.table.v1.TableStore/Write"
 	TableStore_ConditionalWrite_FullMethodName = "/stratum.table.v1.TableStore/ConditionalWrite"
+	TableStore_Transact_FullMethodName         = "/stratum.table.v1.TableStore/Transact"
 	TableStore_Pipeline_FullMethodName         = "/stratum.table.v1.TableStore/Pipeline"
 	TableStore_ListTables_FullMethodName       = "/stratum.table.v1.TableStore/ListTables"
 	TableStore_DescribeTable_FullMethodName    = "/stratum.table.v1.TableStore/DescribeTable"
@@ -58,6 +59,7 @@ type TableStoreClient interface {
 	// The only write that takes `Mutation.conditions`. A node from before format 8 refuses this call,
 	// where it would pass over a field that it does not know.
 	ConditionalWrite(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error)
 	// The fast path: many independent calls in flight on one stream, answered in any order.
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// All that follow report a failure as the gRPC status named in `Code`, and are safe to repeat.
@@ -147,6 +149,16 @@ func (c *tableStoreClient) ConditionalWrite(ctx context.Context, in *WriteReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
 	err := c.cc.Invoke(ctx, TableStore_ConditionalWrite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tableStoreClient) Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransactResponse)
+	err := c.cc.Invoke(ctx, TableStore_Transact_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -292,6 +304,7 @@ type TableStoreServer interface {
 	// The only write that takes `Mutation.conditions`. A node from before format 8 refuses this call,
 	// where it would pass over a field that it does not know.
 	ConditionalWrite(context.Context, *WriteRequest) (*WriteResponse, error)
+	Transact(context.Context, *TransactRequest) (*TransactResponse, error)
 	// The fast path: many independent calls in flight on one stream, answered in any order.
 	Pipeline(grpc.BidiStreamingServer[Calls, Replies]) error
 	// All that follow report a failure as the gRPC status named in `Code`, and are safe to repeat.
@@ -337,6 +350,9 @@ func (UnimplementedTableStoreServer) Write(context.Context, *WriteRequest) (*Wri
 }
 func (UnimplementedTableStoreServer) ConditionalWrite(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConditionalWrite not implemented")
+}
+func (UnimplementedTableStoreServer) Transact(context.Context, *TransactRequest) (*TransactResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Transact not implemented")
 }
 func (UnimplementedTableStoreServer) Pipeline(grpc.BidiStreamingServer[Calls, Replies]) error {
 	return status.Error(codes.Unimplemented, "method Pipeline not implemented")
@@ -514,6 +530,24 @@ func _TableStore_ConditionalWrite_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TableStoreServer).ConditionalWrite(ctx, req.(*WriteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TableStore_Transact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransactRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableStoreServer).Transact(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableStore_Transact_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableStoreServer).Transact(ctx, req.(*TransactRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -732,6 +766,10 @@ var TableStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConditionalWrite",
 			Handler:    _TableStore_ConditionalWrite_Handler,
+		},
+		{
+			MethodName: "Transact",
+			Handler:    _TableStore_Transact_Handler,
 		},
 		{
 			MethodName: "ListTables",

@@ -24,6 +24,8 @@ def try_every_node(words):
         status, _ = cluster.http("POST", "/v1/tables/t/rows/p", [{"sort": "s", "delete": True, "if": [["left", ">=", 1]]}], node=node)
         wrong.append((code == 0 or status == 200) and f"{node} ignored the condition")
         told.append(said)
+        code, _ = cluster.cli("table", "transact", "--timeout", 2, "--node", node.entry["table"], "delete", "t", "q", "s", "--and", "delete", "t", "p", "s", "--if", "left >= 1")
+        wrong.append(code == 0 and f"{node} ignored a transaction's condition")
     wrong.append(not any(words in it for it in told) and f"no node said {words!r}: {told[-1]}")
 
 
@@ -40,4 +42,5 @@ try_every_node("need format 8")
 cluster.must("upgrade", "finalize")
 try_every_node("the row is p s")
 cluster.must("table", "delete", "t", "p", "s", "--if", "left = 0")
+cluster.must("table", "transact", "put", "t", "p", "s", "left:=1", "--and", "put", "t", "q", "s", "left:=1")
 verdict(wrong, "each write was refused, or its condition was checked")

@@ -54,6 +54,7 @@ fn a_reader_cannot_write_or_administer() {
     let cluster = &start(1, &["--tls"]);
     let writes = [
         "table put t p s n:=1",
+        "table transact get t p s --and put t q s n:=1",
         "log append l entry",
         "ns set /flag blue",
         "etcdctl put key value",
@@ -82,7 +83,7 @@ fn a_reader_cannot_write_or_administer() {
     enrol(cluster, "stranger", &[]);
 
     let reads = ["table get t p s", "table scan t p", "log follow l --to-tail", "etcdctl get key"];
-    for words in reads.iter().chain(&["status"]) {
+    for words in reads.iter().chain(&["status", "table transact get t p s --and get t q s"]) {
         allowed(cluster, "reader", words);
         denied(cluster, "stranger", words);
     }
@@ -159,6 +160,10 @@ fn a_prefix_holds_at_every_node_whether_it_serves_or_forwards() {
     allowed(cluster, "eu", "table put t eu-1 s n:=1");
     allowed(cluster, "eu", "table put t eu-1 s n:=1 --fence eu-job --token 1");
     denied(cluster, "eu", "table put t eu-1 s n:=1 --fence us-job --token 999999");
+    allowed(cluster, "eu", "table transact put t eu-1 s n:=1 --and put t eu-2 s n:=1");
+    for second in ["put t us s n:=2", "get t us s", "check u eu-1 s --if-version 0"] {
+        denied(cluster, "eu", &format!("table transact put t eu-1 s n:=1 --and {second}"));
+    }
     for words in ["table put t eu s n:=1", "table scan t us", "table put u eu-1 s n:=1"] {
         denied(cluster, "eu", words);
     }

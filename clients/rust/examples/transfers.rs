@@ -39,6 +39,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
         async move { table.get((account, "")).await.map(drop) }
     });
     futures::join!(transfers, gets);
+    // A scan is not from one instant, and a transfer that got no answer may be under way.
+    sleep(Duration::from_secs(4)).await;
 
     let balance = |row: Row| if let Value::Integer(it) = row.columns["balance"] { it } else { 0 };
     match table.scan_all().try_fold(0, async |sum, row| Ok(sum + balance(row))).await? {

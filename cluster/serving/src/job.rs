@@ -28,6 +28,8 @@ pub(crate) trait Job<D: Database>: Wire + Sync {
     /// A write that may have reached a replica is not tried again, and its outcome is unknown. Any
     /// other job may be done several times.
     const IS_WRITE: bool = false;
+    /// It ends work that was let in earlier, so an overloaded node takes it too.
+    const IS_NEVER_SHED: bool = false;
 
     type Output: Wire;
 

@@ -4,6 +4,7 @@
 //! queue is then that of tasks waiting for a thread, so the wait in it is measured.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Instant, Timing};
@@ -14,6 +15,7 @@ use crate::limits::overloaded;
 
 /// So many probes in a row must be late, so that a stall or two prove nothing.
 const LATE_PROBES_MIN: u32 = 8;
+const LATE: Duration = Timing::QUEUE_WAIT_TOLERATED.saturating_add(Timing::QUEUE_WAIT_TARGET);
 
 /// Calls that cost a node's threads about the same. A flood of one kind leaves room for the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,9 +91,20 @@ impl<D: Database> Served<D> {
     }
 }
 
+impl RunQueue {
+    /// For tasks that are their own probes: says whether this one is late, and those before it were too.
+    pub(crate) fn refuses(&self, queued: Instant, now: Instant) -> bool {
+        let mut probes = self.0.lock();
+        if queued >= probes.next_due {
+            probes.note_ran(queued, now);
+        }
+        now - queued > LATE && probes.shed_until.is_some_and(|until| now < until)
+    }
+}
+
 impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
-        let is_late = now - queued > Timing::QUEUE_WAIT_TOLERATED + Timing::QUEUE_WAIT_TARGET;
+        let is_late = now - queued > LATE;
         self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
         let must_shed =
             is_late && (self.late_in_a_row >= LATE_PROBES_MIN || queued < self.overloaded_until);
@@ -113,8 +126,6 @@ impl Probes {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn at(millis: u64) -> Instant {

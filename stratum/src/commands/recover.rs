@@ -69,6 +69,9 @@ impl Args {
             );
         }
         shards.iter().for_each(print_risk);
+        if shards.iter().any(|shard| !shard.datasets.is_empty()) {
+            println!("A transaction across shards may be left half done.");
+        }
         let absent = Vec::from_iter(nodes.iter().filter(|it| !it.answers).map(|it| it.member.id));
         if !absent.is_empty() {
             println!("These nodes do not answer, and would be given up: {}", listed(&absent));

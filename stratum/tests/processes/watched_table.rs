@@ -60,7 +60,10 @@ fn every_command_in_the_guide_runs() {
     let guide = include_str!("../../../docs/transactions.md");
     let commands = guide.lines().filter_map(|line| line.strip_prefix("stratum table "));
     let balances = Vec::from_iter(commands.map(run)).pop().unwrap();
-    assert!(balances.contains("balance:=70\ngrace") && balances.ends_with("balance:=30\n"), "{balances}");
+    assert!(
+        balances.contains("balance:=70\ngrace") && balances.ends_with("balance:=30\n"),
+        "{balances}"
+    );
 
     run("create hosts");
     run("feed hosts");

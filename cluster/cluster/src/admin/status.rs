@@ -108,6 +108,9 @@ pub struct ShardStatus {
     pub load: ShardLoad,
     /// How far its backup is behind its schedule.
     pub backup_delay_seconds: u64,
+    /// For how long a transaction has held one of its partitions.
+    #[serde(default)]
+    pub held_seconds: u64,
     /// The shard that it was split from.
     pub parent: Option<LogId>,
     /// The new shard of an unfinished split that it has a part in.
@@ -312,6 +315,7 @@ fn describe(
         layers_off: foremost.map_or(Vec::new(), |playing| playing.layers_off.clone()),
         load: ShardLoad::of_all(playing().map(|(_, playing)| playing.load)),
         backup_delay_seconds: playing().map(|(_, it)| it.backup_delay_seconds).fold(0, Ord::max),
+        held_seconds: foremost.map_or(0, |playing| playing.held_seconds),
         parent: record.lineage.parent,
         splitting: record.lineage.split.as_ref().map(|plan| plan.fork.child),
         replicas: playing()

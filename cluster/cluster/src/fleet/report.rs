@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
+use stratum_layers::transactions::Transactions;
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::Backup;
 use stratum_stack::{Headroom, Priority, Replica, ReplicaState, Status, StuckEntry};
@@ -87,6 +88,8 @@ pub(crate) struct Playing {
     pub databases: Vec<String>,
     pub lag_seconds: u64,
     pub backup_delay_seconds: u64,
+    /// It is zero until format 8, as an earlier build needs.
+    pub held_seconds: u64,
 }
 
 impl Node {
@@ -173,5 +176,6 @@ fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
         databases: replica.database_names().map(String::from).collect(),
         lag_seconds: replica.lag().as_secs(),
         backup_delay_seconds: replica.service::<Backup>().map_or(0, |it| it.delay().as_secs()),
+        held_seconds: replica.layer::<Transactions>().map_or(0, |it| it.longest_hold().as_secs()),
     })
 }

@@ -70,7 +70,8 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
         };
         let bytes = BATCH_BYTES + COPIES * jobs.encoded.len();
         let kind = if J::IS_WRITE { Kind::Write } else { Kind::of_read(IS_LARGE) };
-        let admitted = served.admit_many(kind, jobs.count as usize);
+        let admitted =
+            if J::IS_NEVER_SHED { Ok(()) } else { served.admit_many(kind, jobs.count as usize) };
         let charge = admitted.and_then(|()| account.try_hold(bytes).map_err(over_budget));
         let charge = match charge {
             Ok(charge) => charge,

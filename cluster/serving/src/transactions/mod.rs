@@ -36,6 +36,8 @@ use self::queues::Queues;
 use self::steps::{Finish, Prepare, Resolve};
 use self::waiting::HeldWrite;
 use crate::job::{Job, Target};
+use crate::limits::overloaded;
+use crate::run_queue::RunQueue;
 use crate::{Kind, Served};
 
 pub const PARTS_MAX: usize = 100;
@@ -75,6 +77,8 @@ pub(crate) struct Coordination {
     finished: Mutex<BTreeMap<LogId, Vec<AttemptId>>>,
     queues: Queues,
     heat: Heat,
+    /// Each step waits for its client's turn on a thread, and partitions are held meanwhile.
+    turns: RunQueue,
 }
 
 impl<D: Database> Served<D> {
@@ -115,8 +119,13 @@ impl<D: Database> Served<D> {
 
     /// In a task of its own, so that a client which stops reading its replies holds up no other.
     async fn perform_aside<J: Job<D>>(&self, place: Place, job: J) -> Result<J::Output, Failure> {
-        let served = self.clone();
-        let performing = async move { served.perform_at_leader(place, &job).await };
+        let (served, queued) = (self.clone(), self.host().now());
+        let performing = async move {
+            if served.shared.transactions.turns.refuses(queued, served.host().now()) {
+                return Err(overloaded());
+            }
+            served.perform_at_leader(place, &job).await
+        };
         self.host().run(self.account.schedule(self.host(), performing)).await
     }
 

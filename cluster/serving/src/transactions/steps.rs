@@ -93,6 +93,7 @@ impl<D: Database> Job<D> for Prepare<D> {
 impl<D: Database> Job<D> for Finish {
     const NAME: &'static str = "serving.finish";
     const IS_WRITE: bool = true;
+    const IS_NEVER_SHED: bool = true;
     type Output = ();
 
     async fn run(&self, _: &Served<D>, replica: &Handle<D>) -> Result<(), Failure> {

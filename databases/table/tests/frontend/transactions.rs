@@ -37,9 +37,13 @@ async fn counts(table: &Table) -> Vec<i64> {
 async fn a_bad_transaction_gets_advice_changes_nothing_and_holds_nothing() {
     let cluster = Cluster::start().await;
     let mut pipeline = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
-    let large = |partition: &str, sort: usize| put(partition, &sort.to_string(), blob(ROW_BYTES_MAX - 100));
+    let large =
+        |partition: &str, sort: usize| put(partition, &sort.to_string(), blob(ROW_BYTES_MAX - 100));
     for (partition, sort) in [("x", 0), ("x", 1), ("y", 0), ("y", 1), ("y", 2), ("y", 3)] {
-        assert_eq!(code(&pipeline.call(Request::Write(write([large(partition, sort)]))).await), None);
+        assert_eq!(
+            code(&pipeline.call(Request::Write(write([large(partition, sort)]))).await),
+            None
+        );
     }
     let getting = |partition, count: usize| {
         let gets = (0..count).filter_map(|sort| key(partition, &sort.to_string())).collect();
@@ -102,10 +106,17 @@ async fn a_stuck_decider_holds_only_its_partitions_and_they_follow_it_once_it_go
     assert_eq!(code(&unknown), Some(Code::OutcomeUnknown));
 
     let held = partition_on(1);
-    pipeline.send([(1, Request::Get(get(&held, "t"))), (2, Request::Write(write([put(&held, "t", blob(1))])))]);
-    assert_eq!([code(&pipeline.next().await.1), code(&pipeline.next().await.1)], [Some(Code::Refused); 2]);
+    pipeline.send([
+        (1, Request::Get(get(&held, "t"))),
+        (2, Request::Write(write([put(&held, "t", blob(1))]))),
+    ]);
+    assert_eq!(
+        [code(&pipeline.next().await.1), code(&pipeline.next().await.1)],
+        [Some(Code::Refused); 2]
+    );
     let mut others = (0..).map(|number| format!("q{number}"));
-    let free = others.find(|it| stratum_table_api::partition_hash(it.as_bytes()) >> 63 == 1).unwrap();
+    let free =
+        others.find(|it| stratum_table_api::partition_hash(it.as_bytes()) >> 63 == 1).unwrap();
     assert_eq!(code(&pipeline.call(Request::Write(write([put(&free, "t", blob(1))]))).await), None);
 
     cluster.logs[0].land_appends(NodeId(1));
@@ -148,7 +159,9 @@ async fn the_client_numbers_results_and_failures_as_its_caller_did() {
         .write(&table, "a", [debit()]);
 
     let committed = client.transact(transfer.clone()).await.unwrap();
-    let values = |rows: Vec<stratum_client::Row>| Vec::from_iter(rows.iter().map(|it| it.columns["v"].clone()));
+    let values = |rows: Vec<stratum_client::Row>| {
+        Vec::from_iter(rows.iter().map(|it| it.columns["v"].clone()))
+    };
     assert_eq!(values(committed.added), [3.into(), 2.into()]);
     assert_eq!(values(committed.found.into_iter().flatten().collect()), [5.into()]);
     let Err(Error::ConditionFailed(unmet)) = client.transact(transfer).await else { panic!() };
@@ -165,13 +178,17 @@ async fn bodies_that_read_and_then_write_lose_no_update() {
         let table = &table;
         client.transaction(async move |t| {
             for partition in shards.map(partition_on) {
-                let old = t.get(table, (partition.clone(), "s")).await?.map(|it| it.columns["v"].clone());
+                let old =
+                    t.get(table, (partition.clone(), "s")).await?.map(|it| it.columns["v"].clone());
                 let new = if let Some(Value::Integer(old)) = old { old + 1 } else { 1 };
                 t.write(table, partition, [Mutation::put("s", [("v", new)])]);
             }
             Ok::<_, Error>(())
         })
     };
-    join_all((0..12).map(|it| count([it % 2, 1 - it % 2]))).await.into_iter().for_each(Result::unwrap);
+    join_all((0..12).map(|it| count([it % 2, 1 - it % 2])))
+        .await
+        .into_iter()
+        .for_each(Result::unwrap);
     assert_eq!(counts(&table).await, [12, 12]);
 }

@@ -78,6 +78,14 @@ impl Transactions {
         self.rows.lock().intents.get(&place).map(|(intent, _)| intent.attempt.age)
     }
 
+    /// How long this replica has known the oldest intent of those in its own places.
+    pub fn longest_hold(&self) -> Duration {
+        let (view, rows) = (self.context.view(), self.rows.lock());
+        let is_own = |place: Place| view.as_ref().is_ok_and(|it| it.ownership().owns(place));
+        let noted = rows.intents.iter().filter(|it| is_own(*it.0)).map(|(_, (_, noted))| *noted);
+        noted.min().map_or(Duration::ZERO, |oldest| self.context.host().now() - oldest)
+    }
+
     /// Waits until `look` finds something in the newest view. It is asked again when an intent at this
     /// place has ended. Set a deadline.
     pub async fn until<T>(

@@ -13,6 +13,7 @@ const LAG_SECONDS_MAX: u64 = 3;
 /// Replicas report at slightly different times, so a smaller difference may mean nothing.
 const ENTRIES_BEHIND_MAX: u64 = 20_000;
 const BACKUP_DELAY_SECONDS_MAX: u64 = 30;
+const HELD_SECONDS_MAX: u64 = 3;
 
 pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
     let working =
@@ -81,6 +82,15 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
             |it| {
                 let delay = it.backup_delay_seconds;
                 (delay >= BACKUP_DELAY_SECONDS_MAX).then(|| format!("{delay} s late"))
+            },
+        ),
+        gather(
+            Warning,
+            &serving,
+            ["has partitions that a transaction holds", "have partitions that transactions hold"],
+            "Calls to those wait for the shard that decides it. This passes when every shard serves.",
+            |it| {
+                (it.held_seconds >= HELD_SECONDS_MAX).then(|| format!("for {} s", it.held_seconds))
             },
         ),
         gather(Note, &serving, ["is being repaired", "are being repaired"], "", |it| {

@@ -85,6 +85,7 @@ fn each_trouble_is_named_and_the_worst_comes_first() {
     cluster.shards[2].problems.insert(NodeId(3), "a snapshot from n13".into());
     cluster.shards[3].replicas[1].applied.0 = 1000;
     cluster.shards[4].backup_delay_seconds = 75;
+    cluster.shards[6].held_seconds = 9;
     let at = |nodes: [&str; 2]| json!({"servers": nodes, "replicas": nodes});
     let repair =
         json!({"id": 1, "from": at(["n2", "n6"]), "to": at(["n6", "n7"]), "reason": "repair"});
@@ -98,6 +99,7 @@ fn each_trouble_is_named_and_the_worst_comes_first() {
         "Warning: s3 is waiting for something [n3 says: a snapshot from n13]",
         "Warning: s4 has a replica that lags [n14 is 89000 entries and 0 s behind]",
         "Warning: s5 is behind with its backup [75 s late]",
+        "Warning: s7 has partitions that a transaction holds [for 9 s]",
         "Note: n4 is draining []",
         "Note: s6 is being repaired [onto n7 (repair)]",
     ];

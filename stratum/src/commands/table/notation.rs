@@ -96,7 +96,10 @@ pub fn row_as_text(row: &Row) -> String {
     let (partition, sort) = (key(&row.key.partition), key(&row.key.sort));
     let left = row.expires_at.map(|at| at.duration_since(SystemTime::now()).unwrap_or_default());
     let expiry = left.map_or(String::new(), |left| format!(", expires in {} s", left.as_secs()));
-    format!("{partition} {sort} (version {}{expiry}){}", row.version, String::from_iter(columns))
+    // An add in a transaction has none yet.
+    let version =
+        Some(row.version).filter(|&it| it > 0).map(|it| format!(" (version {it}{expiry})"));
+    format!("{partition} {sort}{}{}", version.unwrap_or_default(), String::from_iter(columns))
 }
 
 pub fn milliseconds(time: SystemTime) -> u64 {

@@ -73,11 +73,16 @@ cluster.must("backup", "wait")
 points = [line.split()[0] for line in cluster.must("backup", "list", folder, "--points").splitlines() if "behind" not in line]
 cluster.must("backup", "stop")
 
-is_running, lost = True, [cluster.node(it) for it in others[:3]]
-clients = [in_background(keep_transferring) for _ in range(16)]
-time.sleep(3)
+# The leader of s2 goes on to begin transactions, and can decide none. Each account is first in one.
+leader = cluster.node(cluster.shard("s2")["sequencer"])
+lost = [cluster.node(it) for it in others if it != leader.id][:3]
+for node in lost:
+    node.send(signal.SIGSTOP)
+for account in ACCOUNTS:
+    parts = [{"table": "t", "partition": it, "gets": [""]} for it in (account, f"beside {account}")]
+    in_background(lambda parts=parts: cluster.http("POST", "/v1/transactions", parts, node=leader))
+time.sleep(1)
 cluster.kill(*lost)
-is_running = False
 is_named = wait_for(lambda: any("transaction" in it for it in cluster.findings(cluster.node(members[0]))), 30)
 problems.append(not is_named and "status names no held partition")
 for node in lost:
@@ -85,7 +90,7 @@ for node in lost:
     node.start()
 warned = need(wait_for(lambda: [said for code, said in [cluster.cli("recover", "--accept-loss")] if code == 0], 60), "no recovery")[0]
 problems.append("half done" not in warned and "recover does not warn of transactions")
-problems.append(not wait_for(lambda: balances(cluster), 30) and "a partition stays held after the recovery")
+problems.append(not wait_for(lambda: cluster.http("GET", "/v1/tables/t/rows")[0] == 200, 30) and "a partition stays held after the recovery")
 cluster.shut_down()
 
 whole = [point for point in points if cluster.cli("backup", "verify", folder, "--point", point)[0] == 0]

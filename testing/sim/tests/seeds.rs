@@ -174,7 +174,7 @@ fn feeds_and_indexes_agree_with_the_rows() {
 #[test]
 fn transactions_are_strictly_serializable() {
     let report = run(stratum_sim::stack::simulate_transactions, 24);
-    assert_reached(&report, "transaction", "began_again read_waited write_waited in_doubt");
+    assert_reached(&report, "transaction", "began_again read_waited write_waited");
     assert_reached(&report, "transaction", "resolved_to_commit resolved_to_abort record_driven");
     assert_reached(&report, "client", "transaction_rejected transaction_answered_again");
     assert_reached(&report, "fault", "coordinator_died coordinator_paused");

@@ -5,6 +5,7 @@ mod accounts;
 mod checker;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ use crate::ms;
 
 const ACCOUNTS: usize = 6;
 const CLIENTS: usize = 5;
+/// Clients then slow down. Receipts are kept, and a snapshot may come at only 15 KB a second.
+const BUSY_TIME: Duration = super::FAULT_TIME.saturating_mul(2);
 /// A table that is made and dropped again and again.
 const DOOMED: &str = "doomed";
 
@@ -222,6 +225,7 @@ impl Transfers {
                 (1..10, &Part::Pay { account, .. }) => drop(self.get(account).await),
                 _ => {}
             }
+            let gap_max = if sim.elapsed() < BUSY_TIME { gap_max } else { ms(4000) };
             sim.sleep(sim.between(ms(0)..gap_max)).await;
         }
     }

@@ -7,6 +7,7 @@
 - [What a crowd of watchers costs](crowds-of-watchers.md)
 - [A test kit that needs no model](test-kit.md)
 - [Fencing](fencing.md)
+- [Transactions across shards](transactions.md)
 - [A loglet on etcd](etcd-loglet.md)
 - [Named instances](instances.md)
 - [Every node takes ZooKeeper and etcd clients](relays.md)

@@ -23,8 +23,16 @@ pub trait Machine: Send + Sync + 'static {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task;
+    /// See [`Host::spawn_trailing`].
+    fn spawn_trailing(&self, task: BoxFuture<'static, ()>) -> Task {
+        self.spawn(task)
+    }
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// See [`Host::unblock_timed`]. The work must wake no task until it ends.
+    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -176,6 +184,12 @@ impl Host {
         self.machine.spawn(Box::pin(self.enter(task)))
     }
 
+    /// For a task that sends what others have queued. If it is a control task, it runs when no other
+    /// is ready, so that it takes all that one event has caused.
+    pub fn spawn_trailing(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        self.machine.spawn_trailing(Box::pin(self.enter(task)))
+    }
+
     /// Runs `work` as a task of this host, from now until it ends or the result is dropped.
     pub fn run<W>(&self, work: W) -> impl Future<Output = W::Output> + Send + use<W>
     where
@@ -255,7 +269,7 @@ impl Host {
     }
 }
 
-fn with_result<T: Send + 'static>(
+pub(crate) fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();

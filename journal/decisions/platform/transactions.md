@@ -31,6 +31,7 @@ The cure had to be one layer, for every sharded database, and cost nothing while
 ## What was checked
 - The simulation `transactions` passed 297 of 300 seeds, with no wrong answer. The other three ran for 240 to 400 s of repairs, while their clients grew the stores to a size
   that a snapshot of 15 KB a second could not send in time. Clients now slow down after twice the faults' time.
+- With reads that ignore intents, three of nine seeds failed the checker.
 - `restored-transactions` passed 60 seeds. [A script](../../../testing/promises/transactions.py) does the same on processes, and also loses a decider's shard.
 
 ## Figures

@@ -121,6 +121,8 @@ features! {
         ChainsGoToServers,
         /// In a large cluster, a follower that misses its leader has the others ping that at once.
         FollowersShareSuspicions,
+        /// A node asks each log server about all of its logs' tails in one message.
+        SharedReadRounds,
         /// A new cluster's etcd stores take their IDs from its random ID, and not from its name alone.
         ClustersShowTheirIds,
         /// A table's versions begin above those of every earlier table of its name.
@@ -139,6 +141,8 @@ features! {
         SessionPasswordsAreHashed,
         /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
         BackupsSealLogins,
+        /// A node without a replica ends ZooKeeper's protocol itself, and has one stream to a replica.
+        Gateways,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,
         /// Commands for several partitions may take effect together, by the transactions layer.

@@ -12,6 +12,7 @@ mod format;
 mod inbox;
 mod lag;
 mod lane;
+mod lazy;
 mod leaving;
 mod levels;
 mod load;
@@ -21,6 +22,7 @@ mod player;
 mod progress;
 mod proposer;
 mod read_ahead;
+mod read_pace;
 mod rebuild;
 mod recovery;
 mod salvage;
@@ -33,6 +35,7 @@ mod step_down;
 mod stuck;
 mod sweep;
 mod switches;
+mod symptoms;
 mod trimmed;
 mod unpolled;
 
@@ -89,6 +92,7 @@ impl Replica {
             host.for_clients().spawn(replica.clone().keep_answering()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
+            host.spawn(replica.clone().keep_looking_out()),
         ];
         tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {
             let levels = replica.levels.clone();

@@ -13,14 +13,16 @@ use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::{Notify, watch};
 
 use super::Levels;
-use super::barriers::Behind;
+use super::barriers::{Arrivals, Behind};
 use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
+use super::lazy::Laziness;
 use super::load::Counts;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
 use super::stuck::Stuck;
+use super::symptoms::Lookout;
 use crate::held_view::HeldViews;
 use crate::query::ReadTurns;
 use crate::state::Leftovers;
@@ -45,9 +47,11 @@ pub(crate) struct Shared {
     pub levels: OnceLock<Weak<Levels>>,
     pub status: watch::Sender<Status>,
     pub barriers: Rounds<Result<Position, Failure>>,
+    pub(super) arrivals: Arrivals,
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
+    pub(super) laziness: Laziness,
     pub counts: Counts,
     pub postponed: Counter,
     pub work: Counter,
@@ -58,6 +62,7 @@ pub(crate) struct Shared {
     pub(super) shortcut: Shortcut,
     pub pins: Mutex<Vec<Position>>,
     pub left: Notify,
+    pub(super) lookout: Lookout,
     /// Whether it has read entries from below the log's trim point since it started.
     pub(super) has_played_trimmed: AtomicBool,
     pub disk_failed: Notify,
@@ -92,13 +97,16 @@ impl Shared {
             peers: peers.about(shard),
             status: watch::Sender::default(),
             barriers: Rounds::default(),
+            arrivals: Arrivals::default(),
             behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            laziness: Laziness::default(),
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
             left: Notify::new(),
+            lookout: Lookout::default(),
             has_played_trimmed: AtomicBool::new(false),
             disk_failed: Notify::new(),
             no_donor: Notify::new(),
@@ -126,7 +134,9 @@ impl Shared {
     }
 
     pub fn tell(&self, event: Event) {
-        self.status.send_if_modified(|status| status.handle(event));
+        if self.status.send_if_modified(|status| status.handle(event)) {
+            self.lookout.changed.notify_one();
+        }
     }
 
     /// The newest view, for a read that was to have one at `position`.
@@ -170,7 +180,13 @@ impl Shared {
         Ok(tail)
     }
 
+    /// Ends a [lazy](super::lazy) player's rest.
+    pub(super) fn rouse_player(&self) {
+        self.laziness.rouse(self.peers.host().now());
+    }
+
     pub async fn catch_up_to(&self, tail: Position) -> Result<View, Failure> {
+        self.rouse_player();
         let mut status = self.status.subscribe();
         let is_settled = |now: &Status| !matches!(now.condition(), Condition::Playing(view) if view.position() < tail);
         let catching_up =

@@ -27,6 +27,7 @@ pub mod points;
 mod quorum;
 pub mod read_rounds;
 mod set;
+pub mod transactions;
 
 pub use check::{Counterexample, Outcome, check, check_for};
 

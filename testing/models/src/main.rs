@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use stratum_models::{
     archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
-    read_rounds,
+    read_rounds, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -67,6 +67,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<archive::Weakening>,
     },
+    /// Transactions across shards.
+    Transactions {
+        #[command(flatten)]
+        bounds: transactions::Bounds,
+        #[arg(long)]
+        weaken: Option<transactions::Weakening>,
+    },
     /// A gateway's change of replica.
     Gateway {
         #[command(flatten)]
@@ -101,6 +108,9 @@ fn main() -> ExitCode {
         Command::Points { bounds, weaken } => check(points::Points { bounds, weakening: weaken }),
         Command::Archive { bounds, weaken } => {
             check(archive::Archive { bounds, weakening: weaken })
+        }
+        Command::Transactions { bounds, weaken } => {
+            check(transactions::Transactions { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Gateway { bounds, weaken } => {

@@ -45,3 +45,4 @@ mod losses;
 mod points;
 mod read_rounds;
 mod shrinking;
+mod transactions;

@@ -15,7 +15,6 @@
 
 pub mod archive;
 mod check;
-pub mod gateway;
 pub mod growth;
 pub mod histories;
 pub mod lease;

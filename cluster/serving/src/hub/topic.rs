@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 /// All subscribers of one key or prefix share the work of finding it, and one list of its notices.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
     Prefix(Bytes),
     Key(Bytes),
@@ -16,7 +15,7 @@ pub enum Topic {
     Range(Arc<KeyRange>),
 }
 
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyRange {
     pub(super) from: Bytes,
     until: Option<Bytes>,

@@ -6,7 +6,6 @@ mod certificates;
 mod differential;
 mod four_letter;
 mod fuzz;
-mod gateways;
 mod herds;
 mod histories;
 mod lasting_watches;

@@ -34,7 +34,6 @@ macro_rules! cases {
 }
 
 mod archive;
-mod gateway;
 mod growth;
 mod histories;
 mod lease;

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use foldhash::HashSet;
+use stratum_frontend::COPIES;
 
-use super::{Connection, Serve};
+use super::Connection;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Mode, Posted, Restrictions};
-use crate::frontend::missed::Missed;
 use crate::machine::Notice;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid, path};
@@ -33,7 +32,7 @@ pub(super) fn if_ready<T>(poll: Poll<T>) -> Option<T> {
     if let Poll::Ready(result) = poll { Some(result) } else { None }
 }
 
-impl<B: Serve> Connection<'_, B> {
+impl Connection<'_> {
     /// Takes `step` whenever anything has happened, until it gives a result.
     pub(super) fn exchange_until<T>(
         &mut self,
@@ -85,16 +84,17 @@ impl<B: Serve> Connection<'_, B> {
         self.exchange_until(|this, _| Ok((!this.must_yield).then_some(()))).await
     }
 
-    /// Sends the replies that have come, and passes on the notices that are due.
+    /// Replies to the writes that have their answers, and passes on the notices that are due.
     pub(super) fn tell_news(&mut self) -> Result<(), Hangup> {
-        B::send_replies(self)?;
+        if !self.is_settled() {
+            self.finish_writes()?;
+        }
         self.notify_while_there_is_room()
     }
 
     /// Says whether anything has happened that the connection may be waiting for. If not, the task
     /// is woken when something does.
     fn exchange(&mut self, context: &mut Context) -> Result<bool, Hangup> {
-        B::send_calls(self);
         let (was_congested, unsent) = (self.socket.is_congested(), self.socket.unsent_bytes());
         let _ = self.socket.poll_flush(context)?;
         // Whatever it waits for: a pong would tell the client that its session is safe here.
@@ -109,7 +109,7 @@ impl<B: Serve> Connection<'_, B> {
         // A client that hears from us stays here, and it is not its fault if its pings lie unread.
         let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
         if has_input || is_relieved || is_served_unheard {
-            B::renew(self);
+            self.frontend.keep_alive(self.epoch.session, self.socket.account());
             if let Some(congestion) = &mut self.congestion {
                 congestion.moved = self.frontend.host().now();
             }
@@ -117,14 +117,15 @@ impl<B: Serve> Connection<'_, B> {
         if has_input || is_relieved {
             self.take_requests()?;
         }
-        let has_advanced = B::advance(self, context)?;
+        self.retry_writes_when_due(context)?;
         self.charge();
         self.check_congestion(context)?;
-        Ok(has_input || is_relieved || has_advanced)
+        let is_fresh = self.barriers.advance(&self.pinned, context);
+        Ok(has_input || is_relieved || is_fresh)
     }
 
     pub(super) fn charge(&mut self) {
-        self.socket.charge(B::held_bytes(&self.calls) + self.serving_bytes);
+        self.socket.charge(COPIES * self.writes.bytes() + self.serving_bytes + self.parked.bytes());
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -139,27 +140,25 @@ impl<B: Serve> Connection<'_, B> {
     }
 
     pub(super) fn take_requests(&mut self) -> Result<(), Hangup> {
-        let traffic = self.traffic;
+        let traffic = &self.frontend.traffic;
         while let Some(frame) = self.socket.admit_frame(FRAME_BYTES_MAX)? {
             traffic.received.inc();
             let kind = Kind::of(frame)?;
             if kind == Kind::Ping {
-                B::hear_ping(self);
+                reply::pong(self.socket.output());
+                traffic.sent.inc();
                 continue;
             }
             self.received += 1;
-            B::note_request(self, kind);
+            if kind != Kind::Write {
+                self.barriers.want_for(self.received);
+            }
             traffic.outstanding.inc();
             if self.timed.is_none() && self.received % TIMED_EVERY == 1 {
                 self.timed = Some((self.received, self.frontend.host().now()));
             }
         }
         Ok(())
-    }
-
-    pub(super) fn pong(&mut self) {
-        reply::pong(self.socket.output());
-        self.traffic.sent.inc();
     }
 
     /// Answers the next request, which saw the namespace as it was at `zxid`.
@@ -186,8 +185,8 @@ impl<B: Serve> Connection<'_, B> {
     /// The reply is in the output, after the notices up to `zxid`.
     pub(super) fn note_reply(&mut self, zxid: Zxid) {
         self.answered += 1;
-        B::note_reply(&mut self.calls, zxid);
-        let traffic = self.traffic;
+        self.writes.last_zxid = self.writes.last_zxid.max(zxid);
+        let traffic = &self.frontend.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();
         if let Some((_, arrived)) = self.timed.take_if(|(number, _)| *number == self.answered) {
@@ -202,7 +201,9 @@ impl<B: Serve> Connection<'_, B> {
 
     /// What does not fit stays in the mailbox, where it is shared, and counted.
     fn notify_while_there_is_room(&mut self) -> Result<(), Hangup> {
-        let must_wait = |this: &Self| this.socket.is_congested() || B::holds_notices(this);
+        // A player on another thread shows a run before it answers the writes in it. So a notice
+        // may be newer than a reply that is still to come, and then that reply must go first.
+        let must_wait = |this: &Self| this.socket.is_congested() || this.writes.are_under_way();
         while self.notify_once(if must_wait(self) { Zxid::default() } else { LATEST }, |_| ())? {}
         Ok(())
     }
@@ -227,30 +228,10 @@ impl<B: Serve> Connection<'_, B> {
         if is_due && notice.acl.check(&self.credentials, READ).is_ok() {
             let zxid = if self.takes_event_zxids { notice.zxid } else { Zxid(-1) };
             reply::notification_at(self.socket.output(), zxid, notice.change, &notice.path);
-            self.traffic.sent.inc();
+            self.frontend.traffic.sent.inc();
             on_told(notice);
         }
         Ok(true)
-    }
-
-    /// What one watch has missed, another that was set a moment sooner may have heard. That is told once.
-    pub(super) fn tell_missed(&mut self, missed: Vec<Missed>) -> Result<(), Hangup> {
-        if missed.is_empty() {
-            return Ok(());
-        }
-        let mut told = HashSet::default();
-        for event @ (zxid, change, path) in &missed {
-            while self
-                .notify_once(*zxid, |it| _ = told.insert((it.zxid, it.change, it.path.clone())))?
-            {
-            }
-            if !told.contains(event) {
-                // A gateway needs the zxid, in order to do the same.
-                let zxid = if self.mailbox.channel.is_some() { *zxid } else { Zxid(-1) };
-                reply::notification_at(self.socket.output(), zxid, *change, path);
-            }
-        }
-        Ok(())
     }
 
     /// Whether the client could have found the node by listing, from a recursive watch of its own.

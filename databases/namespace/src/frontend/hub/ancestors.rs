@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 use stratum_stack::{Played, View};
 
 use crate::machine::Event;
@@ -23,7 +22,7 @@ const WORK_MAX: usize = 16 << 20;
 const LOOK_UP_WORK: usize = 224;
 
 /// The ancestors of a node that not everyone may list.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(in crate::frontend) enum Restrictions {
     None,
     /// The nearest of them.
@@ -32,7 +31,6 @@ pub(in crate::frontend) enum Restrictions {
     Unknown,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(in crate::frontend) struct Restricted {
     pub path_length: usize,
     pub acl: Arc<Acl>,
@@ -62,30 +60,20 @@ pub(super) struct Ancestors<'a> {
 
 impl<'a> Ancestors<'a> {
     pub fn before(played: &'a Played<Event>) -> Self {
-        Self::new(&played.view, played.events.iter().filter_map(ended_acl))
-    }
-
-    /// For any run of events that led to `view`, and `ended` these ACLs.
-    pub fn new(view: &'a View, ended: impl Iterator<Item = (&'a str, &'a Arc<Acl>)>) -> Self {
         let mut ending = HashMap::<_, VecDeque<_>>::default();
-        for (path, acl) in ended {
+        for (path, acl) in played.events.iter().filter_map(ended_acl) {
             ending.entry(path).or_default().push_back(acl);
         }
-        Self { view, ending, known: HashMap::default(), work: 0 }
+        Self { view: &played.view, ending, known: HashMap::default(), work: 0 }
     }
 
     pub fn pass(&mut self, event: &'a Event) {
-        if let Some((path, _)) = ended_acl(event) {
-            self.end_acl(path, matches!(event, Event::Node(..)));
-        }
-    }
-
-    pub fn end_acl(&mut self, path: &'a str, is_deletion: bool) {
+        let Some((path, _)) = ended_acl(event) else { return };
         self.ending.entry(path).or_default().pop_front();
-        match is_deletion {
+        match event {
             // A node that is deleted has nothing below it.
-            true => drop(self.known.remove(path)),
-            false => self.known = HashMap::default(),
+            Event::Node(..) => drop(self.known.remove(path)),
+            _ => self.known = HashMap::default(),
         }
     }
 

@@ -50,21 +50,11 @@ pub struct ZooKeeperClients {
     presence: Mutex<BTreeMap<i64, bool>>,
     /// Has every visitor read a register on the heels of a write, when a stale answer is likeliest.
     just_written: watch::Sender<Key>,
-    entry: Entry,
+    /// Whether the nodes without a replica take clients too.
+    is_relayed: bool,
 }
 
-/// Which nodes take clients, and how.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Entry {
-    Replicas,
-    /// The others do too, as before format 8.
-    ReplicasAndRelays,
-    ReplicasAndGateways,
-    /// Each node's gateway does, whether or not the node has a replica.
-    Gateways,
-}
-
-struct AnyInstance(Entry, NodeId);
+struct AnyInstance;
 
 impl InstanceFrontend for AnyInstance {
     type Database = Namespace;
@@ -82,24 +72,6 @@ impl InstanceFrontend for AnyInstance {
     ) {
         frontend::serve(served, replica, entrance, Default::default()).await;
     }
-
-    async fn serve_as_gateway(
-        &self,
-        instance: &Instance,
-        served: Served<Namespace>,
-        entrance: impl FnOnce() -> Entrance + Send,
-        departure: watch::Receiver<bool>,
-    ) {
-        let entrance = match self.0 {
-            Entry::Replicas | Entry::ReplicasAndRelays => return,
-            Entry::Gateways if instance.is_default() => {
-                let address = frontend_address(self.1);
-                served.host().network().listen(&address).await.expect("a free port").into()
-            }
-            Entry::ReplicasAndGateways | Entry::Gateways => entrance(),
-        };
-        frontend::serve_as_gateway(served, entrance, Default::default(), departure).await;
-    }
 }
 
 fn frontend_address(node: NodeId) -> String {
@@ -108,10 +80,14 @@ fn frontend_address(node: NodeId) -> String {
 
 impl ZooKeeperClients {
     pub fn new(stage: &Stage) -> Arc<Self> {
-        Self::by(stage, Entry::Replicas)
+        Self::on(stage, false)
     }
 
-    pub fn by(stage: &Stage, entry: Entry) -> Arc<Self> {
+    pub fn on_every_node(stage: &Stage) -> Arc<Self> {
+        Self::on(stage, true)
+    }
+
+    fn on(stage: &Stage, is_relayed: bool) -> Arc<Self> {
         let history = History::new(&stage.sim, "the namespace".into());
         let (lock, watches, presence, just_written) = Default::default();
         Arc::new(Self {
@@ -121,7 +97,7 @@ impl ZooKeeperClients {
             watches,
             presence,
             just_written,
-            entry,
+            is_relayed,
         })
     }
 
@@ -193,15 +169,10 @@ impl Workload for ZooKeeperClients {
 
     fn open_frontend(&self, node: &Node) -> Option<Task> {
         let (host, node) = (node.host().clone(), node.clone());
-        if let entry @ (Entry::ReplicasAndRelays | Entry::ReplicasAndGateways | Entry::Gateways) =
-            self.entry
-        {
-            let address = match entry {
-                Entry::Gateways => format!("{}:2182", node.id()),
-                _ => frontend_address(node.id()),
-            };
+        if self.is_relayed {
             return Some(host.spawn(async move {
-                let Err(why) = node.serve_instances(&address, AnyInstance(entry, node.id())).await;
+                let Err(why) =
+                    node.serve_instances(&frontend_address(node.id()), AnyInstance).await;
                 panic!("the port is not free: {why}");
             }));
         }

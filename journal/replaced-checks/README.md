@@ -57,3 +57,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks of the time that changed when plain writes ceased to poll](plain-writes-do-not-poll.md)
 - [Checks that changed when backups went from moments to points](points-for-moments.md)
 - [The keys that a dropped table leaves](dropped-tables-last-version.md)
+- [Checks that looked for a relay, where there is now a gateway](relays-that-became-gateways.md)

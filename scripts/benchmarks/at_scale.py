@@ -7,8 +7,10 @@ import json
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -26,6 +28,8 @@ STRIKE_AT, RETURN_AT = 3, 11
 HEALING_SECONDS_MAX = 60
 # Unused connections close within this.
 SETTLING_SECONDS = 16
+# For one referee, so that it needs no more than 20,000 open files.
+SESSIONS_MAX = 15_000
 
 
 class Load:
@@ -41,7 +45,7 @@ class Load:
 @contextmanager
 def load(nodes: Cluster, called: Sequence[Json], workload: Json, **phase: object) -> Iterator[Load]:
     """ZooKeeper's sessions go to the nodes that are `called`. Prints the result, and exits if a promise was broken."""
-    file, source, report = (nodes.file.with_name(it) for it in ("called.json", "workload.json", "report.json"))
+    file, source, report = (nodes.file.with_name(f"{it}-{threading.get_ident()}.json") for it in ("called", "workload", "report"))
     file.write_text(json.dumps({"nodes": [node if node in called else node | {"zookeeper": ""} for node in nodes.nodes]}))
     source.write_text(json.dumps({"name": "scale", "seed": 1, **workload, "phases": [{"keys": {"zipf": 0.99}, **phase}]}))
     command = [str(Path(REFEREE, "run")), "load", str(source), f"--cluster={file}", f"--json={report}", "--promises-only"]
@@ -155,21 +159,29 @@ def fleet(size: str = "100", *steps: str, shards: str = "") -> None:
 
 
 def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others: str = "0") -> None:
-    """The namespace, at one write in ten. Sessions call its replicas, or so many other nodes. A fault (zone, freeze) strikes two replicas."""
+    """The namespace, at one write in ten. Sessions call its replicas, or so many gateways. A fault (zone, freeze) strikes two replicas. Each referee prints its share."""
     if fault not in ("", "zone", "freeze"):
         sys.exit(sessions.__doc__)
-    workload = {"namespace": {"sessions": int(count), "nodes": 20_000, "value_bytes": [[1, 100]]}}
+    referees = -(-int(count) // SESSIONS_MAX)
+    workload = {"namespace": {"sessions": int(count) // referees, "nodes": 20_000 // referees, "value_bytes": [[1, 100]]}}
     mix = {"ns_get": 87.3, "ns_children": 2.7, "ns_set": 10}
     with cluster(f"--nodes={5 + int(others)}", f"--zones={ZONES}", "--shards=1") as nodes:
         home = home_of(nodes.status())
         replicas = replicas_of(nodes, home)
         called = [node for node in nodes.nodes if node not in replicas] or replicas
         victims = sorted(replicas, key=lambda node: node["id"] != home["sequencer"])[:2]
-        with load(nodes, called, workload, seconds=FAULT_SECONDS if fault else STEADY_SECONDS, rate=int(rate), mix=mix) as running:
-            if fault:
-                strike(nodes, running, victims, FAULTS[fault])
-            else:
-                measure(nodes, running)
+        seconds, all_loading = FAULT_SECONDS if fault else STEADY_SECONDS * min(referees, 2), threading.Barrier(referees)
+
+        def share(number: int) -> None:
+            with load(nodes, called, workload, seconds=seconds, rate=int(rate) // referees, mix=mix):
+                all_loading.wait(seconds)
+                if number == 0 and fault:
+                    strike(nodes, Load(), victims, FAULTS[fault])
+                elif number == 0:
+                    measure(nodes, Load())
+
+        with ThreadPoolExecutor(referees) as pool:
+            list(pool.map(share, range(referees)))
 
 
 FIGURES: list[Callable[..., None]] = [fleet, sessions]

@@ -181,7 +181,7 @@ impl Host {
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
-        self.machine.spawn(crate::lab::timed(std::any::type_name_of_val(&task), Box::pin(self.enter(task))))
+        self.machine.spawn(Box::pin(self.enter(task)))
     }
 
     /// For a task that sends what others have queued. If it is a control task, it runs when no other

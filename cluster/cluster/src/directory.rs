@@ -112,6 +112,12 @@ impl<D: Database> Directory<D> for Node {
         Hosts { readers: replicas[..readers].to_vec(), writers: replicas }
     }
 
+    fn is_in_own_zone(&self, node: NodeId) -> bool {
+        let map = self.map_for_relays();
+        let zone_of = |node: NodeId| map.nodes.get(&node).map(|it| &it.location.zone);
+        zone_of(node) == zone_of(self.id())
+    }
+
     fn frontend_of(&self, node: NodeId) -> Option<String> {
         self.map().nodes.get(&node)?.frontends.get(D::NAME).cloned()
     }

@@ -56,6 +56,10 @@ pub trait Directory<D: Database>: Send + Sync {
     /// Only ever a hint.
     fn hosts(&self, shard: LogId) -> Hosts;
 
+    fn is_in_own_zone(&self, _: NodeId) -> bool {
+        true
+    }
+
     /// Where a node has said that clients reach this database.
     fn frontend_of(&self, node: NodeId) -> Option<String>;
 

@@ -11,7 +11,7 @@
 //! read       queries
 //! executor   running them in batches; those whose rows are on the disk wait for `warming`
 //! pinned     the same for a frontend that is tied to one of this node's replicas
-//! gateway    bringing such a frontend the connections of nodes that have no replica
+//! gateway    how nodes that have no replica serve the clients of such a frontend
 //! calls      commands and queries for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
 //! datasets   creating and listing them
@@ -56,7 +56,7 @@ pub use calls::{Calls, Owed, Replies};
 pub use datasets::check_revision;
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
-pub use gateway::Gateway;
+pub use gateway::{InstancePort, stream};
 pub use limits::{PATIENCE, over_budget};
 pub use pinned::Pinned;
 pub use propose::Proposing;

@@ -17,6 +17,7 @@ use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
 use crate::floors::BeginAbove;
 use crate::forward::{Channels, Outages};
+use crate::gateway::stream::LocalStreams;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
@@ -59,6 +60,7 @@ pub(crate) struct Shared<D: Database> {
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
+    pub local_streams: LocalStreams,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
@@ -88,6 +90,7 @@ impl<D: Database> Served<D> {
             run_queue: RunQueue::default(),
             costly_calls: CostlyCalls::default(),
             counters: Counters::new(&host, D::NAME),
+            local_streams: LocalStreams::default(),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
@@ -172,6 +175,11 @@ impl<D: Database> Served<D> {
     /// protocol ties a connection to one replica: see [`view_of`](Self::view_of).
     pub fn home_replica(&self) -> Option<Handle<D>> {
         self.shared.directory.replica(self.known_shard_of(None)?)
+    }
+
+    /// The shard of the calls that name no place, once this node has heard of it.
+    pub fn instance_shard(&self) -> Option<LogId> {
+        self.known_shard_of(None)
     }
 
     /// Gives up on work that changes nothing, or may be done twice.

@@ -18,3 +18,4 @@
 - [Paged lists in the key-value store](paged-lists.md)
 - [A Go client, and one suite of faults for every client](go-client.md)
 - [Storms and herds in the namespace](storms-and-herds.md)
+- [Gateways for ZooKeeper's clients](gateways.md)

@@ -1,4 +1,4 @@
-//! Serves each instance of the namespace that has a replica on this node.
+//! Serves each instance of the namespace from this node's replica of it, or else as a gateway.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use stratum_host::{Gauge, Listener, real};
 use stratum_namespace::{Namespace, frontend};
 use stratum_serving::Served;
 use stratum_stack::Handle;
+use tokio::sync::watch;
 
 use super::config::{Config, Port};
 
@@ -33,13 +34,7 @@ impl InstanceFrontend for ZooKeeperFrontend {
         entrance: Entrance,
     ) {
         let (Self(node, config), shard) = (self, namespace.replica().shard());
-        let settings = frontend::Settings {
-            connections_max: config.tuning.zookeeper_connections_max(),
-            spreads_sessions: config.tuning.zookeeper_spreads_sessions,
-            ttl_nodes_max: config.tuning.ttl_nodes_max,
-            port: node.own_port_of(instance).unwrap_or(config.port + Port::ZooKeeper as u16),
-            ..Default::default()
-        };
+        let settings = self.settings(instance);
         let quota = entrance.quota_of_one_client(settings.connections_max);
         let (open, memory) =
             (frontend::open_connections(&namespace), entrance.connection_memory.clone());
@@ -56,6 +51,29 @@ impl InstanceFrontend for ZooKeeperFrontend {
         let importing = super::import_reports::keep_reporting(node, instance, namespace.clone());
         let serving = frontend::serve(served, namespace, entrance, settings);
         futures::join!(serving, reporting, listing, importing);
+    }
+
+    async fn serve_as_gateway(
+        &self,
+        instance: &Instance,
+        served: Served<Namespace>,
+        entrance: impl FnOnce() -> Entrance + Send,
+        departure: watch::Receiver<bool>,
+    ) {
+        frontend::serve_as_gateway(served, entrance(), self.settings(instance), departure).await;
+    }
+}
+
+impl ZooKeeperFrontend {
+    fn settings(&self, instance: &Instance) -> frontend::Settings {
+        let Self(node, config) = self;
+        frontend::Settings {
+            connections_max: config.tuning.zookeeper_connections_max(),
+            spreads_sessions: config.tuning.zookeeper_spreads_sessions,
+            ttl_nodes_max: config.tuning.ttl_nodes_max,
+            port: node.own_port_of(instance).unwrap_or(config.port + Port::ZooKeeper as u16),
+            ..Default::default()
+        }
     }
 }
 

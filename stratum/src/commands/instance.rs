@@ -5,6 +5,8 @@ use std::io::{IsTerminal, stderr, stdin};
 use anyhow::{Context, ensure};
 use stratum_cluster::backup::{InstanceRestoration, Restorable};
 use stratum_cluster::{Instance, InstanceChange, InstanceStatus, NewInstance};
+use stratum_namespace::Namespace;
+use stratum_stack::Database;
 
 use super::backup::place::{Consent, Moment, shown};
 use super::recover::Tokens;
@@ -38,6 +40,14 @@ enum Command {
         /// Print the node's answer as it is, which has every node's address
         #[arg(long)]
         json: bool,
+    },
+    /// Show the few nodes of each zone that a namespace's clients should call
+    Gateways {
+        #[arg(default_value = Instance::DEFAULT)]
+        name: String,
+        /// Print only this zone's connection string
+        #[arg(long)]
+        zone: Option<String>,
     },
     /// Make an instance from what a backup has of one, while the cluster serves
     Restore {
@@ -86,6 +96,7 @@ impl Args {
                 println!("{}", serde_json::to_string_pretty(&list(&admin)?)?);
             }
             Command::List { json: false } => list(&admin)?.iter().for_each(print),
+            Command::Gateways { name, zone } => print_gateways(&admin, &name, zone)?,
             Command::Restore {
                 name: saved_name,
                 moment,
@@ -123,6 +134,27 @@ impl Args {
 /// Those that the caller may see.
 pub(super) fn list(admin: &AdminClient) -> anyhow::Result<Vec<InstanceStatus>> {
     admin.get("/v1/instances")
+}
+
+fn print_gateways(admin: &AdminClient, name: &str, zone: Option<String>) -> anyhow::Result<()> {
+    let is_it = |it: &InstanceStatus| it.name == name && it.database == Namespace::NAME;
+    let unknown = || format!("there is no namespace {name:?}; see `stratum instance list`");
+    let InstanceStatus { gateways, addresses, .. } =
+        list(admin)?.into_iter().find(is_it).with_context(unknown)?;
+    ensure!(!gateways.is_empty(), "that node names no gateways; upgrade it, or call another");
+    let joined = |nodes: &Vec<_>| {
+        Vec::from_iter(nodes.iter().filter_map(|it| addresses.get(it).cloned())).join(",")
+    };
+    if let Some(zone) = zone {
+        let known = || Vec::from_iter(gateways.keys());
+        let unknown = || format!("no node is in the zone {zone:?}; the zones are {:?}", known());
+        println!("{}", joined(gateways.get(&zone).with_context(unknown)?));
+    } else {
+        for (zone, nodes) in &gateways {
+            println!("{:<16} {}", if zone.is_empty() { "-" } else { zone }, joined(nodes));
+        }
+    }
+    Ok(())
 }
 
 fn drop_instance(admin: &AdminClient, name: String, yes: bool) -> anyhow::Result<()> {

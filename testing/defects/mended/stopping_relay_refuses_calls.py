@@ -7,10 +7,12 @@ import time
 from lib import Cluster, in_background, need, say, verdict, wait_for, wire
 from lib.compat_clients import Etcd, Session, put_request
 
+PASSED_ON = r'(?:relayed_connections|namespace_connections\S*via="gateway")'
+
 cluster = Cluster(nodes=6)
 cluster.must("shard", "move", "s1", "n1,n2,n3,n4,n5")
 *replicas, relay = cluster.nodes
-sent, answered = {}, {}
+sent, answered, endings = {}, {}, {}
 
 
 def metric(node, pattern):
@@ -21,7 +23,7 @@ def connect_through_relay():
     """For a moment after the move, the node may still have its replica."""
     try:
         clients = Session(cluster._address(relay, "zookeeper")), Etcd(cluster._address(relay, "etcd"))
-        return metric(relay, "relayed_connections") == 2 and clients
+        return metric(relay, PASSED_ON) == 2 and clients
     except OSError:
         return None
 
@@ -37,7 +39,8 @@ def keep_writing(name, client, send, receive):
                 waiting.pop(0)
         except TimeoutError:
             pass
-        except OSError:
+        except OSError as error:
+            endings[name] = type(error)
             return client.hang_up()
         if client is not etcd or not etcd.must_go:
             waiting.append(send(sent[name]))
@@ -60,7 +63,6 @@ threads = [in_background(keep_writing, "ZooKeeper", session, lambda number: sess
                          lambda _: session.next()[1] == 0),
            in_background(keep_writing, "etcd", etcd, put, lambda stream: etcd.read(stream) is not None)]
 need(wait_for(lambda: len(answered) == 2 and min(answered.values()) > 50, 30), "the clients are not served")
-finished = [metric(node, 'why="finished"') for node in replicas]
 began = time.monotonic()
 relay.stop(signal.SIGTERM)
 say(f"{relay} took {time.monotonic() - began:.2f} s to stop")
@@ -69,6 +71,6 @@ for thread in threads:
 created = int.from_bytes(cluster.zookeeper(replicas[0]).call(wire.GET_CHILDREN, wire.string("/a") + b"\0")[1][:4], "big")
 verdict([not etcd.must_go and "the etcd client was not told to go away",
          sent["etcd"] != answered["etcd"] and f"{sent['etcd'] - answered['etcd']} etcd writes got no answer",
-         finished == [metric(node, 'why="finished"') for node in replicas] and "no frontend hung up on the ZooKeeper client",
+         endings.get("ZooKeeper") is not ConnectionError and f"the ZooKeeper client was not hung up on in good order: {endings}",
          created != answered["ZooKeeper"] and f"{created} ZooKeeper writes took effect, and {answered['ZooKeeper']} were answered"],
         f"sent: {sent}; answered: {answered}")

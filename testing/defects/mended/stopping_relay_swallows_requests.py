@@ -6,7 +6,7 @@ that time hung and then failed with an unknown outcome.
 
 docs/operations.md: on SIGTERM a node "hangs up on each ZooKeeper client as soon as it owes it nothing", refuses new writes so that they
 can go elsewhere, and answers those that it has taken. So the etcd client must be told to go away, and get every answer. The ZooKeeper
-client must be hung up on by its frontend, which alone knows what it is owed, and no write without an answer may have taken effect.
+client must be hung up on by the node's gateway, and not reset, and no write without an answer may have taken effect.
 Once a client has had its last answer, at most a few more writes may cross the hang-up. An idle etcd client must be told to go away too.
 CONTROL=1 stops a node with a replica, which sends no GOAWAY.
 """
@@ -20,12 +20,13 @@ from lib.compat_clients import Etcd, Session, put_request
 from lib.log_faults import CONTROL
 
 CROSSING_MAX = 20
+PASSED_ON = r'(?:relayed_connections|namespace_connections\S*via="gateway")'
 
 cluster = Cluster(nodes=6)
 cluster.must("shard", "move", "s1", "n1,n2,n3,n4,n5")
 *replicas, relay = cluster.nodes
 victim = next(node for node in cluster.roles()[2] if node is not relay) if CONTROL else relay
-sent, answered, crossing, confirmed = {}, {}, {}, []
+sent, answered, crossing, endings, confirmed = {}, {}, {}, {}, []
 
 
 def metric(node, pattern):
@@ -36,7 +37,7 @@ def connect():
     """For a moment after the move, the node may still have its replica."""
     try:
         clients = Session(cluster._address(victim, "zookeeper")), *(Etcd(cluster._address(victim, "etcd")) for _ in range(30))
-        return (CONTROL or metric(relay, "relayed_connections") == len(clients)) and clients
+        return (CONTROL or metric(relay, PASSED_ON) == len(clients)) and clients
     except OSError:
         return None
 
@@ -53,7 +54,8 @@ def keep_writing(name, client, send, receive):
                 crossing[name] = 0
         except TimeoutError:
             pass
-        except OSError:
+        except OSError as error:
+            endings[name] = type(error)
             return client.hang_up()
         if client is not etcd or not etcd.must_go:
             waiting.append(send(sent[name]))
@@ -83,7 +85,6 @@ threads = [in_background(keep_writing, "ZooKeeper", session, lambda number: sess
                          lambda _: session.next()[1] == 0),
            in_background(keep_writing, "etcd", etcd, put, read_put)]
 need(wait_for(lambda: len(answered) == 2 and min(answered.values()) > 150, 30), "the clients are not served")
-finished = [metric(node, 'why="finished"') for node in replicas]
 began = time.monotonic()
 victim.stop(signal.SIGTERM)
 say(f"{victim} took {time.monotonic() - began:.2f} s to stop")
@@ -99,7 +100,7 @@ stored = Etcd(cluster._address(survivor, "etcd")).count("a/")
 of_relay = [not etcd.must_go and "the etcd client was not told to go away",
             not all(client.must_go for client in idle) and "an idle etcd client was not told to go away",
             sent["etcd"] != answered["etcd"] and f"{sent['etcd'] - answered['etcd']} etcd writes got no answer",
-            finished == [metric(node, 'why="finished"') for node in replicas] and "no frontend hung up on the ZooKeeper client"]
+            endings.get("ZooKeeper") is not ConnectionError and f"the ZooKeeper client was not hung up on in good order: {endings}"]
 verdict([*([] if CONTROL else of_relay),
          *(count > CROSSING_MAX and f"{count} {name} writes were sent between the last answer and the hang-up"
            for name, count in crossing.items()),

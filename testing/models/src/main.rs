@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points, read_rounds,
+    archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
+    read_rounds,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -66,6 +67,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<archive::Weakening>,
     },
+    /// A gateway's change of replica.
+    Gateway {
+        #[command(flatten)]
+        bounds: gateway::Bounds,
+        #[arg(long)]
+        weaken: Option<gateway::Weakening>,
+    },
     /// Reads at the leaseholder.
     Lease {
         #[command(flatten)]
@@ -95,6 +103,9 @@ fn main() -> ExitCode {
             check(archive::Archive { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::Gateway { bounds, weaken } => {
+            check(gateway::Gateway { bounds, weakening: weaken })
+        }
         Command::ReadRounds { bounds, weaken } => {
             check(read_rounds::ReadRounds { bounds, weakening: weaken })
         }

@@ -59,6 +59,8 @@ enum Subject {
     Wide,
     /// Whole nodes that relay clients, while instances are made and dropped
     Instances,
+    /// The same through gateways, which change replica.
+    Gateways,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
     /// A backup through faults and losses, and restores of what it offers.
@@ -88,6 +90,7 @@ impl Subject {
             Subject::Growth => stratum_sim::stack::simulate_growth,
             Subject::TroubledGrowth => stratum_sim::stack::simulate_troubled_growth,
             Subject::Instances => stratum_sim::stack::simulate_instances,
+            Subject::Gateways => stratum_sim::stack::simulate_gateways,
             Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Backups => stratum_sim::stack::backups::simulate_backups,
             Subject::Disasters => stratum_sim::stack::simulate_disasters,

@@ -200,6 +200,13 @@ fn relayed_clients_keep_every_promise_while_instances_come_and_go() {
 }
 
 #[test]
+fn clients_of_gateways_keep_every_promise_while_those_change_replica() {
+    let report = run(stratum_sim::stack::simulate_gateways, 24);
+    assert_reached(&report, "serving", "stream_broke stream_abandoned stream_parted");
+    assert_reached(&report, "namespace", "write_sent_again read_parked");
+}
+
+#[test]
 fn a_relayed_session_moves_off_a_replica_that_is_cut_off() {
     run(stratum_sim::stack::a_relayed_session_moves_off_a_replica_that_is_cut_off, 24);
 }

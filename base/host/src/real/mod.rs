@@ -1,6 +1,5 @@
 //! The host of a real process: tokio, TCP and a folder.
 
-mod accepted;
 mod disk;
 mod idle;
 mod isolated;

@@ -61,6 +61,7 @@ impl Node {
             return Some(Err(AdminError::NotFound(why)));
         }
         let instance = InstanceStatus {
+            gateways: Default::default(),
             qualified_name: dropped.qualified_name(),
             name: dropped.name,
             database: dropped.database,

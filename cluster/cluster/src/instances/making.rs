@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_log::Chain;
 use stratum_types::{LogId, Position};
 
-use super::{InstanceChange, describe};
+use super::InstanceChange;
 use crate::admin::unavailable;
 use crate::map::{Key, ShardRecord, Stage, Switches};
 use crate::{AdminError, Instance, Node, Purpose};
@@ -188,7 +188,7 @@ impl Node {
         instance: &Instance,
     ) -> Result<InstanceChange, AdminError> {
         let dropped = || unavailable(format!("{:?} was made, and dropped at once", instance.name));
-        let instance = describe(&self.map(), shard, instance).ok_or_else(dropped)?;
+        let instance = self.describe(&self.map(), shard, instance).ok_or_else(dropped)?;
         Ok(InstanceChange { instance, unconfirmed: self.confirm_stage(shard, Stage::Open).await })
     }
 }

@@ -7,11 +7,13 @@
 //! floor     beginning above the revisions of one that was dropped
 //! dropping  taking one off the map, and its data off the disks
 //! serving   each node's gateways and frontends
+//! gateways  which nodes clients are advised to call
 //! ports     what other nodes are asked about their ports
 //! ```
 
 mod dropping;
 mod floor;
+mod gateways;
 mod making;
 mod ports;
 mod serving;
@@ -41,6 +43,9 @@ pub struct InstanceStatus {
     pub replicas: Vec<NodeId>,
     /// Where clients reach it, on every node that is not being drained.
     pub addresses: BTreeMap<NodeId, String>,
+    /// By zone, the few nodes that its clients should call, if its protocol has gateways.
+    #[serde(default)]
+    pub gateways: BTreeMap<String, Vec<NodeId>>,
 }
 
 /// An instance that has been made or dropped.
@@ -60,7 +65,7 @@ impl Node {
         let named = map.instances().filter(|(_, instance, _)| !instance.is_default());
         let all = defaults.chain(named.map(|(shard, instance, _)| (shard, instance.clone())));
         all.filter(|(_, it)| wanted(it))
-            .filter_map(|(shard, it)| describe(&map, shard, &it))
+            .filter_map(|(shard, it)| self.describe(&map, shard, &it))
             .collect()
     }
 
@@ -85,18 +90,20 @@ impl Node {
         let replicas = map.shards.get(&shard).into_iter().flat_map(|record| &record.replicas);
         replicas.filter_map(|&node| Some((node, map.address_of(instance, node)?))).collect()
     }
-}
 
-fn describe(map: &Map, shard: LogId, instance: &Instance) -> Option<InstanceStatus> {
-    let record = map.shards.get(&shard)?;
-    let nodes = map.nodes.keys().filter(|node| !map.roll.draining.contains(node));
-    Some(InstanceStatus {
-        name: instance.name.clone(),
-        database: instance.database.clone(),
-        qualified_name: instance.qualified_name(),
-        shard,
-        is_open: record.stage == Stage::Open,
-        replicas: record.replicas.clone(),
-        addresses: nodes.filter_map(|&it| Some((it, map.address_of(instance, it)?))).collect(),
-    })
+    fn describe(&self, map: &Map, shard: LogId, instance: &Instance) -> Option<InstanceStatus> {
+        let record = map.shards.get(&shard)?;
+        let nodes = map.nodes.keys().filter(|node| !map.roll.draining.contains(node));
+        let addresses = nodes.filter_map(|&it| Some((it, map.address_of(instance, it)?))).collect();
+        Some(InstanceStatus {
+            name: instance.name.clone(),
+            database: instance.database.clone(),
+            qualified_name: instance.qualified_name(),
+            shard,
+            is_open: record.stage == Stage::Open,
+            replicas: record.replicas.clone(),
+            gateways: gateways::by_zone(map, shard, &addresses, &self.meta().status().members),
+            addresses,
+        })
+    }
 }

@@ -1,4 +1,4 @@
-//! Keeps a gateway and a port for each open instance, and a frontend for each that has a replica here.
+//! Keeps a port and a gateway for each open instance, and a frontend for each that has a replica here.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_access::Entrance;
-use stratum_host::{Host, Instant, Listener, Task};
-use stratum_serving::{Gateway, Served};
+use stratum_host::{Drain, Host, Instant, Listener, Task};
+use stratum_serving::{InstancePort, Served};
 use stratum_stack::{Database, Handle, Replica};
 use stratum_types::{LogId, Principal};
 use tokio::sync::watch;
@@ -38,6 +38,19 @@ pub trait InstanceFrontend: Send + Sync + 'static {
         replica: Handle<Self::Database>,
         entrance: Entrance,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Serves one instance while this node has no replica that can. `entrance` makes the way in, and
+    /// until it is called the instance's clients are relayed. `departure` says when the node is to
+    /// stop, which then waits for it to be dropped.
+    fn serve_as_gateway(
+        &self,
+        _instance: &Instance,
+        _served: Served<Self::Database>,
+        _entrance: impl FnOnce() -> Entrance + Send,
+        _departure: watch::Receiver<bool>,
+    ) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 }
 
 /// All instances of one database on this node.
@@ -47,7 +60,7 @@ struct Instances<F: InstanceFrontend> {
     host: Host,
     frontend: F,
     /// By name.
-    gateways: watch::Sender<BTreeMap<String, Gateway<F::Database>>>,
+    entries: watch::Sender<BTreeMap<String, InstancePort<F::Database>>>,
     quiet_until: Mutex<Instant>,
 }
 
@@ -62,15 +75,15 @@ impl Node {
         frontend: F,
     ) -> io::Result<Infallible> {
         self.ports().add_database(F::Database::NAME);
-        let (node, host, (gateways, quiet_until)) =
+        let (node, host, (entries, quiet_until)) =
             (self.clone(), self.host().for_clients(), Default::default());
-        let instances = Arc::new(Instances { node, host, frontend, gateways, quiet_until });
-        let (host, mut gateways) = (instances.host.clone(), instances.gateways.subscribe());
+        let instances = Arc::new(Instances { node, host, frontend, entries, quiet_until });
+        let (host, mut entries) = (instances.host.clone(), instances.entries.subscribe());
         let _following = host.spawn(instances.clone().follow_map());
-        let _ = gateways.wait_for(|all| all.contains_key(Instance::DEFAULT)).await;
+        let _ = entries.wait_for(|all| all.contains_key(Instance::DEFAULT)).await;
         let port = host.network().listen_for_logins(address).await?;
         self.ports().note_open_default();
-        Ok(Gateway::serve_port(&host, port, move |caller| instances.gateway_for(caller)).await)
+        Ok(InstancePort::serve_port(&host, port, move |caller| instances.entry_for(caller)).await)
     }
 }
 
@@ -84,13 +97,13 @@ impl<F: InstanceFrontend> Instances<F> {
             let open = map.map(|map| map.open_instances_of(F::Database::NAME));
             let open = open.unwrap_or_default();
             running.retain(|shard, _| open.contains_key(shard));
-            let gateways = open.into_iter().map(|(shard, instance)| {
+            let entries = open.into_iter().map(|(shard, instance)| {
                 let name = instance.name.clone();
-                let (gateway, _) =
+                let (entry, _) =
                     running.entry(shard).or_insert_with(|| self.start(shard, instance));
-                (name, gateway.clone())
+                (name, entry.clone())
             });
-            self.gateways.send_replace(gateways.collect());
+            self.entries.send_replace(entries.collect());
             let _ = changes.changed().await;
         }
     }
@@ -99,22 +112,45 @@ impl<F: InstanceFrontend> Instances<F> {
         self: &Arc<Self>,
         shard: LogId,
         instance: Instance,
-    ) -> (Gateway<F::Database>, Vec<Task>) {
+    ) -> (InstancePort<F::Database>, Vec<Task>) {
         let served = self.node.serve(&self.host, None).on_shard(shard);
         let departure = self.node.relays_departure().clone();
-        let (gateway, relaying) = Gateway::start(served.clone(), shard, departure, |listener| {
+        let (entry, relaying) = InstancePort::start(served.clone(), shard, departure, |listener| {
             self.entrance(&instance, listener)
         });
-        let serving = self.clone().serve_replicas(shard, instance.clone(), served, gateway.clone());
-        let mut tasks = vec![relaying, self.host.spawn(serving)];
+        let gateway = self.clone().serve_gateway(instance.clone(), served.clone(), entry.clone());
+        let serving = self.clone().serve_replicas(shard, instance.clone(), served, entry.clone());
+        let mut tasks = vec![relaying, self.host.spawn(gateway), self.host.spawn(serving)];
         if !instance.is_default() {
-            let (this, gateway) = (self.clone(), gateway.clone());
-            tasks.push(self.host.spawn(async move {
-                let (_open, port) = this.node.open_port(shard, &instance).await;
-                match Gateway::serve_port(&this.host, port, move |_| Some(gateway.clone())).await {}
-            }));
+            let (this, entry) = (self.clone(), entry.clone());
+            tasks.push(
+                self.host.spawn(async move {
+                    let (_open, port) = this.node.open_port(shard, &instance).await;
+                    match InstancePort::serve_port(&this.host, port, move |_| Some(entry.clone()))
+                        .await {}
+                }),
+            );
         }
-        (gateway, tasks)
+        (entry, tasks)
+    }
+
+    async fn serve_gateway(
+        self: Arc<Self>,
+        instance: Instance,
+        served: Served<F::Database>,
+        entry: InstancePort<F::Database>,
+    ) {
+        let (departure, staying) = (self.node.relays_departure(), watch::Sender::new(()));
+        let drain = Drain::once_dropped(&staying);
+        let draining = async {
+            let _ = departure.subscribe().wait_for(|&is_leaving| is_leaving).await;
+            drop(staying);
+        };
+        let entrance =
+            || self.entrance(&instance, entry.gateway_listener(drain, self.node.gate().clone()));
+        let serving =
+            self.frontend.serve_as_gateway(&instance, served, entrance, departure.subscribe());
+        futures::join!(draining, serving);
     }
 
     async fn serve_replicas(
@@ -122,27 +158,27 @@ impl<F: InstanceFrontend> Instances<F> {
         shard: LogId,
         instance: Instance,
         served: Served<F::Database>,
-        gateway: Gateway<F::Database>,
+        entry: InstancePort<F::Database>,
     ) {
         loop {
             let replica = self.node.until_replica(shard).await;
             let handle = replica.database().expect("every stack has the database");
-            let entrance = self.entrance(&instance, gateway.listener(&handle));
+            let entrance = self.entrance(&instance, entry.listener(&handle));
             tokio::select! {
                 biased;
-                () = self.until_clients_have_left(&replica, &gateway) => {}
+                () = self.until_clients_have_left(&replica, &entry) => {}
                 () = self.frontend.serve(&instance, served.clone(), handle, entrance) => return,
             }
         }
     }
 
     /// Ends once the replica has gone. If it was moved away, its clients first get their answers.
-    async fn until_clients_have_left(&self, replica: &Replica, gateway: &Gateway<F::Database>) {
+    async fn until_clients_have_left(&self, replica: &Replica, entry: &InstancePort<F::Database>) {
         let mut changes = self.node.hosted().subscribe();
         while self.node.replica(replica.shard()).is_some() && changes.changed().await.is_ok() {}
         if replica.is_leaving() {
             self.host.sleep(IDLE_CLIENTS_LEAVE_TIME).await;
-            gateway.drain();
+            entry.drain();
             self.host.sleep(CLIENTS_LEAVE_TIME - IDLE_CLIENTS_LEAVE_TIME).await;
         }
     }
@@ -154,10 +190,10 @@ impl<F: InstanceFrontend> Instances<F> {
     }
 
     /// A caller who names an unknown instance must not be given the default's data.
-    fn gateway_for(&self, caller: &Principal) -> Option<Gateway<F::Database>> {
+    fn entry_for(&self, caller: &Principal) -> Option<InstancePort<F::Database>> {
         let name = caller.instance().unwrap_or(Instance::DEFAULT);
-        let gateway = self.gateways.borrow().get(name).cloned();
-        if gateway.is_none() {
+        let entry = self.entries.borrow().get(name).cloned();
+        if entry.is_none() {
             let (now, mut quiet_until) = (self.host.now(), self.quiet_until.lock());
             if now >= *quiet_until {
                 *quiet_until = now + WARNING_PAUSE;
@@ -165,6 +201,6 @@ impl<F: InstanceFrontend> Instances<F> {
                 tracing::warn!("refused {caller}, since {database} has no instance {name:?}");
             }
         }
-        gateway
+        entry
     }
 }

@@ -1,14 +1,12 @@
-//! Brings connections to a frontend that is [tied to a replica](crate::Pinned), from any node.
+//! Brings the clients of a frontend that is [tied to a replica](crate::Pinned) to it, from any node.
 //!
 //! A node's port outlives its replica. Each connection goes to the frontend here if there is one that
-//! can serve, and is otherwise [relayed](relay) to another node's. A frontend cannot tell the two
-//! apart: both come through its listener, with the client's own principal and address.
+//! can serve. Otherwise it goes to this node's *gateway*, which ends the protocol itself, and has one
+//! [`stream`] to some replica for all its clients. A protocol that has no gateway is relayed, as all
+//! are before format 8.
 
-mod copying;
-mod draining;
-mod relay;
-mod surplus;
-mod upstreams;
+mod legacy;
+pub mod stream;
 
 use std::io;
 use std::sync::Arc;
@@ -17,21 +15,26 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stratum_access::Entrance;
+use stratum_access::{Entrance, Gate};
 use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
-use stratum_stack::{Database, Handle};
+use stratum_stack::{Database, Feature, Handle};
 use stratum_types::{LogId, NodeId, Principal};
 use tokio::sync::{mpsc, watch};
 
-use self::upstreams::Upstreams;
+use self::legacy::upstreams::Upstreams;
+use self::legacy::{draining, relay, surplus, upstreams};
 use crate::Served;
 
 /// Accepting fails when files run out, and trying again at once would only spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// A connection stays where it is first sent, so a replica that is just starting here is worth a wait.
+const START_WAIT: Duration = Duration::from_millis(300);
+const GRANTS_WAIT: Duration = Duration::from_millis(500);
+const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
 
 /// One node's way in to one instance of a database. Clones share it.
-pub struct Gateway<D: Database>(Arc<Shared<D>>);
+pub struct InstancePort<D: Database>(Arc<Shared<D>>);
 
 struct Shared<D: Database> {
     served: Served<D>,
@@ -42,6 +45,8 @@ struct Shared<D: Database> {
     to_frontend: Mutex<Option<Arrivals>>,
     /// The connections of that frontend, by the node that accepted them.
     connections: Mutex<draining::Relays>,
+    /// There is none for a protocol that has no gateway.
+    to_gateway: Mutex<Option<(Arrivals, Drain, Gate)>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
@@ -67,13 +72,13 @@ struct ArrivalListener {
     _for_relays: Option<(TunnelHandler, [Handler; 3])>,
 }
 
-impl<D: Database> Clone for Gateway<D> {
+impl<D: Database> Clone for InstancePort<D> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
     }
 }
 
-impl<D: Database> Gateway<D> {
+impl<D: Database> InstancePort<D> {
     /// It relays for as long as the task is kept. Relayed connections take this node's files and
     /// memory too, so they pass an `entrance` here as well as the frontend's.
     ///
@@ -89,13 +94,14 @@ impl<D: Database> Gateway<D> {
         let listener =
             ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None };
         let peers = served.shared.peers.about_name(&format!("{}/{shard}", D::NAME));
-        let (to_frontend, connections, upstreams, draining) = Default::default();
+        let (to_frontend, connections, to_gateway, upstreams, draining) = Default::default();
         let shared = Arc::new(Shared {
             served,
             shard,
             peers,
             to_frontend,
             connections,
+            to_gateway,
             to_relay,
             upstreams,
             departure,
@@ -129,12 +135,19 @@ impl<D: Database> Gateway<D> {
         })
     }
 
+    /// For the gateway. It gets the connections that no frontend here can serve, and they `drain` so.
+    pub fn gateway_listener(&self, drain: Drain, gate: Gate) -> Box<dyn Listener> {
+        let (to_gateway, arrivals) = mpsc::unbounded_channel();
+        *self.0.to_gateway.lock() = Some((to_gateway, drain, gate));
+        Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
+    }
+
     /// Has the frontend here answer what it has begun on each of its connections, and close them.
     pub fn drain(&self) {
         self.0.connections.lock().drain_all();
     }
 
-    /// Takes a port's connections for ever. Each goes to the gateway that `choose` gives for its
+    /// Takes a port's connections for ever. Each goes to the instance that `choose` gives for its
     /// caller, and is closed if there is none.
     pub async fn serve_port(
         host: &Host,
@@ -147,18 +160,12 @@ impl<D: Database> Gateway<D> {
                 continue;
             };
             let (choose, ration) = (choose.clone(), port.ration());
-            let mut admitting = handshake.map(move |outcome| {
-                if let Ok((stream, principal)) = outcome
-                    && let Some(Self(gateway)) = choose(&principal)
+            let mut admitting = Box::pin(async move {
+                if let Ok((stream, principal)) = handshake.await
+                    && let Some(Self(instance)) = choose(&principal)
                 {
-                    let arrival = Arrival::new(stream, principal, address, ration);
-                    let _ = match gateway.serving_frontend() {
-                        Some(frontend) => {
-                            let drain = gateway.connections.lock().drain_of(gateway.peers.me());
-                            frontend.send(Arrival { drain, ..arrival })
-                        }
-                        None => gateway.to_relay.send(arrival),
-                    };
+                    let arrival = Arrival::new(stream, principal.clone(), address, ration);
+                    instance.pass_on(&principal, arrival).await;
                 }
             });
             if (&mut admitting).now_or_never().is_none() {
@@ -171,6 +178,39 @@ impl<D: Database> Gateway<D> {
 impl<D: Database> Shared<D> {
     fn host(&self) -> &Host {
         self.served.host()
+    }
+
+    async fn pass_on(&self, principal: &Principal, arrival: Arrival) {
+        let mut gateway = None;
+        if self.serving_frontend().is_none() {
+            gateway = Box::pin(self.gateway_for(principal)).await;
+        }
+        let (to, drain) = match self.serving_frontend() {
+            Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
+            None => gateway.unwrap_or_else(|| (self.to_relay.clone(), Drain::NEVER)),
+        };
+        let _ = to.send(Arrival { drain, ..arrival });
+    }
+
+    /// A gateway checks rights itself. A node that has started while the MetaStore is down cannot.
+    async fn gateway_for(&self, principal: &Principal) -> Option<(Arrivals, Drain)> {
+        self.served.common_format().has(Feature::Gateways).then_some(())?;
+        let (gateway, drain, gate) = self.to_gateway.lock().clone()?;
+        if *principal != Principal::Anyone {
+            self.host().timeout(GRANTS_WAIT, gate.users()).await.ok()?;
+        }
+        self.is_about_to_serve().await;
+        Some((gateway, drain))
+    }
+
+    async fn is_about_to_serve(&self) -> bool {
+        let starting = async {
+            while self.serving_frontend().is_none() {
+                self.host().sleep(START_CHECK_INTERVAL).await;
+            }
+        };
+        self.served.shared.directory.hosts(self.shard).writers.contains(&self.peers.me())
+            && self.host().timeout(START_WAIT, starting).await.is_ok()
     }
 
     fn frontend(&self) -> Option<Arrivals> {

@@ -58,6 +58,24 @@ impl Index {
         self.prefixes.len() + self.keys.len() + self.keys_once.len() + self.ranges.len()
     }
 
+    pub fn has(&self, topic: &Topic) -> bool {
+        match topic {
+            Topic::Prefix(key) => self.prefixes.contains_key(key),
+            Topic::Key(key) => self.keys.contains_key(key),
+            Topic::KeyOnce(key) => self.keys_once.contains_key(key),
+            Topic::Range(it) => self.ranges.get(&it.stem()).is_some_and(|all| all.contains_key(it)),
+        }
+    }
+
+    pub fn sorted_topics(&self) -> Vec<Topic> {
+        let mut all = Vec::from_iter(self.prefixes.keys().cloned().map(Topic::Prefix));
+        all.extend(self.keys.keys().cloned().map(Topic::Key));
+        all.extend(self.keys_once.keys().cloned().map(Topic::KeyOnce));
+        all.extend(self.ranges.values().flat_map(BTreeMap::keys).cloned().map(Topic::Range));
+        all.sort_unstable();
+        all
+    }
+
     pub fn has_prefix_of(&self, key: &[u8]) -> bool {
         let is_held = |stem| self.stems.has_one_like(stem) && self.prefixes.contains_key(stem);
         self.stems.candidates(key).any(is_held)

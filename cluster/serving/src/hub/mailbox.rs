@@ -102,6 +102,11 @@ pub struct Mail<P: Protocol> {
 
 /// For the subscriber.
 impl<P: Protocol> Mailbox<P> {
+    /// One that no hub knows, and so gets no notices.
+    pub fn unlisted() -> Arc<Self> {
+        Arc::new(Self::new(0, &Account::UNLIMITED, 0))
+    }
+
     /// Whether it has been woken since this was last true. If not, the task will be.
     pub fn has_news(&self, context: &Context) -> bool {
         self.subscriber.register(context.waker());

@@ -17,6 +17,7 @@ mod topic;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use stratum_access::Budget;
 use stratum_host::{Host, Instant};
@@ -74,11 +75,16 @@ pub type PlayedBy<P> = Played<<<P as Protocol>::Database as Database>::Event>;
 
 /// Somebody must [`run`](Self::run) it.
 pub struct Hub<P: Protocol> {
-    handle: Handle<P::Database>,
-    feed: Feed<<P::Database as Database>::Event>,
+    /// A [mirror](Self::mirror) has none.
+    source: Option<Source<P::Database>>,
     state: Mutex<State<P>>,
     /// There are subscribers to wake, or subscriptions to free.
     has_chores: Notify,
+}
+
+struct Source<D: Database> {
+    handle: Handle<D>,
+    feed: Feed<D::Event>,
 }
 
 struct State<P: Protocol> {
@@ -93,14 +99,37 @@ struct State<P: Protocol> {
 impl<P: Protocol> Hub<P> {
     /// `protocol` is made once the feed is open, so no event after a view that it takes is missed.
     pub fn new(handle: Handle<P::Database>, protocol: impl FnOnce() -> P) -> Self {
-        let (feed, subscriptions) = (handle.feed(), Subscriptions::new());
-        let (position, rests_until) = (Position::ZERO, None);
-        let state = State { protocol: protocol(), subscriptions, position, rests_until };
-        Self { handle, feed, state: Mutex::new(state), has_chores: Notify::new() }
+        let source = Source { feed: handle.feed(), handle };
+        Self::of(Some(source), protocol())
     }
 
+    /// A gateway's hub. It has no replica and no views, and [publishes](Self::publish) what another hub
+    /// tells it. To that one it is a single subscriber, of all its [topics](Subscriptions::topics).
+    pub fn mirror(protocol: P) -> Self {
+        Self::of(None, protocol)
+    }
+
+    fn of(source: Option<Source<P::Database>>, protocol: P) -> Self {
+        let mut subscriptions = Subscriptions::new();
+        subscriptions.given_up = source.is_none().then(Default::default);
+        let state = State { protocol, subscriptions, position: Position::ZERO, rests_until: None };
+        Self { source, state: Mutex::new(state), has_chores: Notify::new() }
+    }
+
+    /// # Panics
+    /// In a mirror.
     pub fn handle(&self) -> &Handle<P::Database> {
-        &self.handle
+        &self.source.as_ref().expect("a mirror has no replica").handle
+    }
+
+    /// Posts notices that come from no feed.
+    pub fn publish<T>(&self, work: impl FnOnce(&mut P, &mut FanOut<P>) -> T) -> T {
+        self.with(|protocol, subscriptions| {
+            let mut fan_out = FanOut::new(subscriptions);
+            let result = work(protocol, &mut fan_out);
+            fan_out.finish();
+            result
+        })
     }
 
     /// A hub with [a history](Protocol::HAS_HISTORY) rests after a long fan-out, since threads wait
@@ -109,7 +138,7 @@ impl<P: Protocol> Hub<P> {
     pub async fn until_rested(&self) {
         let rests_until = self.state.lock().rests_until;
         if let Some(end) = rests_until {
-            self.handle.host().sleep_until(end).await;
+            self.handle().host().sleep_until(end).await;
         }
     }
 
@@ -129,7 +158,7 @@ impl<P: Protocol> Hub<P> {
     ) -> Result<T, Failure> {
         let state = &mut *self.state.lock();
         loop {
-            let view = self.handle.read_stale()?;
+            let view = self.handle().read_stale()?;
             self.follow_feed(state);
             // The feed is ahead only if a player on another thread is about to show a newer view.
             if state.position <= view.position() {
@@ -146,10 +175,11 @@ impl<P: Protocol> Hub<P> {
     pub async fn run(&self, host: &Host) {
         let running = async {
             let mut wakes = WAKES_PER_TURN;
+            let fed = || self.source.as_ref().map(|it| it.feed.ready());
             loop {
                 tokio::select! {
                     biased;
-                    () = self.until_rested().then(|()| self.feed.ready()) => {}
+                    Some(()) = self.until_rested().then(|()| OptionFuture::from(fed())) => {}
                     () = self.has_chores.notified() => {}
                 }
                 let woken = self.with(|_, subscriptions| subscriptions.take_turn(wakes));
@@ -176,14 +206,15 @@ impl<P: Protocol> Hub<P> {
     }
 
     fn follow_feed(&self, state: &mut State<P>) {
+        let Some(Source { handle, feed }) = &self.source else { return };
         let (State { protocol, subscriptions, position, rests_until }, host) =
-            (state, self.handle.host());
+            (state, handle.host());
         rests_until.take_if(|end| *end <= host.now());
         if rests_until.is_some() {
             return;
         }
         // Taken first, so that a player which keeps ahead cannot keep the lock held.
-        let batches = Vec::from_iter(std::iter::from_fn(|| self.feed.try_next()));
+        let batches = Vec::from_iter(std::iter::from_fn(|| feed.try_next()));
         let Some(last) = batches.last() else { return };
         let mut fan_out = FanOut::new(subscriptions);
         for played in &batches {

@@ -33,6 +33,8 @@ pub struct Subscriptions<P: Protocol> {
     mailboxes_opened: u64,
     pub(super) notices_published: u64,
     pub(super) lists_made: Serial,
+    /// In a [mirror](super::Hub::mirror), the topics that may have lost their last subscriber.
+    pub(super) given_up: Option<BTreeSet<Topic>>,
 }
 
 pub(super) struct Subscriber<P: Protocol> {
@@ -55,6 +57,7 @@ impl<P: Protocol> Subscriptions<P> {
             mailboxes_opened,
             notices_published,
             lists_made,
+            given_up: None,
         }
     }
 
@@ -104,8 +107,27 @@ impl<P: Protocol> Subscriptions<P> {
         if was_held {
             self.index.remove((mailbox.number, label), &old.1);
             self.count -= 1;
+            self.give_up(old.1);
         }
         was_held
+    }
+
+    /// In a mirror, has the topic be among the [unwanted](Self::take_unwanted), unless it is held.
+    pub fn give_up(&mut self, topic: Topic) {
+        if let Some(given_up) = self.given_up.as_mut().filter(|_| !self.index.has(&topic)) {
+            given_up.insert(topic);
+        }
+    }
+
+    /// Up to `count` topics of which a mirror need no longer be told.
+    pub fn take_unwanted(&mut self, count: usize) -> Vec<Topic> {
+        let given_up = std::iter::from_fn(|| self.given_up.as_mut()?.pop_first());
+        given_up.take(count).filter(|topic| !self.index.has(topic)).collect()
+    }
+
+    /// All of which a mirror must be told.
+    pub fn topics(&self) -> Vec<Topic> {
+        self.index.sorted_topics()
     }
 
     pub fn has(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {
@@ -164,7 +186,10 @@ impl<P: Protocol> Subscriptions<P> {
         for _ in 0..count {
             let Some(Subscriber { mailbox, held, .. }) = self.abandoned.last_mut() else { return };
             match held.pop_last() {
-                Some((label, topic)) => self.index.remove((mailbox.number, label), &topic),
+                Some((label, topic)) => {
+                    self.index.remove((mailbox.number, label), &topic);
+                    self.give_up(topic);
+                }
                 None => drop(self.abandoned.pop()),
             }
         }

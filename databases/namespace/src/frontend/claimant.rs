@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use stratum_access::users::Login;
 use stratum_access::{Permit, Right};
 use stratum_stack::{Fault, Feature, View};
@@ -13,7 +14,7 @@ use crate::protocol::handshake::Hello;
 use crate::tree::{Session, ephemerals};
 
 /// A caller that has said hello.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Claimant {
     pub hello: Hello,
     /// There is none without TLS, or before a login.

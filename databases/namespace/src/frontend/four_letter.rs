@@ -1,9 +1,10 @@
 //! The four-letter words, which monitoring tools send in place of a handshake. They tell of this
-//! replica as it is, and ask no other node.
+//! node as it is. Only a gateway asks another, for the namespace's totals.
 
 use std::time::Duration;
 
 use super::Frontend;
+use super::backend::{Backend, Condition};
 use crate::model::SessionId;
 use crate::tree::Totals;
 
@@ -28,30 +29,34 @@ impl Status {
     }
 }
 
-impl Frontend {
+impl<B: Backend> Frontend<B> {
     /// What to say to a connection that begins with `word`, if it is one. Who is connected, and
     /// from where, is shown only to an administrator.
-    pub(super) fn answer_word(&self, word: &[u8; 4], is_admin: bool) -> Option<String> {
-        let if_serving = |say: &dyn Fn(Status) -> String| {
-            self.status(is_admin && matches!(word, b"stat" | b"cons"))
-                .map_or_else(|| NOT_SERVING.into(), say)
+    pub(super) async fn answer_word(&self, word: &[u8; 4], is_admin: bool) -> Option<String> {
+        let status = match word {
+            b"stat" | b"cons" => self.status(is_admin).await,
+            b"isro" | b"srvr" | b"wchs" | b"mntr" => self.status(false).await,
+            _ => None,
+        };
+        let if_serving = |say: &dyn Fn(&Status) -> String| {
+            status.as_ref().map_or_else(|| NOT_SERVING.into(), say)
         };
         let title = format!("Zookeeper version: {VERSION}\n");
         Some(match word {
             b"ruok" => "imok".into(),
-            b"isro" => self.status(false).map_or("null", |_| "rw").into(),
+            b"isro" => status.as_ref().map_or("null", |_| "rw").into(),
             b"envi" => format!(
                 "Environment:\nzookeeper.version={VERSION}\nos.name={}\nos.arch={}\n",
                 std::env::consts::OS,
                 std::env::consts::ARCH
             ),
             b"conf" => self.conf(),
-            b"srvr" => if_serving(&|status| format!("{title}{}", self.summary(&status))),
+            b"srvr" => if_serving(&|status| format!("{title}{}", self.summary(status))),
             b"stat" => if_serving(&|status| {
-                format!("{title}Clients:\n{}\n{}", status.connections(), self.summary(&status))
+                format!("{title}Clients:\n{}\n{}", status.connections(), self.summary(status))
             }),
             b"cons" => if_serving(&|status| status.connections() + "\n"),
-            b"wchs" => self.watch_summary().unwrap_or_else(|| NOT_SERVING.into()),
+            b"wchs" => if_serving(&|status| self.watch_summary(status)),
             // These would name paths that ACLs hide, reset what metrics count, or tell of ZooKeeper's
             // own files. Tools know this answer, since it is ZooKeeper's by default.
             b"dump" | b"wchc" | b"wchp" | b"crst" | b"srst" | b"dirs" | b"hash" | b"gtmk"
@@ -61,36 +66,24 @@ impl Frontend {
                     word.escape_ascii()
                 )
             }
-            b"mntr" => if_serving(&|status| self.mntr(&status)),
+            b"mntr" => if_serving(&|status| self.mntr(status)),
             _ => return None,
         })
     }
 
-    fn status(&self, with_clients: bool) -> Option<Status> {
-        let replica = self.handle.replica();
-        replica.check_writable().ok()?;
-        let members = replica.members();
-        let mode = match members.replicas.len() {
-            1 => "standalone",
-            _ if members.leader == replica.node() => "leader",
-            _ => "follower",
-        };
-        let (moment, (watches, clients)) = (self.hub)
-            .at_moment(|_, clients| {
-                let listed = clients.iter().take_while(|_| with_clients);
-                let listed = listed.map(|it| (it.address.clone(), it.epoch.session, it.timeout));
-                Ok((clients.watch_count(), listed.collect()))
-            })
-            .ok()?;
-        Some(Status { totals: Totals::load(&moment.view).ok()?, mode, watches, clients })
+    async fn status(&self, with_clients: bool) -> Option<Status> {
+        let Condition { totals, mode } = self.backend.condition().await?;
+        let (_, status) = self.hub.with_clients(|all| {
+            let listed = all.iter().take_while(|_| with_clients);
+            let clients = listed.map(|it| (it.address.clone(), it.epoch.session, it.timeout));
+            Status { totals, mode, watches: all.watch_count(), clients: clients.collect() }
+        });
+        Some(status)
     }
 
-    fn watch_summary(&self) -> Option<String> {
-        let counted = self
-            .hub
-            .at_moment(|_, clients| Ok((clients.watchers_and_paths(), clients.watch_count())));
-        let (_, ((connections, paths), watches)) = counted.ok()?;
-        Some(format!("{connections} connections watching {paths} paths\nTotal watches:{watches}\n"))
+    fn watch_summary(&self, Status { watches, .. }: &Status) -> String {
+        let (_, (connections, paths)) = self.hub.with_clients(|all| all.watchers_and_paths());
+        format!("{connections} connections watching {paths} paths\nTotal watches:{watches}\n")
     }
 
     fn conf(&self) -> String {
@@ -102,7 +95,7 @@ impl Frontend {
             settings.connections_max,
             settings.session_timeout_min.as_millis(),
             settings.session_timeout_max.as_millis(),
-            self.handle.replica().node().0,
+            self.backend.node().0,
         )
     }
 

@@ -7,10 +7,9 @@ use futures::FutureExt;
 use stratum_access::users::Login;
 use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
-use stratum_serving::Pinned;
-use stratum_stack::{BriefReader, FailureKind, Fault, View};
 use stratum_types::Principal;
 
+use super::backend::{Backend, Freshness, Standing};
 use super::claimant::Claimant;
 use super::connection::Connection;
 use super::hangup::Hangup;
@@ -18,13 +17,11 @@ use super::hub::Client;
 use super::isolation_check::patience;
 use super::session_password;
 use super::{Frontend, WHOLE};
-use crate::Namespace;
 use crate::machine::{Command, Connect};
 use crate::model::acl::Credentials;
 use crate::model::{Code, ConnectionEpoch, Password, Zxid};
 use crate::protocol::handshake::{Hello, Welcome};
 use crate::protocol::jute::Input;
-use crate::tree::Totals;
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
@@ -35,36 +32,21 @@ const FAREWELL_WAIT: Duration = Duration::from_secs(5);
 /// how fast a stranger can open sessions, and guess passwords.
 const STRANGER_PAUSE: Duration = Duration::from_secs(2);
 
-/// What one view says of a hello.
-struct Standing {
-    /// Whether the namespace has come as far as what the client has seen.
-    has_passed: bool,
-    /// Of the session to resume, if that is open and may be the caller's.
-    held_since: Option<Zxid>,
-}
-
-impl Standing {
-    fn of(view: &View, claimant: &Claimant) -> Result<Self, Fault> {
-        let has_passed = Totals::has_passed(view, claimant.hello.last_seen)?;
-        Ok(Self { has_passed, held_since: claimant.session(view)?.map(|it| it.held_since) })
-    }
-}
-
-impl Protocol for Frontend {
+impl<B: Backend> Protocol for Frontend<B> {
     fn connections_max(&self) -> usize {
         self.settings.connections_max
     }
 
     fn is_open(&self) -> bool {
-        !self.handle.replica().is_leaving()
+        self.backend.is_open()
     }
 
     fn note_backlog(&self) {
-        self.liveness.note_backlog();
+        self.backend.note_backlog(None);
     }
 
     fn note_backlog_of(&self, client: &str) {
-        self.liveness.note_backlog_of::<Namespace>(client);
+        self.backend.note_backlog(Some(client));
     }
 
     async fn converse(&self, caller: Caller<'_>) {
@@ -112,12 +94,13 @@ impl Protocol for Frontend {
             && let Ok(hello) = self.hear_hello(&mut socket, None).await
         {
             if *permit.principal() != Principal::Unauthenticated {
-                self.hear_unanswered(&Claimant::new(hello, permit), socket.account());
+                let claimant = Claimant::new(hello, permit);
+                self.backend.hear_unanswered(&claimant, socket.account().client_name());
             } else if let Some(session) = hello.resume {
                 // Some clients take a hang-up during a login for a wrong password, and give up.
                 greeted();
                 if let Ok(Some(_)) = self.log_in_to_resume(&mut socket, hello, permit).await {
-                    self.keep_alive(session, socket.account());
+                    self.backend.keep_alive(session, socket.account().client_name());
                 }
                 self.close(&mut socket, permit).await;
             }
@@ -130,7 +113,7 @@ impl Protocol for Frontend {
     }
 }
 
-impl Frontend {
+impl<B: Backend> Frontend<B> {
     fn note_hangup(&self, why: Hangup) {
         self.host().mark(why.mark());
         self.traffic.hung_up(why);
@@ -155,10 +138,11 @@ impl Frontend {
             loop {
                 socket.receive().await?;
                 let word = socket.received().first_chunk().copied();
-                let answer = |(word, permit): (_, &Permit)| {
-                    self.answer_word(&word, permit.allows(Right::Admin, WHOLE))
-                };
-                if let Some(text) = word.zip(known).and_then(answer) {
+                if let Some((word, permit)) = word.zip(known)
+                    && word.iter().all(u8::is_ascii_lowercase)
+                    && let is_admin = permit.allows(Right::Admin, WHOLE)
+                    && let Some(text) = Box::pin(self.answer_word(&word, is_admin)).await
+                {
                     socket.account().check_room_for(text.len())?;
                     socket.output().extend_from_slice(text.as_bytes());
                     socket.charge(0);
@@ -181,9 +165,9 @@ impl Frontend {
         hello: Hello,
         address: String,
         permit: &Permit,
-    ) -> Result<(Connection<'a>, Option<Box<Login>>), Hangup> {
+    ) -> Result<(Connection<'a, B>, Option<Box<Login>>), Hangup> {
         let (timeout, renewed) = (self.timeout_for(&hello), self.host().now());
-        let pinned = self.pinned.by(socket.account());
+        let account = &socket.account().clone();
         let stranger = Some(permit).filter(|it| *it.principal() == Principal::Unauthenticated);
         let mut login = None;
         if let Some(stranger) = stranger {
@@ -194,14 +178,14 @@ impl Frontend {
             None => Claimant::new(hello, permit),
         };
         let joining =
-            self.host().timeout(patience(timeout), self.join(&pinned, &claimant, timeout));
+            self.host().timeout(patience(timeout), self.join(&claimant, account, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
             biased;
             why = until_gone(socket) => {
                 if stranger.is_none() || login.is_some() {
-                    self.hear_unanswered(&claimant, socket.account());
+                    self.backend.hear_unanswered(&claimant, account.client_name());
                 }
                 return Err(why);
             }
@@ -218,15 +202,16 @@ impl Frontend {
             Welcome { session: epoch.session, password, timeout }.answer(&hello, socket.output());
             if let Some(stranger) = stranger {
                 login = Some(self.log_in_first(socket, stranger).await?);
-                self.keep_alive(epoch.session, socket.account());
+                self.backend.keep_alive(epoch.session, account.client_name());
             }
         }
 
         let credentials = credentials_of(&address);
         let client = Client { epoch, address, timeout, renewed };
-        let attached = self.hub.attach(client, socket.account())?;
-        let connection =
-            Connection::new(self, pinned, socket, attached, epoch, timeout, credentials);
+        let attached = self.backend.attach(&self.hub, client, account)?;
+        let connection = Connection::new(self, socket, attached, epoch, timeout, credentials);
+        let confirming = self.backend.confirm_attached(epoch, account);
+        self.host().timeout(patience(timeout), confirming).await.unwrap_or(Err(Hangup::CutOff))?;
         Ok((connection, login.map(Box::new)))
     }
 
@@ -242,25 +227,21 @@ impl Frontend {
         stranger: &Permit,
     ) -> Result<Option<Login>, Hangup> {
         let Some((session, password)) = hello.resume.zip(hello.password) else { return Ok(None) };
-        let (pinned, timeout) = (self.pinned.by(socket.account()), self.timeout_for(&hello));
-        if !self.may_resume(&pinned, &Claimant::new(hello, stranger)).await? {
+        let (account, timeout) = (&socket.account().clone(), self.timeout_for(&hello));
+        if !self.may_resume(&Claimant::new(hello, stranger), account).await? {
             Welcome::EXPIRED.answer(&hello, socket.output());
             return Err(Hangup::Finished);
         }
         Welcome { session, password, timeout }.answer(&hello, socket.output());
         let login = self.log_in_first(socket, stranger).await?;
-        if self.is_impostor(&pinned, &Claimant::logged_in(hello, &login)).await? {
+        if self.is_impostor(&Claimant::logged_in(hello, &login), account).await? {
             return Err(Hangup::Denied);
         }
         Ok(Some(login))
     }
 
-    async fn may_resume(
-        &self,
-        pinned: &Pinned<Namespace>,
-        claimant: &Claimant,
-    ) -> Result<bool, Hangup> {
-        let reading = async { self.standing(pinned, self.handle.read().await?, claimant).await };
+    async fn may_resume(&self, claimant: &Claimant, account: &Account) -> Result<bool, Hangup> {
+        let reading = self.backend.standing(claimant, account, Freshness::AfterBarrier);
         let standing =
             self.host().timeout(patience(self.timeout_for(&claimant.hello)), reading).await;
         let Standing { has_passed, held_since } = standing.unwrap_or(Err(Hangup::CutOff))?;
@@ -268,114 +249,71 @@ impl Frontend {
     }
 
     /// Whether it asks for an imported session that it may not have. The log checks only the password.
-    async fn is_impostor(
-        &self,
-        pinned: &Pinned<Namespace>,
-        claimant: &Claimant,
-    ) -> Result<bool, Hangup> {
-        Ok(claimant.as_adopter().is_some() && !self.may_resume(pinned, claimant).await?)
+    async fn is_impostor(&self, claimant: &Claimant, account: &Account) -> Result<bool, Hangup> {
+        Ok(claimant.as_adopter().is_some() && !self.may_resume(claimant, account).await?)
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
     async fn join(
         &self,
-        pinned: &Pinned<Namespace>,
         claimant: &Claimant,
+        account: &Account,
         timeout: Duration,
     ) -> Result<Option<(ConnectionEpoch, Password)>, Hangup> {
         let hello = &claimant.hello;
         let password = match (hello.resume, hello.password) {
-            (None, _) => session_password::draw(self.host(), self.handle.replica().format()),
+            (None, _) => session_password::draw(self.host(), self.backend.format()),
             (Some(_), None) => return Ok(None),
             (Some(_), Some(password)) => password,
         };
-        let client = pinned.served().account();
-        let is_resume = self.renew_at_once(claimant, client)?;
-        let place = self.joining.enter(client.payer(), is_resume);
+        let is_resume = self.backend.renew_at_once(claimant, account.client_name())?;
+        let place = self.joining.enter(account.payer(), is_resume);
         if self.joining.has_backlog() {
             self.host().mark("namespace.hello_waited");
-            self.note_backlog_of(client.client_name());
+            self.note_backlog_of(account.client_name());
         }
-        let (_turn, caller) = (place.until_called().await, stratum_stack::Caller::default());
+        let _turn = place.until_called().await;
         loop {
-            let held_since = self.held_since(pinned, claimant).await?;
-            if self.is_impostor(pinned, claimant).await? {
+            let held_since = self.held_since(claimant, account).await?;
+            if self.is_impostor(claimant, account).await? {
                 return Ok(None);
             }
             let if_held_since = hello.resume.map(|_| held_since.unwrap_or_default());
             let connect = Connect {
                 resume: hello.resume,
                 password: session_password::stored(password),
-                timeout,
+                timeout: timeout + B::renewal_interval(timeout),
                 if_held_since,
             };
             let command = match claimant.as_adopter() {
                 Some(name) => Command::Adopt { connect: connect.clone(), client: name.into() },
                 None => Command::Connect(connect.clone()),
             };
-            let proposing = pinned.propose(&command).waiting(&caller);
-            match if held_since.is_some() { proposing.first() } else { proposing }.await {
-                Err(failure) if failure.kind == FailureKind::Overloaded => {
-                    pinned.until_disks_may_have_room().await
-                }
-                // This replica was behind, and now is not. The client still waits here.
-                Ok(Err(rejection)) if rejection.code == Code::SessionMoved => {}
-                Ok(Err(rejection)) if rejection.code == Code::ConnectionLoss => {
+            match self.backend.connect(&command, account, held_since.is_some()).await? {
+                // The replica was behind, and now is not. The client still waits here.
+                Err(rejection) if rejection.code == Code::SessionMoved => {}
+                Err(rejection) if rejection.code == Code::ConnectionLoss => {
                     return Err(Hangup::Unavailable);
                 }
-                answer => {
-                    return Ok(answer?.ok().map(|done| (connect.epoch(done.zxid), password)));
-                }
+                answer => return Ok(answer.ok().map(|done| (connect.epoch(done.zxid), password))),
             }
         }
     }
 
-    /// A client that tries in vain to resume its session is alive, and its next try may not even be heard.
-    fn hear_unanswered(&self, claimant: &Claimant, client: &Account) {
-        if self.renew_at_once(claimant, client) == Ok(true) {
-            self.note_backlog_of(client.client_name());
-        }
-    }
-
-    /// So that the session does not expire while its hello waits. Says whether there may be one.
-    fn renew_at_once(&self, claimant: &Claimant, client: &Account) -> Result<bool, Hangup> {
-        let mut reader = BriefReader::new(self.handle.read_stale()?);
-        let found = reader.read_at_once(|view| claimant.session(view));
-        if let (Ok(Ok(Some(_))), Some(session)) = (&found, claimant.hello.resume) {
-            self.keep_alive(session, client);
-        }
-        Ok(!matches!(found, Ok(Ok(None))))
-    }
-
-    /// Renews the session, if this replica knows it. It fails for a client of another namespace.
+    /// Renews the session, if the replica knows it. It fails for a client of another namespace.
     async fn held_since(
         &self,
-        pinned: &Pinned<Namespace>,
         claimant: &Claimant,
+        account: &Account,
     ) -> Result<Option<Zxid>, Hangup> {
-        let mut standing = self.standing(pinned, self.handle.read_stale()?, claimant).await?;
-        claimant
-            .hello
-            .resume
-            .zip(standing.held_since)
-            .inspect(|&(session, _)| self.keep_alive(session, pinned.served().account()));
+        let mut standing = self.backend.standing(claimant, account, Freshness::Stale).await?;
+        if let Some((session, _)) = claimant.hello.resume.zip(standing.held_since) {
+            self.backend.keep_alive(session, account.client_name());
+        }
         if !standing.has_passed {
-            standing = self.standing(pinned, self.handle.read().await?, claimant).await?;
+            standing = self.backend.standing(claimant, account, Freshness::AfterBarrier).await?;
         }
         standing.has_passed.then_some(standing.held_since).ok_or(Hangup::Foreign)
-    }
-
-    /// After a restart every session's row is cold, so this outwaits a busy disk.
-    async fn standing(
-        &self,
-        pinned: &Pinned<Namespace>,
-        view: View,
-        claimant: &Claimant,
-    ) -> Result<Standing, Hangup> {
-        let claimant = claimant.clone();
-        let read = move |view: &View| Standing::of(view, &claimant);
-        let standing = pinned.read_large(self.handle.hold(view), read, |_| 0).await?;
-        Ok(standing.map_err(|fault| self.handle.report(fault))?)
     }
 }
 

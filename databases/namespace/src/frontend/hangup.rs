@@ -1,12 +1,15 @@
 //! Why a connection ends. A client whose session lives on simply connects again.
+//!
+//! A replica sends these to its gateways, so add a new one at the end.
 
+use serde::{Deserialize, Serialize};
 use stratum_access::OverBudget;
 use stratum_frontend::Closed;
 use stratum_stack::Failure;
 
 use crate::protocol::jute::Garbled;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Hangup {
     ClientLeft,
     /// It has had its last reply.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use stratum_host::Instant;
+
 use super::Frontend;
 use super::hangup::Hangup;
 
@@ -18,32 +20,43 @@ pub(super) fn patience(timeout: Duration) -> Duration {
 impl Frontend {
     /// Each connection then hangs up as soon as it owes its client nothing.
     pub(super) async fn wake_all_when_leaving(&self) {
-        self.handle.replica().until_leaving().await;
+        self.backend.handle.replica().until_leaving().await;
         self.hub.wake_all();
     }
 
     pub(super) async fn keep_checking_isolation(&self) {
         let dismissing_when_cut_off = async {
             loop {
-                self.handle.replica().until_cut_off().await;
+                self.backend.handle.replica().until_cut_off().await;
                 self.hub.dismiss(Hangup::CutOff, |_| true);
             }
         };
-        futures::join!(dismissing_when_cut_off, self.dismiss_the_unrenewed());
+        futures::join!(dismissing_when_cut_off, self.keep_dismissing_the_unrenewed());
     }
 
-    async fn dismiss_the_unrenewed(&self) {
+    async fn keep_dismissing_the_unrenewed(&self) {
         let patience_min = patience(self.settings.session_timeout_min);
         loop {
-            let (confirmed, now) = (self.liveness.confirmed(), self.host().now());
-            if self.handle.replica().was_found(|it| it.views.is_err()) {
+            let confirmed = self.backend.liveness.confirmed();
+            if self.backend.handle.replica().was_found(|it| it.views.is_err()) {
                 self.hub.dismiss(Hangup::Unavailable, |_| true);
-            } else if now - confirmed >= patience_min {
-                self.hub.dismiss(Hangup::CutOff, |client| {
-                    now - confirmed.max(client.renewed) >= patience(client.timeout)
-                });
             }
-            self.host().sleep_until((confirmed + patience_min).max(now + ROUND)).await;
+            self.dismiss_the_unrenewed(confirmed);
+            self.host()
+                .sleep_until((confirmed + patience_min).max(self.host().now() + ROUND))
+                .await;
+        }
+    }
+}
+
+impl<B> Frontend<B> {
+    /// Only the renewals from before `confirmed` are known to have counted.
+    pub(super) fn dismiss_the_unrenewed(&self, confirmed: Instant) {
+        let (now, patience_min) = (self.host().now(), patience(self.settings.session_timeout_min));
+        if now - confirmed >= patience_min {
+            self.hub.dismiss(Hangup::CutOff, |client| {
+                now - confirmed.max(client.renewed) >= patience(client.timeout)
+            });
         }
     }
 }

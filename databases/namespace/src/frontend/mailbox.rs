@@ -10,6 +10,7 @@ use stratum_stack::{Answer, Failure};
 
 use super::hangup::Hangup;
 use super::hub::{Posted, Rules};
+use super::upstream::Channel;
 use crate::Namespace;
 use crate::model::Zxid;
 
@@ -23,12 +24,18 @@ pub(super) struct Mailbox {
     /// It wakes the connection for the `outcomes` too.
     pub notices: Arc<hub::Mailbox<Rules>>,
     outcomes: Arc<Mutex<Outcomes>>,
+    /// A delegate has one. Its watches are the gateway's, which gets their notices.
+    pub channel: Option<Arc<Channel>>,
 }
 
 /// For the senders.
 impl Mailbox {
     pub fn new(notices: Arc<hub::Mailbox<Rules>>) -> Self {
-        Self { notices, outcomes: Arc::default() }
+        Self { notices, outcomes: Arc::default(), channel: None }
+    }
+
+    pub fn of_delegate(channel: Arc<Channel>) -> Self {
+        Self { channel: Some(channel), ..Self::new(hub::Mailbox::unlisted()) }
     }
 
     pub fn answer(&self, outcome: Outcome) {

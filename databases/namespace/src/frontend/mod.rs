@@ -1,48 +1,55 @@
-//! Serves the ZooKeeper protocol from one replica.
+//! Serves the ZooKeeper protocol: from this node's replica, or as a `gateway` to another's.
 //!
 //! Each client has one task, which goes through `greeting` and then runs a `connection`.
 //! Connections share the `hub`, which has their watches. Notices and the answers to writes reach a
-//! connection through its `mailbox`.
+//! connection through its `mailbox`. Both kinds of frontend have all that, and differ in their `backend`.
 //!
 //! `journal/decisions/databases/ordering-and-watches-in-the-namespace.md` says why the ordering rules hold.
 
+mod backend;
 mod browse;
 mod claimant;
 mod connection;
 mod four_letter;
+mod gateway;
 mod greeting;
 mod hangup;
 mod hub;
 mod isolation_check;
 mod listings;
+mod local;
 mod mailbox;
 mod missed;
 mod outlines;
 mod queries;
+mod records;
 mod servers;
 mod session_password;
 mod spreading;
 mod traffic;
+mod upstream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join4;
 use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::{HandshakeQueue, serve_tcp};
 use stratum_host::{Gauge, Host, Metrics};
-use stratum_layers::liveness::Liveness;
-use stratum_serving::{Pinned, Served};
+use stratum_serving::Served;
 use stratum_stack::{Database, Handle};
+use stratum_types::LogId;
+use tokio::sync::watch;
 
 pub use self::browse::{Look, Sight};
+use self::gateway::Remote;
 use self::hub::Hub;
+use self::local::Local;
 use self::outlines::SharedOutlines;
 pub use self::servers::keep_listing_servers;
 use self::spreading::Moves;
 use self::traffic::Traffic;
+use self::upstream::Gateways;
 use crate::Namespace;
-use crate::model::SessionId;
 
 /// Rights are to the namespace as a whole. Within it, ACLs decide.
 const WHOLE: Resource = Resource::all_of(Namespace::NAME);
@@ -90,22 +97,55 @@ pub async fn serve(
     settings: Settings,
 ) {
     let (pinned, _pinning) = served.pin(handle.clone());
-    let entrance = entrance.into();
-    let frontend = Arc::new(Frontend {
-        gate: entrance.gate().cloned(),
+    let (entrance, hub) = (entrance.into(), Hub::new(handle.clone(), settings));
+    let traffic = Traffic::new(metrics_of(&handle));
+    let backend = Local {
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
-        hub: Hub::new(handle.clone(), settings),
         outlines: SharedOutlines::default(),
-        joining: HandshakeQueue::default(),
         moves: Moves::default(),
-        traffic: Traffic::new(metrics_of(&handle)),
+        handle: handle.clone(),
         pinned,
-        handle,
-        settings,
+    };
+    let frontend = Frontend::new(&served, backend, hub, traffic, &entrance, settings);
+    let gateways = Arc::new(Gateways::new(frontend.clone(), entrance.budget.clone()));
+    let (host, same) = (frontend.host(), frontend.clone());
+    // In one task, so that a node without clients starts one thread for it.
+    let _keeping_up = host.spawn(async move {
+        futures::join!(
+            same.hub.keep_notifying(same.host()),
+            same.keep_checking_isolation(),
+            same.wake_all_when_leaving(),
+            same.keep_spreading_sessions(),
+            served.serve_gateways(handle, gateways),
+        );
     });
-    let _keeping_up = frontend.host().spawn(frontend.clone().keep_up());
-    let open = &frontend.traffic.connections;
-    serve_tcp(frontend.host(), entrance, frontend.clone(), open).await;
+    serve_tcp(host, entrance, frontend.clone(), &frontend.traffic.connections).await;
+}
+
+/// Like [`serve`], for a node that has no replica of the instance of `served`, or none that can serve.
+/// Once `departure` is true, it takes no more connections, and keeps that until the rest have drained.
+///
+/// # Panics
+/// If the node has not heard of the instance's shard.
+pub async fn serve_as_gateway(
+    served: Served<Namespace>,
+    entrance: impl Into<Entrance>,
+    settings: Settings,
+    departure: watch::Receiver<bool>,
+) {
+    let (entrance, shard) = (entrance.into(), served.instance_shard().expect("a known instance"));
+    let (backend, hub) = (Remote::new(served.clone(), shard), Hub::mirror(settings));
+    let traffic = Traffic::new(gateway_metrics(served.host(), shard));
+    let frontend = Frontend::new(&served, backend, hub, traffic, &entrance, settings);
+    let (host, same, streaming) = (frontend.host(), frontend.clone(), frontend.clone());
+    let _streaming = host.spawn(async move { streaming.backend.uplink.run(&*streaming).await });
+    let _keeping_up = host.spawn(async move {
+        futures::join!(
+            same.hub.keep_notifying(same.host()),
+            same.backend.see_clients_off(departure)
+        );
+    });
+    serve_tcp(host, entrance, frontend.clone(), &frontend.traffic.connections).await;
 }
 
 /// How many connections the frontend of this replica has.
@@ -117,38 +157,38 @@ fn metrics_of(handle: &Handle<Namespace>) -> Metrics {
     handle.host().metrics().labelled("shard", handle.replica().shard())
 }
 
+fn gateway_metrics(host: &Host, shard: LogId) -> Metrics {
+    host.metrics().labelled("shard", shard).labelled("via", "gateway")
+}
+
 /// What all of one listener's connections share.
-struct Frontend {
+struct Frontend<B = Local> {
+    backend: B,
+    /// For clients' work.
+    host: Host,
     /// Without one, nobody has a password.
     gate: Option<Gate>,
-    pinned: Pinned<Namespace>,
-    handle: Handle<Namespace>,
-    liveness: Arc<Liveness>,
     hub: Hub,
-    outlines: SharedOutlines,
     joining: HandshakeQueue,
-    moves: Moves,
     traffic: Traffic,
     settings: Settings,
 }
 
-impl Frontend {
+impl<B> Frontend<B> {
+    fn new(
+        served: &Served<Namespace>,
+        backend: B,
+        hub: Hub,
+        traffic: Traffic,
+        entrance: &Entrance,
+        settings: Settings,
+    ) -> Arc<Self> {
+        let (host, gate) = (served.host().clone(), entrance.gate().cloned());
+        let joining = HandshakeQueue::default();
+        Arc::new(Self { backend, host, gate, hub, joining, traffic, settings })
+    }
+
     fn host(&self) -> &Host {
-        self.pinned.served().host()
-    }
-
-    /// In one task, so that a node without clients starts one thread for it.
-    async fn keep_up(self: Arc<Self>) {
-        join4(
-            self.hub.keep_notifying(self.host()),
-            self.keep_checking_isolation(),
-            self.wake_all_when_leaving(),
-            self.keep_spreading_sessions(),
-        )
-        .await;
-    }
-
-    fn keep_alive(&self, session: SessionId, client: &stratum_access::Account) {
-        self.liveness.keep_alive_for::<Namespace>(session.number(), client.client_name());
+        &self.host
     }
 }

@@ -2,6 +2,7 @@
 
 use stratum_stack::{Abort, View};
 
+use super::hub::Mode;
 use super::listings::Listings;
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::path::ROOT;
@@ -76,6 +77,23 @@ impl Reader<'_> {
         };
         parts.iter().map(answer).collect()
     }
+}
+
+/// The watch that a read sets, if it asks for one. `outcome` says how it ends: a fault has no code.
+pub(super) fn watch_set_by<'a>(
+    query: &'a Query,
+    outcome: impl FnOnce(&str) -> Result<(), Option<Code>>,
+) -> Option<(Mode, &'a str)> {
+    let (mode, path) = match query {
+        Query::Exists(path) | Query::Data(path) => (Mode::Data, path),
+        Query::Children { path, .. } => (Mode::Children, path),
+        _ => return None,
+    };
+    let is_set = match outcome(path) {
+        Err(Some(Code::NoNode)) => matches!(query, Query::Exists(_)),
+        outcome => outcome.is_ok(),
+    };
+    is_set.then_some((mode, path))
 }
 
 /// About what an answer takes in memory, if that can be much.

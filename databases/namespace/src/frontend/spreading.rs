@@ -32,14 +32,14 @@ impl Frontend {
         }
         loop {
             self.host().sleep(ROUND).await;
-            self.moves.0.store(self.moves_wanted().await.unwrap_or(0), Relaxed);
+            self.backend.moves.0.store(self.moves_wanted().await.unwrap_or(0), Relaxed);
         }
     }
 
     async fn moves_wanted(&self) -> Option<u64> {
         let own = self.hub.session_count() as u64;
-        let all = self.pinned.read_stale(Totals::load).await.ok()?.sessions;
-        let share = all / self.handle.replica().replicas_up() as u64;
+        let all = self.backend.pinned.read_stale(Totals::load).await.ok()?.sessions;
+        let share = all / self.backend.handle.replica().replicas_up() as u64;
         let excess = own.checked_sub(share + share / 10 + EXCESS_TOLERATED)?;
         Some(excess.min(own.div_ceil(CONNECTIONS_PER_MOVE)))
     }

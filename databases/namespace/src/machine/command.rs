@@ -148,12 +148,14 @@ pub enum Event {
         old: Arc<Acl>,
         image: NodeImage,
     },
+    /// A step of an import, which may give earlier zxids another meaning.
+    Imported(Zxid),
     /// A command that had no other event. Frontends learn each zxid from an event.
     Quiet(Zxid),
 }
 
 /// A change to one node. All of its watchers share one of these.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Notice {
     pub zxid: Zxid,
     pub change: Change,
@@ -179,6 +181,7 @@ impl Event {
             Self::Ended(_, zxid)
             | Self::Cleared { zxid, .. }
             | Self::AclReplaced { zxid, .. }
+            | Self::Imported(zxid)
             | Self::Quiet(zxid) => *zxid,
         }
     }

@@ -174,7 +174,11 @@ impl Edit<'_> {
             Command::Unwatch { epoch, path } => self.unwatch(epoch, &path),
             Command::ForgetWatches { session, from } => self.forget_watches(session, &from),
             Command::ListServers(lines) => self.list_servers(lines),
-            Command::Import(step) => Ok(stratum_import::apply(self, step)?),
+            Command::Import(step) => {
+                stratum_import::apply(self, step)?;
+                self.events.push(Event::Imported(self.zxid));
+                Ok(())
+            }
         }
     }
 

@@ -67,7 +67,7 @@ pub struct Stat {
 }
 
 /// What can happen to a node, with the protocol's numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
     Created = 1,
     Deleted = 2,

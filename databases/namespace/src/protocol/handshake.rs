@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::jute::{Decode, Garbled, Input, frame};
 use crate::model::{Data, Password, SessionId, Zxid};
 
 const PROTOCOL_VERSION: i32 = 0;
 
 /// What a client opens with.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub last_seen: Zxid,
     pub timeout: Duration,

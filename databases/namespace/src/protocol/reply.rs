@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Shape;
-use super::jute::{Encode, frame};
+use super::jute::{Encode, Input, frame};
 use super::opcode::*;
 use crate::machine::{Effect, Rejection, Reply};
 use crate::model::acl::Grant;
@@ -76,12 +76,46 @@ pub fn pong(out: &mut Vec<u8>) {
     reply(out, PING_XID, Zxid::default(), Ok(()));
 }
 
-pub fn notification(out: &mut Vec<u8>, change: Change, path: &str) {
-    notification_at(out, Zxid(-1), change, path);
-}
-
 pub fn notification_at(out: &mut Vec<u8>, zxid: Zxid, change: Change, path: &str) {
     reply(out, NOTIFICATION_XID, zxid, Ok((change as i32, CONNECTED, path)));
+}
+
+/// Only for a gateway: no later reply is older than `zxid`, so the notices up to there need not wait.
+pub fn release(out: &mut Vec<u8>, zxid: Zxid) {
+    frame(out, &zxid);
+}
+
+/// A frame that one of the functions here has made.
+pub struct Told<'a> {
+    pub xid: i32,
+    pub zxid: Zxid,
+    pub is_success: bool,
+    /// See [`release`].
+    pub is_release: bool,
+    /// All of it, with its length.
+    pub frame: &'a [u8],
+    body: &'a [u8],
+}
+
+impl<'a> Told<'a> {
+    /// Those that are whole.
+    pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let mut input = Input(Input(bytes).buffer().ok()??);
+            let frame = bytes.split_off(..size_of::<i32>() + input.0.len())?;
+            let is_release = input.0.len() == size_of::<Zxid>();
+            let (xid, zxid, code): (_, _, i32) =
+                if is_release { (0, input.read().ok()?, OK) } else { input.read().ok()? };
+            Some(Self { xid, zxid, is_success: code == OK, is_release, frame, body: input.0 })
+        })
+    }
+
+    pub fn notification(&self) -> Option<(Zxid, Change, String)> {
+        (self.xid == NOTIFICATION_XID).then_some(())?;
+        let (number, _state, path): (i32, i32, _) = Input(self.body).read().ok()?;
+        let all = [Change::Created, Change::Deleted, Change::Data, Change::Children];
+        Some((self.zxid, all.into_iter().find(|&it| it as i32 == number)?, path))
+    }
 }
 
 /// A multi that fails is still a success on the outside, with an error for each step inside.

@@ -103,7 +103,7 @@ fn a_flood_of_connections_is_bounded_and_does_not_lock_clients_out() {
     harmlessly(settings, async |cluster, _client| {
         let (host, mut flood, mut clients) = (cluster.sim.host(), Vec::new(), Vec::new());
         for _ in 0..200 {
-            flood.push(host.network().connect(&address(1)).await.unwrap());
+            flood.push(host.network().connect(&cluster.address(1)).await.unwrap());
         }
         while let Ok(client) = cluster.connect(1, &Session::new(TIMEOUT)).await {
             clients.push(client);
@@ -145,7 +145,7 @@ fn one_client_cannot_fill_memory_with_watches_on_however_many_connections() {
         }
         modest.ok(create("/a", PERSISTENT)).await;
         assert_eq!(modest.take_events().await.len(), 1);
-        assert!(watch_count(&cluster.sim.host(), &address(1)).await * 10_000 < BYTES_MAX);
+        assert!(watch_count(&cluster.sim.host(), &cluster.address(1)).await * 10_000 < BYTES_MAX);
         cluster.assert_ran("namespace.too_many_watches");
 
         drop(hoarders);

@@ -2,11 +2,11 @@
 
 use crate::support::calls::*;
 use crate::support::client::say;
-use crate::support::cluster::{address, simulate};
+use crate::support::cluster::{Route, address, simulate_only};
 
 #[test]
 fn each_word_tells_of_its_node() {
-    simulate(async |cluster| {
+    simulate_only(Route::Direct, async |cluster| {
         let (mut client, host) = (cluster.client(2).await, cluster.sim.host());
         client.ok(create("/a", EPHEMERAL)).await;
         client.ok(get_and_watch("/a")).await;

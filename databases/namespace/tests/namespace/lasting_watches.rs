@@ -12,7 +12,7 @@ use stratum_namespace::testing::Endings;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, event, refused};
-use crate::support::cluster::{Cluster, simulate};
+use crate::support::cluster::{Cluster, Route, simulate, simulate_only};
 
 /// A client on n3 that has seen these nodes.
 async fn having_made(cluster: &Cluster, paths: &[&str]) -> Client {
@@ -85,7 +85,7 @@ fn a_persistent_watch_hears_of_its_node_and_that_its_children_changed() {
 
 #[test]
 fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deletion() {
-    simulate(async |cluster| {
+    simulate_only(Route::Direct, async |cluster| {
         let mut old = having_made(cluster, &["/a", "/a/set", "/deleted", "/quiet"]).await;
         cluster.shard.isolate(3);
         change(cluster, [set("/a/set", ""), delete("/deleted")]).await;

@@ -6,6 +6,7 @@ mod certificates;
 mod differential;
 mod four_letter;
 mod fuzz;
+mod gateways;
 mod herds;
 mod histories;
 mod lasting_watches;

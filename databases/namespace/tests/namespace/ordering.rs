@@ -13,7 +13,7 @@ use stratum_types::NodeId;
 
 use crate::support::calls::*;
 use crate::support::client::{Answer, Client, Message, event, refused};
-use crate::support::cluster::{Cluster, NODES, simulate, simulate_within};
+use crate::support::cluster::{Cluster, NODES, Route, simulate, simulate_only, simulate_within};
 use crate::support::workload::Workload;
 
 /// Each succeeds only if just the ones before it have.
@@ -234,7 +234,7 @@ fn a_write_left_on_an_old_connection_cannot_follow_a_read_on_the_new_one() {
 
 #[test]
 fn a_node_that_is_behind_holds_reads_back_and_drops_nobody_for_a_short_outage() {
-    simulate(async |cluster| {
+    simulate_only(Route::Direct, async |cluster| {
         let (mut writer, mut reader) = (cluster.client(1).await, cluster.client(3).await);
         cluster.shard.isolate(3);
         writer.ok(create("/new", PERSISTENT)).await;
@@ -270,7 +270,7 @@ fn no_read_on_any_node_is_older_than_what_another_client_was_told() {
 
 #[test]
 fn reads_that_wait_together_share_a_barrier() {
-    simulate(async |cluster| {
+    simulate_only(Route::Direct, async |cluster| {
         let mut clients = join_all((0..100).map(|_| cluster.client(3))).await;
         cluster.shard.log.set_cut_off(NodeId(3), true);
         join_all(clients.iter_mut().map(|client| client.send(vec![get("/"); 5]))).await;

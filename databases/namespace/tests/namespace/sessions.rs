@@ -13,7 +13,9 @@ use tokio::io::AsyncWriteExt;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, Refusal, Session, event, refused};
-use crate::support::cluster::{Cluster, NODES, address, simulate, simulate_with};
+use crate::support::cluster::{
+    Cluster, NODES, Route, address, simulate, simulate_all, simulate_only, simulate_with,
+};
 
 const SHORTEST: Duration = Duration::from_secs(4);
 
@@ -88,7 +90,7 @@ fn a_session_that_moves_keeps_its_nodes_and_loses_its_old_connection() {
 #[test]
 fn a_cut_off_node_drops_its_clients_in_time_to_move() {
     for node in 1..=NODES {
-        simulate(async |cluster| {
+        simulate_only(Route::Direct, async |cluster| {
             let mut holder = lock_holder(cluster, node).await;
             assert!(stay(cluster, &mut holder, SHORTEST).await);
             let other = node % NODES + 1;
@@ -107,7 +109,7 @@ fn a_cut_off_node_drops_its_clients_in_time_to_move() {
 
 #[test]
 fn a_cut_off_node_drops_a_client_that_waits_for_a_long_read() {
-    simulate(async |cluster| {
+    simulate_only(Route::Direct, async |cluster| {
         let mut holder = lock_holder(cluster, 2).await;
         holder.ok(multi(MULTI, (0..3000).map(|n| create(&format!("/{n}"), PERSISTENT)))).await;
         cluster.shard.machine(2).set_isolated_work_hung(true);
@@ -296,7 +298,8 @@ fn a_client_that_finds_no_room_keeps_its_session_while_it_tries_with_the_right_p
 
 #[test]
 fn sessions_spread_over_the_nodes_that_are_up_and_then_stay() {
-    simulate_with(Settings { spreads_sessions: true, ..Settings::default() }, async |cluster| {
+    let settings = Settings { spreads_sessions: true, ..Settings::default() };
+    simulate_all(&[Route::Direct], settings, Default::default(), async |cluster| {
         cluster.shard.machine(3).kill();
         let settle = async |_| {
             let (mut node, end) = (2, cluster.sim.elapsed() + SHORTEST * 10);

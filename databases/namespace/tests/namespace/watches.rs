@@ -10,7 +10,9 @@ use stratum_namespace::protocol::opcode::*;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, event};
-use crate::support::cluster::{Cluster, NODES, simulate, simulate_with, simulate_within};
+use crate::support::cluster::{
+    Cluster, NODES, Route, simulate, simulate_only, simulate_with, simulate_within,
+};
 
 #[test]
 fn an_event_comes_after_the_reply_that_set_its_watch_and_before_any_that_shows_its_change() {
@@ -146,7 +148,7 @@ fn a_client_that_moves_misses_no_change() {
 
 #[test]
 fn a_client_misses_no_change_that_its_node_got_in_a_snapshot() {
-    simulate(async |cluster| {
+    simulate_only(Route::Direct, async |cluster| {
         let mut client = watch_all(cluster).await;
         cluster.shard.isolate(3);
         let writer = change_all(cluster).await;

@@ -69,7 +69,7 @@ fn connections(Overview { nodes, shards, .. }: &Overview) -> Option<Finding> {
         _ => format!("If {failures} of the namespace's nodes failed, live sessions would expire"),
     };
     let advice = "Raise the limit on open files, `zookeeper_connections_max` or \
-        `connections_memory_mib`, or add replicas with `stratum shard replicas`.";
+        `connections_memory_mib`, or send clients to the nodes of `stratum instance gateways`.";
     let survivors = rooms.len() - failures;
     let detail = format!("{open} connections are open, and {survivors} nodes have room for {room}");
     Some(Warning.finding(what, advice).with([detail]))

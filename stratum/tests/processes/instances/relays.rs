@@ -31,7 +31,9 @@ fn a_client_with_one_address_keeps_its_lock_when_the_namespace_leaves_that_node(
     move_shard(&cluster, LogId(1), 2..=6);
     let (data, stat) = eventually(|| {
         let metrics = cluster.admin_at(node.id).get_text("/metrics")?;
-        ensure!(metrics.contains("relayed_connections{} 1"), "the client is not relayed yet");
+        let is_counted =
+            |line: &str| line.contains("_connections{") && line.ends_with("gateway\"} 1");
+        ensure!(metrics.lines().any(is_counted), "the client is not at the gateway yet");
         Ok(runtime.block_on(client.get_data("/lock"))?)
     })
     .unwrap();
@@ -42,6 +44,28 @@ fn a_client_with_one_address_keeps_its_lock_when_the_namespace_leaves_that_node(
     probe.read_to_string(&mut answer).unwrap();
     assert_eq!(answer, "imok");
     assert_ne!(upstream(node.etcd.as_ref().unwrap()), node.id);
+}
+
+#[test]
+fn each_zone_has_a_short_list_of_gateways_that_serve() {
+    let cluster = &start(8, &["--zones", "1"]);
+    move_shard(cluster, LogId(1), 1..=5);
+    let expected =
+        [6, 7, 8].map(|it| cluster.node(NodeId(it)).zookeeper.clone().unwrap()).join(",");
+    let is_listed = |line, text: &str| {
+        eventually(|| {
+            let printed = run(cluster, line);
+            ensure!(printed.split_whitespace().eq(text.split(' ')), "{printed}");
+            Ok(())
+        })
+    };
+    is_listed("instance gateways", &format!("z1 {expected}")).unwrap();
+    is_listed("instance gateways --zone z1", &expected).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        assert!(Client::connect(&expected).await.unwrap().check_stat("/").await.unwrap().is_some());
+    });
+    assert_refused(cluster, "instance gateways --zone moon", "no node is in the zone");
+    assert_refused(cluster, "instance gateways absent", "there is no namespace");
 }
 
 #[test]

@@ -101,8 +101,8 @@ pub use self::growth::{simulate_growth, simulate_troubled_growth};
 use self::inspector::Digests;
 use self::instances::Instances;
 use self::kv::EtcdClients;
-use self::namespace::ZooKeeperClients;
 pub use self::namespace::relayed::a_relayed_session_moves_off_a_replica_that_is_cut_off;
+use self::namespace::{Entry, ZooKeeperClients};
 use self::node::Process;
 use self::splits::Splits;
 pub use self::stalls::simulate_stalls;
@@ -192,12 +192,22 @@ pub fn simulate_upkeep(sim: &Sim) -> Result<(), String> {
 
 /// As [`simulate_upkeep`], while every node takes ZooKeeper clients, and instances come and go.
 pub fn simulate_instances(sim: &Sim) -> Result<(), String> {
+    simulate_entering_by(sim, Entry::ReplicasAndRelays)
+}
+
+/// The same through gateways. In three runs of four, even the clients of a node with a replica use one.
+pub fn simulate_gateways(sim: &Sim) -> Result<(), String> {
+    let is_mixed = sim.seed().is_multiple_of(4);
+    simulate_entering_by(sim, if is_mixed { Entry::ReplicasAndGateways } else { Entry::Gateways })
+}
+
+fn simulate_entering_by(sim: &Sim, entry: Entry) -> Result<(), String> {
     run(sim, |sim| {
         let system = StackSystem::draw_with_upkeep(sim);
         let stage = &system.stage;
         let workloads = vec![
             TableStore::new(stage),
-            ZooKeeperClients::on_every_node(stage),
+            ZooKeeperClients::by(stage, entry),
             Instances::new(stage) as _,
         ];
         StackSystem { workloads, ..system }

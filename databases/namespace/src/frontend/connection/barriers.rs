@@ -28,6 +28,11 @@ impl Barriers {
         self.wanted_until = request;
     }
 
+    /// For requests that come after their barrier.
+    pub fn pass_until(&mut self, request: u64) {
+        self.passed_until = request;
+    }
+
     pub fn is_fresh(&self, request: u64) -> bool {
         request <= self.passed_until
     }

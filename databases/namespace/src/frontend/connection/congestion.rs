@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_host::Instant;
 
-use super::Connection;
+use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::isolation_check::patience;
 
@@ -25,7 +25,7 @@ pub(super) struct Congestion {
     next_check: BoxFuture<'static, ()>,
 }
 
-impl Connection<'_> {
+impl<B: Serve> Connection<'_, B> {
     pub(super) fn check_congestion(&mut self, context: &mut Context) -> Result<(), Hangup> {
         if self.has_room() {
             self.congestion = None;
@@ -39,7 +39,7 @@ impl Connection<'_> {
         if congestion.next_check.poll_unpin(context).is_ready() {
             let still_for = host.now() - congestion.moved;
             if !can_hear && still_for >= patience(self.timeout) {
-                self.frontend.keep_alive(self.epoch.session, self.socket.account());
+                B::renew(self);
                 return Err(Hangup::TooSlow);
             }
             congestion.is_stuck |= still_for >= CHECK_INTERVAL;

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use stratum_frontend::COPIES;
+use foldhash::HashSet;
 
-use super::Connection;
+use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Mode, Posted, Restrictions};
+use crate::frontend::missed::Missed;
 use crate::machine::Notice;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid, path};
@@ -32,7 +33,7 @@ pub(super) fn if_ready<T>(poll: Poll<T>) -> Option<T> {
     if let Poll::Ready(result) = poll { Some(result) } else { None }
 }
 
-impl Connection<'_> {
+impl<B: Serve> Connection<'_, B> {
     /// Takes `step` whenever anything has happened, until it gives a result.
     pub(super) fn exchange_until<T>(
         &mut self,
@@ -84,17 +85,16 @@ impl Connection<'_> {
         self.exchange_until(|this, _| Ok((!this.must_yield).then_some(()))).await
     }
 
-    /// Replies to the writes that have their answers, and passes on the notices that are due.
+    /// Sends the replies that have come, and passes on the notices that are due.
     pub(super) fn tell_news(&mut self) -> Result<(), Hangup> {
-        if !self.is_settled() {
-            self.finish_writes()?;
-        }
+        B::send_replies(self)?;
         self.notify_while_there_is_room()
     }
 
     /// Says whether anything has happened that the connection may be waiting for. If not, the task
     /// is woken when something does.
     fn exchange(&mut self, context: &mut Context) -> Result<bool, Hangup> {
+        B::send_calls(self);
         let (was_congested, unsent) = (self.socket.is_congested(), self.socket.unsent_bytes());
         let _ = self.socket.poll_flush(context)?;
         // Whatever it waits for: a pong would tell the client that its session is safe here.
@@ -109,7 +109,7 @@ impl Connection<'_> {
         // A client that hears from us stays here, and it is not its fault if its pings lie unread.
         let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
         if has_input || is_relieved || is_served_unheard {
-            self.frontend.keep_alive(self.epoch.session, self.socket.account());
+            B::renew(self);
             if let Some(congestion) = &mut self.congestion {
                 congestion.moved = self.frontend.host().now();
             }
@@ -117,15 +117,14 @@ impl Connection<'_> {
         if has_input || is_relieved {
             self.take_requests()?;
         }
-        self.retry_writes_when_due(context)?;
+        let has_advanced = B::advance(self, context)?;
         self.charge();
         self.check_congestion(context)?;
-        let is_fresh = self.barriers.advance(&self.pinned, context);
-        Ok(has_input || is_relieved || is_fresh)
+        Ok(has_input || is_relieved || has_advanced)
     }
 
     pub(super) fn charge(&mut self) {
-        self.socket.charge(COPIES * self.writes.bytes() + self.serving_bytes + self.parked.bytes());
+        self.socket.charge(B::held_bytes(&self.calls) + self.serving_bytes);
     }
 
     pub(super) fn has_room(&self) -> bool {
@@ -140,25 +139,27 @@ impl Connection<'_> {
     }
 
     pub(super) fn take_requests(&mut self) -> Result<(), Hangup> {
-        let traffic = &self.frontend.traffic;
+        let traffic = self.traffic;
         while let Some(frame) = self.socket.admit_frame(FRAME_BYTES_MAX)? {
             traffic.received.inc();
             let kind = Kind::of(frame)?;
             if kind == Kind::Ping {
-                reply::pong(self.socket.output());
-                traffic.sent.inc();
+                B::hear_ping(self);
                 continue;
             }
             self.received += 1;
-            if kind != Kind::Write {
-                self.barriers.want_for(self.received);
-            }
+            B::note_request(self, kind);
             traffic.outstanding.inc();
             if self.timed.is_none() && self.received % TIMED_EVERY == 1 {
                 self.timed = Some((self.received, self.frontend.host().now()));
             }
         }
         Ok(())
+    }
+
+    pub(super) fn pong(&mut self) {
+        reply::pong(self.socket.output());
+        self.traffic.sent.inc();
     }
 
     /// Answers the next request, which saw the namespace as it was at `zxid`.
@@ -185,8 +186,8 @@ impl Connection<'_> {
     /// The reply is in the output, after the notices up to `zxid`.
     pub(super) fn note_reply(&mut self, zxid: Zxid) {
         self.answered += 1;
-        self.writes.last_zxid = self.writes.last_zxid.max(zxid);
-        let traffic = &self.frontend.traffic;
+        B::note_reply(&mut self.calls, zxid);
+        let traffic = self.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();
         if let Some((_, arrived)) = self.timed.take_if(|(number, _)| *number == self.answered) {
@@ -201,9 +202,7 @@ impl Connection<'_> {
 
     /// What does not fit stays in the mailbox, where it is shared, and counted.
     fn notify_while_there_is_room(&mut self) -> Result<(), Hangup> {
-        // A player on another thread shows a run before it answers the writes in it. So a notice
-        // may be newer than a reply that is still to come, and then that reply must go first.
-        let must_wait = |this: &Self| this.socket.is_congested() || this.writes.are_under_way();
+        let must_wait = |this: &Self| this.socket.is_congested() || B::holds_notices(this);
         while self.notify_once(if must_wait(self) { Zxid::default() } else { LATEST }, |_| ())? {}
         Ok(())
     }
@@ -228,10 +227,30 @@ impl Connection<'_> {
         if is_due && notice.acl.check(&self.credentials, READ).is_ok() {
             let zxid = if self.takes_event_zxids { notice.zxid } else { Zxid(-1) };
             reply::notification_at(self.socket.output(), zxid, notice.change, &notice.path);
-            self.frontend.traffic.sent.inc();
+            self.traffic.sent.inc();
             on_told(notice);
         }
         Ok(true)
+    }
+
+    /// What one watch has missed, another that was set a moment sooner may have heard. That is told once.
+    pub(super) fn tell_missed(&mut self, missed: Vec<Missed>) -> Result<(), Hangup> {
+        if missed.is_empty() {
+            return Ok(());
+        }
+        let mut told = HashSet::default();
+        for event @ (zxid, change, path) in &missed {
+            while self
+                .notify_once(*zxid, |it| _ = told.insert((it.zxid, it.change, it.path.clone())))?
+            {
+            }
+            if !told.contains(event) {
+                // A gateway needs the zxid, in order to do the same.
+                let zxid = if self.mailbox.channel.is_some() { *zxid } else { Zxid(-1) };
+                reply::notification_at(self.socket.output(), zxid, *change, path);
+            }
+        }
+        Ok(())
     }
 
     /// Whether the client could have found the node by listing, from a recursive watch of its own.

@@ -17,6 +17,14 @@ const PATH_BYTES: usize = 512;
 pub(super) struct Growth(usize);
 
 impl Growth {
+    /// For a connection whose earlier writes are not known. Its next ephemeral node is checked.
+    pub const UNKNOWN: Self = Self(UNCHECKED_MAX);
+
+    /// Whether it has found a session ending, and so must not be forgotten.
+    pub fn is_limited(&self) -> bool {
+        self.0 > UNCHECKED_MAX
+    }
+
     /// Counts a write that is about to be proposed, or names a session that it must wait for.
     pub fn admit(&mut self, steps: &[Step], hub: &Hub) -> Result<(), SessionId> {
         let weight = |path: &str| path.len().div_ceil(PATH_BYTES);

@@ -103,7 +103,7 @@ impl Connection<'_> {
     /// is in memory, and there is room.
     pub(super) fn try_park(&mut self, xid: i32, query: &Query) -> Result<bool, Hangup> {
         let (Query::Data(path) | Query::Exists(path)) = query else { return Ok(false) };
-        if self.writes.are_large() || !self.socket.has_room() {
+        if self.calls.writes.are_large() || !self.socket.has_room() {
             return Ok(false);
         }
         let hub = &self.frontend.hub;
@@ -122,14 +122,14 @@ impl Connection<'_> {
         };
         let answer_bytes: usize = answer.iter().flatten().map(weight).sum();
         let bytes = CLAIM_BYTES + path.len() + credentials.bytes() + answer_bytes;
-        let Some(answer) = answer.filter(|_| self.parked.bytes + bytes <= BYTES_MAX) else {
+        let Some(answer) = answer.filter(|_| self.calls.parked.bytes + bytes <= BYTES_MAX) else {
             return hub.release(claim, zxid).map(|_| false);
         };
         self.frontend.host().mark("namespace.read_parked");
-        self.parked.bytes += bytes;
-        self.parked.reads.push_back(ParkedRead {
+        self.calls.parked.bytes += bytes;
+        self.calls.parked.reads.push_back(ParkedRead {
             xid,
-            writes_before: self.writes.begun(),
+            writes_before: self.calls.writes.begun(),
             wants_data: matches!(query, Query::Data(_)),
             credentials,
             answer,
@@ -144,20 +144,20 @@ impl Connection<'_> {
     /// Replies to the reads that no unanswered write precedes, and says whether all of them are gone.
     /// One whose answer has outgrown its charge waits until the socket has room.
     pub(super) fn reply_to_parked(&mut self) -> Result<bool, Hangup> {
-        while self.parked.is_due(self.writes.answered())
-            && let Some(mut read) = self.parked.reads.pop_front()
+        while self.calls.parked.is_due(self.calls.writes.answered())
+            && let Some(mut read) = self.calls.parked.reads.pop_front()
         {
-            let zxid = self.writes.last_zxid.max(self.last_notified);
+            let zxid = self.calls.writes.last_zxid.max(self.last_notified);
             read.settle(&self.frontend.hub, zxid)?;
             if read.answer.as_ref().map_or(0, weight) > read.bytes && self.socket.is_congested() {
-                self.parked.reads.push_front(read);
+                self.calls.parked.reads.push_front(read);
                 return Ok(false);
             }
-            self.parked.bytes -= read.bytes;
+            self.calls.parked.bytes -= read.bytes;
             self.reply(read.xid, read.zxid, read.answer)?;
         }
-        if self.parked.is_empty() {
-            self.parked.reads = VecDeque::new();
+        if self.calls.parked.is_empty() {
+            self.calls.parked.reads = VecDeque::new();
         }
         Ok(true)
     }

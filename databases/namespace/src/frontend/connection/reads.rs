@@ -11,9 +11,9 @@ use stratum_stack::{Abort, BriefReader, FailureKind, HeldView, Slow, View};
 use super::exchange::if_ready;
 use super::{Connection, Deferred};
 use crate::frontend::hangup::Hangup;
-use crate::frontend::hub::{Mode, Moment};
+use crate::frontend::hub::Moment;
 use crate::frontend::listings::Listings;
-use crate::frontend::queries::{Reader, weight};
+use crate::frontend::queries::{Reader, watch_set_by, weight};
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::{Checked, Code, SessionId, Zxid};
 use crate::protocol::reply::{self, Found};
@@ -30,7 +30,7 @@ const WARMED_AHEAD_MAX: usize = 64;
 type Looked = Result<Checked<Found>, Slow>;
 
 /// A read that has been tried at `moment`, and may have proved cold, long or large.
-pub(super) struct SlowRead {
+pub(in crate::frontend) struct SlowRead {
     xid: i32,
     query: Query<'static>,
     watch: bool,
@@ -55,7 +55,7 @@ impl Question {
 
 /// How a read on the connection's own thread treats rows that are not in the row cache.
 #[derive(Clone, Copy)]
-pub(super) enum Disk {
+pub(in crate::frontend) enum Disk {
     Avoided,
     /// Another thread has just read them, so they are in some cache below it.
     Warmed,
@@ -74,15 +74,15 @@ impl Connection<'_> {
     /// Whether this replica has applied all that anyone had been told of when the request being
     /// served arrived.
     pub(super) fn is_fresh(&self) -> bool {
-        self.barriers.is_fresh(self.begun)
+        self.calls.barriers.is_fresh(self.begun)
     }
 
     /// Begins to load the rows that the next requests name, so that their cache misses overlap.
     pub(super) fn prefetch(&mut self) {
         let count = (self.received - self.begun).min(PREFETCHED_MAX);
-        self.prefetched = self.begun + count;
+        self.calls.prefetched = self.begun + count;
         if count > 1
-            && let Ok(view) = self.frontend.handle.read_stale()
+            && let Ok(view) = self.frontend.backend.handle.read_stale()
         {
             Node::prefetch(&view, self.socket.backlog().take(count as usize).filter_map(looked_up));
         }
@@ -164,7 +164,9 @@ impl Connection<'_> {
         let bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes_of);
         let answer = match answer.filter(|_| bytes <= SMALL_BYTES_MAX) {
             Some(answer) => answer,
-            None => self.answer_in_turn(self.frontend.handle.hold(view), query, bytes).await?,
+            None => {
+                self.answer_in_turn(self.frontend.backend.handle.hold(view), query, bytes).await?
+            }
         };
         self.reply_to_read(xid, zxid, answer)
     }
@@ -178,12 +180,12 @@ impl Connection<'_> {
         match answer {
             Ok(found) => self.reply(xid, zxid, Ok(found)),
             Err(Abort::Rejected(code)) => self.reply(xid, zxid, Err::<(), _>(code)),
-            Err(Abort::Fault(fault)) => Err(self.frontend.handle.report(fault).into()),
+            Err(Abort::Fault(fault)) => Err(self.frontend.backend.handle.report(fault).into()),
         }
     }
 
     pub(super) fn answer(&self, view: &View, query: &Query) -> Checked<Found> {
-        let (who, listings) = (&self.credentials, &*self.listings);
+        let (who, listings) = (&self.credentials, &*self.calls.listings);
         Reader { view, session: self.epoch.session, who, listings }.answer(query)
     }
 
@@ -209,26 +211,14 @@ impl Connection<'_> {
         self.frontend.hub.at_moment(|view, clients| {
             let answer = read(view, clients.ending);
             // The watch must be set at this moment, also if the answer is found later.
-            let ends_with = |path, is_wanted: fn(Option<&Abort<Code>>) -> bool| match &answer {
-                Ok(answer) => is_wanted(answer.as_ref().err()),
-                Err(_) => is_wanted(Node::open(view, path, &self.credentials, READ).as_ref().err()),
+            let outcome = |path: &str| match &answer {
+                Ok(answer) => outcome_of(answer),
+                Err(_) => outcome_of(&Node::open(view, path, &self.credentials, READ)),
             };
-            let succeeds = |path| ends_with(path, |it| it.is_none());
-            let may_hear_of = |path| {
-                ends_with(path, |it| matches!(it, None | Some(Abort::Rejected(Code::NoNode))))
-            };
-            match (query, &answer) {
-                (_, Err(Slow::Cold)) => {}
-                (Query::Exists(path), _) if may_hear_of(path) => {
-                    clients.watch(&self.mailbox, Mode::Data, path)?;
-                }
-                (Query::Data(path), _) if succeeds(path) => {
-                    clients.watch(&self.mailbox, Mode::Data, path)?;
-                }
-                (Query::Children { path, .. }, _) if succeeds(path) => {
-                    clients.watch(&self.mailbox, Mode::Children, path)?;
-                }
-                _ => {}
+            if !matches!(answer, Err(Slow::Cold))
+                && let Some((mode, path)) = watch_set_by(query, outcome)
+            {
+                clients.watch(&self.mailbox, mode, path)?;
             }
             Ok(answer)
         })
@@ -254,7 +244,7 @@ impl Connection<'_> {
         if !ending.is_empty() {
             drop(view);
             self.until_paths_are_cleared(query, &ending, deadline).await?;
-            view = self.frontend.handle.read_stale()?;
+            view = self.frontend.backend.handle.read_stale()?;
         }
         self.warm(view, warm).await?;
         loop {
@@ -273,7 +263,7 @@ impl Connection<'_> {
         ending: &[SessionId],
         deadline: Instant,
     ) -> Result<(), Hangup> {
-        let pinned = self.pinned.clone();
+        let pinned = self.calls.pinned.clone();
         let clearing = async {
             for &session in ending {
                 for path in query.paths().into_iter().map(Arc::<str>::from) {
@@ -296,7 +286,7 @@ impl Connection<'_> {
     }
 
     fn question(&self, query: Query<'static>) -> Question {
-        let (who, listings) = (self.credentials.clone(), self.listings.clone());
+        let (who, listings) = (self.credentials.clone(), self.calls.listings.clone());
         Question { session: self.epoch.session, who, listings, query }
     }
 
@@ -305,7 +295,7 @@ impl Connection<'_> {
         view: View,
         read: impl Fn(&View) + Send + Sync + 'static,
     ) -> Result<(), Hangup> {
-        let (pinned, view) = (self.pinned.clone(), self.frontend.handle.hold(view));
+        let (pinned, view) = (self.calls.pinned.clone(), self.frontend.backend.handle.hold(view));
         self.frontend.host().mark("namespace.cold_read");
         self.await_read(pinned.warm(view, read)).await
     }
@@ -323,7 +313,7 @@ impl Connection<'_> {
         query: Query<'static>,
         expected_bytes: usize,
     ) -> Result<Checked<Found>, Hangup> {
-        let (pinned, listings) = (self.pinned.clone(), self.listings.clone());
+        let (pinned, listings) = (self.calls.pinned.clone(), self.calls.listings.clone());
         self.meanwhile(pinned.pace_answer(expected_bytes)).await?;
         let mut scan = None;
         if let Query::Children { path, .. } = &query
@@ -351,13 +341,21 @@ impl Connection<'_> {
         read: impl Fn(&View) -> T + Send + Sync + 'static,
         bytes_of: fn(&T) -> usize,
     ) -> Result<Option<T>, Hangup> {
-        let pinned = self.pinned.clone();
+        let pinned = self.calls.pinned.clone();
         self.frontend.host().mark("namespace.long_read");
         match self.await_read(pinned.read_large(view, read, bytes_of)).await? {
             Err(failure) if failure.kind == FailureKind::OverBudget => Ok(None),
             Err(failure) if failure.kind == FailureKind::Overloaded => Err(Hangup::NoRoom),
             found => Ok(Some(found?)),
         }
+    }
+}
+
+fn outcome_of<T>(answer: &Checked<T>) -> Result<(), Option<Code>> {
+    match answer {
+        Ok(_) => Ok(()),
+        Err(Abort::Rejected(code)) => Err(Some(*code)),
+        Err(Abort::Fault(_)) => Err(None),
     }
 }
 

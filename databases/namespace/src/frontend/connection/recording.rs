@@ -86,7 +86,7 @@ impl Connection<'_> {
         wanted: bool,
         mut paths: Vec<String>,
     ) -> Result<Vec<String>, Hangup> {
-        let (handle, session) = (&self.frontend.handle, self.epoch.session);
+        let (handle, session) = (&self.frontend.backend.handle, self.epoch.session);
         if !handle.replica().format().has(Feature::PersistentWatchesAreRecorded) {
             return Ok(Vec::new());
         }
@@ -119,7 +119,7 @@ impl Connection<'_> {
 
     /// If the outcome is unknown the connection ends, and its epoch voids a command that lands late.
     async fn commit(&mut self, command: Command) -> Recorded {
-        let pinned = self.pinned.clone();
+        let pinned = self.calls.pinned.clone();
         let committing = async {
             loop {
                 match pinned.propose(&command).await {

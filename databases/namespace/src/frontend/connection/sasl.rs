@@ -12,7 +12,7 @@ use stratum_access::users::{Login, Proof};
 use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
 use stratum_frontend::FramedSocket;
 
-use super::Connection;
+use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::{Frontend, WHOLE};
 use crate::model::{Code, Data, Zxid};
@@ -40,7 +40,7 @@ impl Sasl {
     /// Returns the token to answer with, and after the last step the login. None is a refusal.
     async fn step(
         &mut self,
-        frontend: &Frontend,
+        frontend: &Frontend<impl Serve>,
         token: Data,
         caller: &Permit,
     ) -> Option<(String, Option<Login>)> {
@@ -60,14 +60,14 @@ impl Sasl {
     }
 }
 
-impl Connection<'_> {
+impl<B: Serve> Connection<'_, B> {
     pub(super) async fn take_sasl_step(
         &mut self,
         xid: i32,
         token: Data,
         caller: &Permit,
     ) -> Result<(), Hangup> {
-        self.until(Self::is_settled).await?;
+        self.until(B::is_settled).await?;
         let stepping = self.sasl.step(self.frontend, token, caller);
         let step = self.frontend.host().timeout(LOGIN_WAIT, stepping).await;
         let Some((answer, login)) = step.map_err(|_| Hangup::Unavailable)? else {
@@ -89,7 +89,7 @@ fn refuse_login(output: &mut Vec<u8>, xid: i32) {
     frame(output, &(xid, Zxid::default(), Code::AuthFailed as i32, Data::None));
 }
 
-impl Frontend {
+impl<B: Serve> Frontend<B> {
     /// Serves a caller without a certificate nothing but a login. It gets no pong, which would say
     /// that its session is being renewed. The last reply is left unsent.
     pub(in crate::frontend) async fn log_in_first(

@@ -13,7 +13,7 @@ use crate::frontend::hub::{Clients, Mode, Moment};
 use crate::frontend::mailbox::Mailbox;
 use crate::frontend::missed::{Absence, Missed, Untold};
 use crate::model::{Change, Code, Zxid, path};
-use crate::protocol::reply::{self, Found};
+use crate::protocol::reply::Found;
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
 
@@ -71,6 +71,10 @@ impl Connection<'_> {
                 // The body is an error code, which is always "none".
                 return self.reply(xid, zxid, Ok(Found::Number(0)));
             }
+            // The gateway has the watches, and looks for itself.
+            WatchRequest::Check(..) | WatchRequest::Remove(..) if self.is_delegate() => {
+                (hub.moment()?, true)
+            }
             WatchRequest::Check(path, kind) => {
                 hub.at_moment(|_, clients| Ok(clients.is_watching(mailbox, modes(kind), &path)))?
             }
@@ -116,7 +120,7 @@ impl Connection<'_> {
 
     /// So that loading the node under the hub's lock does not wait for the disk.
     async fn warm_node(&mut self, path: &str) -> Result<(), Hangup> {
-        let view = self.frontend.handle.read_stale()?;
+        let view = self.frontend.backend.handle.read_stale()?;
         if Disk::Avoided.read(&view, |view| Node::load(view, path)).is_err() {
             let path = path.to_owned();
             self.warm(view, move |view| drop(Node::load(view, &path))).await?;
@@ -132,8 +136,8 @@ impl Connection<'_> {
         last_seen: Zxid,
     ) -> Result<Option<Missed>, Hangup> {
         let (moment, missed) = self.frontend.hub.at_moment(|view, clients| {
-            let node =
-                Node::load(view, &path).map_err(|fault| self.frontend.handle.report(fault))?;
+            let node = Node::load(view, &path)
+                .map_err(|fault| self.frontend.backend.handle.report(fault))?;
             let missed = missed(watched, node.as_ref(), last_seen);
             if missed.is_none() {
                 let is_of_children = matches!(watched, Watched::Children);
@@ -161,7 +165,8 @@ impl Connection<'_> {
     ) -> Result<Vec<Missed>, Hangup> {
         let (mut missed, mut seen) = (Vec::new(), HashSet::default());
         let (count, mut bytes) = (watches.len(), 0);
-        let _kept_for_the_crowd = self.frontend.outlines.join(&self.frontend.handle);
+        let _kept_for_the_crowd =
+            self.frontend.backend.outlines.join(&self.frontend.backend.handle);
         let mut turn = self.take_turn_if_needed(&watches, since).await?;
         for (number, (path, mode)) in (1..).zip(watches) {
             self.yield_if_turn_is_over().await?;
@@ -203,21 +208,6 @@ impl Connection<'_> {
         Ok(missed)
     }
 
-    /// What one watch has missed, another that was set a moment sooner may have heard. That is told once.
-    fn tell_missed(&mut self, missed: Vec<Missed>) -> Result<(), Hangup> {
-        let mut told = HashSet::default();
-        for event @ (zxid, change, path) in &missed {
-            while self
-                .notify_once(*zxid, |it| _ = told.insert((it.zxid, it.change, it.path.clone())))?
-            {
-            }
-            if !told.contains(event) {
-                reply::notification(self.socket.output(), *change, path);
-            }
-        }
-        Ok(())
-    }
-
     /// Finds that out before any watch is set, since their events would pile up during the wait.
     async fn take_turn_if_needed(
         &mut self,
@@ -242,7 +232,7 @@ impl Connection<'_> {
     }
 
     async fn take_turn(&mut self) -> Result<Turn, Hangup> {
-        let pinned = self.pinned.clone();
+        let pinned = self.calls.pinned.clone();
         Ok(Box::new(self.meanwhile(pinned.take_turn()).await?))
     }
 
@@ -273,7 +263,7 @@ impl Connection<'_> {
             }
             *turn = Some(self.take_turn().await?);
         };
-        let outlines = frontend.outlines.join(&frontend.handle);
+        let outlines = frontend.backend.outlines.join(&frontend.backend.handle);
         let absence = Absence {
             path,
             mode,
@@ -284,7 +274,7 @@ impl Connection<'_> {
             has_all_deletions,
             outlines,
         };
-        Ok(Restored { absence: Arc::new(absence), view: frontend.handle.hold(view), zxid })
+        Ok(Restored { absence: Arc::new(absence), view: frontend.backend.handle.hold(view), zxid })
     }
 
     /// What the watch has missed, unless that takes more bytes than there is `room` for.
@@ -302,7 +292,7 @@ impl Connection<'_> {
             found.iter().flatten().flatten().map(|missed| bytes_of(missed)).sum()
         });
         let missed = comparing.await?.unwrap_or(Ok(Ok(in_short)));
-        match missed.map_err(|fault| self.frontend.handle.report(fault))? {
+        match missed.map_err(|fault| self.frontend.backend.handle.report(fault))? {
             Ok(missed) => Ok(missed),
             Err(Untold) => Err(self.forfeit_session().await),
         }
@@ -319,7 +309,7 @@ fn place_in_order((zxid, change, path): &Missed) -> (Zxid, isize) {
     }
 }
 
-fn bytes_of(missed: &[Missed]) -> usize {
+pub(super) fn bytes_of(missed: &[Missed]) -> usize {
     size_of_val(missed) + missed.iter().map(|(.., path)| path.len()).sum::<usize>()
 }
 
@@ -347,7 +337,7 @@ fn missed(
     }
 }
 
-fn modes(kind: WatchKind) -> &'static [Mode] {
+pub(super) fn modes(kind: WatchKind) -> &'static [Mode] {
     match kind {
         WatchKind::Children => &[Mode::Children],
         WatchKind::Data => &[Mode::Data],

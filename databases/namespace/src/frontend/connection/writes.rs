@@ -87,6 +87,15 @@ impl Writes {
         Self { last_zxid: zxid, ..Self::default() }
     }
 
+    /// For a delegate, whose client has had so many answered.
+    pub fn go_on_from(&mut self, answered: u64) {
+        (self.first, self.growth) = (answered, Growth::UNKNOWN);
+    }
+
+    pub fn is_growth_limited(&self) -> bool {
+        self.growth.is_limited()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -168,25 +177,25 @@ impl Connection<'_> {
     ) {
         let credentials = self.credentials.clone();
         let write = Write { xid, shape, frame, credentials, outcome: None, was_early: false };
-        self.writes.bytes += write.bytes();
-        self.writes.in_flight.push_back(write);
-        self.propose(self.writes.in_flight.len() - 1, steps);
+        self.calls.writes.bytes += write.bytes();
+        self.calls.writes.in_flight.push_back(write);
+        self.propose(self.calls.writes.in_flight.len() - 1, steps);
     }
 
     /// Decodes the write's `steps` again if they are not at hand.
     fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
         let (write, sequence) =
-            (&mut self.writes.in_flight[index], self.writes.first + index as u64);
+            (&mut self.calls.writes.in_flight[index], self.calls.writes.first + index as u64);
         let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
         let mailbox = self.mailbox.clone();
         (write.outcome, write.was_early) = (None, false);
         // A client may leave without waiting for the answer to its close.
-        let lingering = write.is_close().then(|| self.writes.caller.clone());
+        let lingering = write.is_close().then(|| self.calls.writes.caller.clone());
         let command = if write.is_close() {
             Command::Close(self.epoch)
         } else {
             let steps = steps.unwrap_or_else(|| write.decode());
-            if let Err(ending) = self.writes.growth.admit(&steps, &self.frontend.hub) {
+            if let Err(ending) = self.calls.writes.growth.admit(&steps, &self.frontend.hub) {
                 return mailbox.answer((sequence, Err(Deferral(ending).failure())));
             }
             let nodes_max = self.frontend.settings.ttl_nodes_max;
@@ -198,9 +207,9 @@ impl Connection<'_> {
             let credentials = write.credentials.clone();
             Command::Write { epoch: self.epoch, credentials, steps, ttl_quota }
         };
-        (self.pinned.propose(&command))
+        (self.calls.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
-            .waiting(&self.writes.caller)
+            .waiting(&self.calls.writes.caller)
             .with(InOrder { session, epoch: since, sequence })
             .then(move |outcome| {
                 mailbox.answer((sequence, outcome));
@@ -212,20 +221,20 @@ impl Connection<'_> {
     /// each after the notices up to its own.
     pub(super) fn finish_writes(&mut self) -> Result<(), Hangup> {
         let outcomes = self.mailbox.take_outcomes();
-        if outcomes.is_empty() && !self.parked.is_due(self.writes.answered()) {
+        if outcomes.is_empty() && !self.calls.parked.is_due(self.calls.writes.answered()) {
             return Ok(());
         }
         for (sequence, outcome) in outcomes {
-            self.writes.note_outcome(sequence, outcome);
+            self.calls.writes.note_outcome(sequence, outcome);
         }
         self.frontend.hub.moment()?;
         loop {
             if !self.reply_to_parked()? {
                 return Ok(());
             }
-            let Some((write, answer)) = self.writes.pop_answered()? else { break };
+            let Some((write, answer)) = self.calls.writes.pop_answered()? else { break };
             if let (true, Ok(reply)) = (write.is_close(), &answer) {
-                self.closed_at = Some(reply.zxid);
+                self.calls.closed_at = Some(reply.zxid);
                 continue;
             }
             let (Ok(Reply { zxid, .. }) | Err(Rejection { zxid, .. })) = answer;
@@ -233,16 +242,16 @@ impl Connection<'_> {
                 reply::written(output, write.xid, &write.shape, &answer)
             })?;
         }
-        if self.writes.is_empty() {
-            self.writes.in_flight.shrink_to(4);
-        } else if self.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
+        if self.calls.writes.is_empty() {
+            self.calls.writes.in_flight.shrink_to(4);
+        } else if self.calls.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
             self.frontend.host().mark("namespace.overloaded");
-            let first = &self.writes.in_flight[0];
+            let first = &self.calls.writes.in_flight[0];
             let failure = first.outcome.as_ref().and_then(|outcome| outcome.as_ref().err());
-            self.writes.pause = Some(match failure.and_then(Deferral::in_failure) {
+            self.calls.writes.pause = Some(match failure.and_then(Deferral::in_failure) {
                 Some(Deferral(session)) => self.until_cleared(session).boxed(),
                 None if first.was_early => std::future::ready(Ok(())).boxed(),
-                None => self.pinned.until_disks_may_have_room().map(Ok).boxed(),
+                None => self.calls.pinned.until_disks_may_have_room().map(Ok).boxed(),
             });
         }
         Ok(())
@@ -253,19 +262,19 @@ impl Connection<'_> {
         &self,
         session: SessionId,
     ) -> impl Future<Output = Result<(), Failure>> + Send + use<> {
-        let pinned = self.pinned.clone();
+        let pinned = self.calls.pinned.clone();
         let cleared = move |view: &View| Ok((!Session::is_ending(view, session)?).then_some(()));
         async move { pinned.read_until(cleared).await }
     }
 
     pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) -> Result<(), Hangup> {
         if let Some(Poll::Ready(waited)) =
-            self.writes.pause.as_mut().map(|it| it.poll_unpin(context))
+            self.calls.writes.pause.as_mut().map(|it| it.poll_unpin(context))
         {
-            self.writes.pause = None;
+            self.calls.writes.pause = None;
             waited?;
             // The others wait for the first, so while that is refused they would only add load.
-            let Writes { first, last_retried, in_flight, .. } = &mut self.writes;
+            let Writes { first, last_retried, in_flight, .. } = &mut self.calls.writes;
             let count =
                 if last_retried.replace(*first) == Some(*first) { 1 } else { in_flight.len() };
             (0..count).for_each(|index| self.propose(index, None));

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use stratum_stack::{Played, View};
 
 use crate::machine::Event;
@@ -22,7 +23,7 @@ const WORK_MAX: usize = 16 << 20;
 const LOOK_UP_WORK: usize = 224;
 
 /// The ancestors of a node that not everyone may list.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(in crate::frontend) enum Restrictions {
     None,
     /// The nearest of them.
@@ -31,6 +32,7 @@ pub(in crate::frontend) enum Restrictions {
     Unknown,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(in crate::frontend) struct Restricted {
     pub path_length: usize,
     pub acl: Arc<Acl>,
@@ -60,20 +62,30 @@ pub(super) struct Ancestors<'a> {
 
 impl<'a> Ancestors<'a> {
     pub fn before(played: &'a Played<Event>) -> Self {
+        Self::new(&played.view, played.events.iter().filter_map(ended_acl))
+    }
+
+    /// For any run of events that led to `view`, and `ended` these ACLs.
+    pub fn new(view: &'a View, ended: impl Iterator<Item = (&'a str, &'a Arc<Acl>)>) -> Self {
         let mut ending = HashMap::<_, VecDeque<_>>::default();
-        for (path, acl) in played.events.iter().filter_map(ended_acl) {
+        for (path, acl) in ended {
             ending.entry(path).or_default().push_back(acl);
         }
-        Self { view: &played.view, ending, known: HashMap::default(), work: 0 }
+        Self { view, ending, known: HashMap::default(), work: 0 }
     }
 
     pub fn pass(&mut self, event: &'a Event) {
-        let Some((path, _)) = ended_acl(event) else { return };
+        if let Some((path, _)) = ended_acl(event) {
+            self.end_acl(path, matches!(event, Event::Node(..)));
+        }
+    }
+
+    pub fn end_acl(&mut self, path: &'a str, is_deletion: bool) {
         self.ending.entry(path).or_default().pop_front();
-        match event {
+        match is_deletion {
             // A node that is deleted has nothing below it.
-            Event::Node(..) => drop(self.known.remove(path)),
-            _ => self.known = HashMap::default(),
+            true => drop(self.known.remove(path)),
+            false => self.known = HashMap::default(),
         }
     }
 

@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_serving::hub::{self, FanOut, Overflow, Protocol, Subscriptions};
 use stratum_stack::{Played, View};
 
 use super::ancestors::{Ancestors, Restrictions};
 use super::deletions::Deletions;
+use super::history::{Dismissal, History, Past};
 use super::modes::{self, Mode};
 use super::versions::Versions;
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::listings::Listings;
 use crate::frontend::mailbox::Mailbox;
+use crate::frontend::upstream::Outbox;
 use crate::machine::{Event, Notice};
 use crate::model::acl::Acl;
 use crate::model::{Change, ConnectionEpoch, SessionId, Zxid, path};
@@ -35,7 +38,7 @@ pub(in crate::frontend) struct Client {
 }
 
 /// A notice, as the mailboxes hold it.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(in crate::frontend) struct Posted {
     pub notice: Arc<Notice>,
     /// They are looked up only if some recursive watch covers the node.
@@ -51,6 +54,7 @@ pub(in crate::frontend) struct Rules {
     pub(super) listings: Arc<Listings>,
     pub(super) deletions: Deletions,
     pub(super) versions: Versions,
+    pub(super) history: History,
     /// The sessions that have ended, and still own nodes.
     pub(super) ending: Vec<SessionId>,
     /// Of the last event.
@@ -70,12 +74,15 @@ impl Protocol for Rules {
         for event in played.events.iter() {
             self.zxid = event.zxid();
             self.deletions.begin_at(self.zxid);
+            self.history.begin(self.zxid);
             ancestors.pass(event);
             match event {
                 Event::Node(notice, image) => {
                     self.versions.record(&notice.path, notice.zxid, image.as_ref());
+                    self.history.add(Past::Change(notice.clone()));
                     self.publish(notice, &mut ancestors, fan_out);
                 }
+                Event::Connected(it) if it.session.0 == it.since.0 => {}
                 Event::Connected(it) => self.dismiss(it.session, Hangup::SessionMoved, fan_out),
                 Event::Ended(session, _) => self.dismiss(*session, Hangup::SessionEnded, fan_out),
                 Event::Cleared { session, has_more, zxid } => {
@@ -87,21 +94,19 @@ impl Protocol for Rules {
                 }
                 Event::AclReplaced { zxid, path, old, image } => {
                     let (change, acl) = (Change::Data, old.clone());
-                    self.deletions.add(&Arc::new(Notice {
-                        zxid: *zxid,
-                        change,
-                        path: path.clone(),
-                        acl,
-                    }));
+                    let notice = Arc::new(Notice { zxid: *zxid, change, path: path.clone(), acl });
+                    self.deletions.add(&notice);
+                    self.history.add(Past::AclReplaced(notice));
                     self.versions.record(path, *zxid, Some(image))
                 }
+                Event::Imported(_) => self.listings = Arc::default(),
                 Event::Quiet(_) => {}
             }
         }
     }
 
     fn gap(&mut self, _: &View) -> Hangup {
-        (self.by_session, self.deletions) = Default::default();
+        (self.by_session, self.deletions, self.history, self.listings) = Default::default();
         self.versions.clear();
         Hangup::Gap
     }
@@ -133,6 +138,7 @@ impl Rules {
             by_session: &self.by_session,
             deletions: &self.deletions,
             ending: &self.ending,
+            listings: &self.listings,
             subscriptions,
         }
     }
@@ -158,6 +164,7 @@ impl Rules {
     }
 
     fn dismiss(&mut self, session: SessionId, why: Hangup, fan_out: &mut FanOut<Self>) {
+        self.history.add_dismissal(Dismissal { zxid: self.zxid, session, why });
         if let Some((_, notices)) = self.by_session.remove(&session) {
             fan_out.interrupt(&notices, why);
         }
@@ -169,16 +176,26 @@ pub(in crate::frontend) struct Clients<'a> {
     by_session: &'a BySession,
     pub deletions: &'a Deletions,
     pub ending: &'a [SessionId],
+    pub listings: &'a Arc<Listings>,
     subscriptions: &'a mut Subscriptions<Rules>,
 }
 
 impl Clients<'_> {
     pub fn watch(&mut self, to: &Mailbox, mode: Mode, path: &str) -> Result<(), Hangup> {
-        if path::is_too_deep(path) {
+        if let Some(channel) = &to.channel {
+            self.watch_for_gateway(&channel.outbox, channel.number, mode, path);
+            return Ok(());
+        } else if path::is_too_deep(path) {
             return Ok(());
         }
         let subscribed = self.subscriptions.subscribe(&to.notices, mode.label(), mode.topic(path));
         subscribed.map_err(|_| Hangup::TooManyWatches)
+    }
+
+    pub fn watch_for_gateway(&mut self, outbox: &Outbox, channel: u64, mode: Mode, path: &str) {
+        if !path::is_too_deep(path) {
+            outbox.watch(self.subscriptions, channel, mode.topic(path));
+        }
     }
 
     pub fn is_watching(&self, of: &Mailbox, modes: &[Mode], path: &str) -> bool {

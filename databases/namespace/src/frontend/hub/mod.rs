@@ -7,6 +7,8 @@
 mod ancestors;
 mod clients;
 mod deletions;
+mod gateways;
+mod history;
 mod modes;
 mod versions;
 
@@ -20,6 +22,8 @@ use stratum_stack::{Handle, View};
 pub(super) use self::ancestors::Restrictions;
 pub(super) use self::clients::{Client, Clients, Posted, Rules};
 use self::deletions::Deletions;
+pub(super) use self::gateways::{GATEWAY_LABEL, Subscribed};
+pub(super) use self::history::History;
 pub(super) use self::modes::Mode;
 pub(super) use self::versions::{CLAIM_BYTES, Claim, Difference};
 use super::Settings;
@@ -53,12 +57,16 @@ pub(super) struct Attached {
 
 impl Hub {
     pub fn new(handle: Handle<Namespace>, settings: Settings) -> Self {
-        let notification_bytes_max = settings.notification_bytes_max;
-        Self {
-            hub: hub::Hub::new(handle, Rules::default),
-            notification_bytes_max,
-            recalling: Default::default(),
-        }
+        Self::of(hub::Hub::new(handle, Rules::default), settings)
+    }
+
+    fn of(hub: hub::Hub<Rules>, Settings { notification_bytes_max, .. }: Settings) -> Self {
+        Self { hub, notification_bytes_max, recalling: Default::default() }
+    }
+
+    /// Needs no view, so a gateway can use it. It also gives the zxid of the last event.
+    pub fn with_clients<T>(&self, work: impl FnOnce(&mut Clients) -> T) -> (Zxid, T) {
+        self.hub.with(|rules, subscriptions| (rules.zxid, work(&mut rules.clients(subscriptions))))
     }
 
     /// The newest that this replica has. Every notice up to it is in its mailbox.
@@ -135,9 +143,8 @@ impl Hub {
             // The last event may have been before the feed was opened, or in a gap.
             rules.zxid = Totals::load(&view).map_err(|fault| self.hub.handle().report(fault))?.zxid;
             let notices = subscriptions.open(account, self.notification_bytes_max);
-            // No connection outlasts an import or a gap, and so no listing does.
+            // No connection outlasts a gap.
             if rules.by_session.is_empty() {
-                rules.listings = Arc::default();
                 rules.ending =
                     Session::all_ending(&view).map_err(|fault| self.hub.handle().report(fault))?;
             }

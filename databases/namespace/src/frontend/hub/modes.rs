@@ -47,6 +47,11 @@ impl Mode {
     }
 }
 
+/// The [label](Mode::label) of the mode that has this topic.
+pub(super) fn label_of(topic: &Topic) -> Label {
+    matches!(topic, Topic::Prefix(_)).into()
+}
+
 /// Calls `publish` with the keys whose watches a change fires.
 pub(super) fn with_keys(change: Change, path: &str, publish: impl FnOnce(&[&[u8]])) {
     match change {

@@ -1,4 +1,4 @@
-//! Three simulated nodes, each with a frontend.
+//! Three simulated nodes, each with a frontend, and a gateway that prefers it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -15,10 +15,13 @@ use stratum_layers::quota::Quota;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
 use stratum_namespace::{Namespace, frontend};
+use stratum_net::{Identity, Peers};
 use stratum_services::snapshot::{self, Snapshot};
-use stratum_serving::testing::serve_alone;
+use stratum_serving::testing::{serve_alone, serve_among};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Applied, Entry, FailureKind, Layer, LayerTxn, Parts, Proposal, Stack};
+use stratum_types::{BootId, DiskId, Incarnation, NodeId};
+use tokio::sync::watch;
 
 use super::client::{Client, Refusal, Session, TIMEOUT};
 
@@ -70,33 +73,79 @@ impl Layer for Saboteur {
     }
 }
 
+/// What [`Cluster::connect`] calls.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Route {
+    Direct,
+    ByGateway,
+}
+
 pub struct Cluster {
     pub sim: Sim,
     pub shard: TestShard,
+    /// Of the nodes or gateways that clients call.
     pub budgets: Vec<Budget>,
+    route: Route,
     _frontends: Vec<Task>,
 }
 
-/// Runs a test on a new cluster for each of a few seeds.
+/// Runs a test on a new cluster for each of a few seeds, by each route.
 pub fn simulate(test: impl AsyncFn(&Cluster)) {
     simulate_with(frontend::Settings::default(), test);
 }
 
+/// For a test of what differs between the routes.
+pub fn simulate_only(route: Route, test: impl AsyncFn(&Cluster)) {
+    simulate_all(&[route], Default::default(), Default::default(), test);
+}
+
 pub fn simulate_with(settings: frontend::Settings, test: impl AsyncFn(&Cluster)) {
-    simulate_all(settings, MemoryLimits::default(), test);
+    simulate_all(&[Route::Direct, Route::ByGateway], settings, Default::default(), test);
 }
 
 /// All of a test's connections are one client's, since they come from one address.
 pub fn simulate_within(client_bytes: usize, test: impl AsyncFn(&Cluster)) {
     let limits = MemoryLimits { client_bytes, ..Default::default() };
-    simulate_all(frontend::Settings::default(), limits, test);
+    simulate_all(&[Route::Direct, Route::ByGateway], Default::default(), limits, test);
 }
 
-fn simulate_all(settings: frontend::Settings, limits: MemoryLimits, test: impl AsyncFn(&Cluster)) {
-    for seed in 0..SEEDS {
-        let sim = Sim::new(seed);
-        sim.run(async { test(&Cluster::start(&sim, settings, limits).await).await });
+pub fn simulate_all(
+    routes: &[Route],
+    settings: frontend::Settings,
+    limits: MemoryLimits,
+    test: impl AsyncFn(&Cluster),
+) {
+    for &route in routes {
+        for seed in 0..if route == routes[0] { SEEDS } else { SEEDS / 2 } {
+            println!(
+                "seed {seed}, {}",
+                if route == Route::Direct { "direct" } else { "by gateway" }
+            );
+            let sim = Sim::new(seed);
+            sim.run(async {
+                test(&Cluster::start_with(&sim, route, settings, limits).await).await
+            });
+        }
     }
+}
+
+async fn start_gateway(sim: &Sim, node: u32, settings: frontend::Settings, budget: Budget) -> Task {
+    let (host, address) = (sim.machine(&format!("g{node}")).boot(), format!("g{node}:7000"));
+    let incarnation = Incarnation { disk: DiskId(0), boot: BootId(host.random()) };
+    let identity = Identity {
+        cluster: "test".into(),
+        node: NodeId(10 + node),
+        incarnation,
+        address: address.clone(),
+    };
+    let peers = Peers::start(host.clone(), identity, &address).await.unwrap();
+    let replicas = Vec::from_iter((0..NODES).map(|step| NodeId(1 + (node - 1 + step) % NODES)));
+    replicas.iter().for_each(|&it| peers.set_address(it, format!("n{}:7000", it.0)));
+    let served = serve_among(&host, &peers, None, replicas, budget.clone());
+    let listener = host.network().listen(&format!("g{node}:2181")).await.unwrap();
+    let mut entrance = Entrance::from(listener);
+    entrance.budget = budget;
+    host.spawn(frontend::serve_as_gateway(served, entrance, settings, watch::channel(false).1))
 }
 
 pub fn address(node: u32) -> String {
@@ -105,6 +154,15 @@ pub fn address(node: u32) -> String {
 
 impl Cluster {
     pub async fn start(sim: &Sim, settings: frontend::Settings, limits: MemoryLimits) -> Self {
+        Self::start_with(sim, Route::Direct, settings, limits).await
+    }
+
+    async fn start_with(
+        sim: &Sim,
+        route: Route,
+        settings: frontend::Settings,
+        limits: MemoryLimits,
+    ) -> Self {
         let (shard, mut frontends) = (TestShard::start(sim, NODES, stack).await, Vec::new());
         let mut budgets = Vec::new();
         for node in 1..=NODES {
@@ -114,12 +172,17 @@ impl Cluster {
             let mut entrance = Entrance::from(listener);
             entrance.budget = Budget::new(limits);
             budgets.push(entrance.budget.clone());
+            if route == Route::ByGateway {
+                budgets[node as usize - 1] = Budget::new(limits);
+                let budget = budgets[node as usize - 1].clone();
+                frontends.push(start_gateway(sim, node, settings, budget).await);
+            }
             let served = serve_alone(&host, shard.peers(node), handle.clone());
             frontends.push(host.spawn(frontend::serve(served, handle, entrance, settings)));
         }
         // Until the nodes have compared their wall clocks, log time stands still.
         sim.sleep(Duration::from_secs(1)).await;
-        Self { sim: sim.clone(), shard, budgets, _frontends: frontends }
+        Self { sim: sim.clone(), shard, budgets, route, _frontends: frontends }
     }
 
     pub async fn client(&self, node: u32) -> Client {
@@ -127,7 +190,14 @@ impl Cluster {
     }
 
     pub async fn connect(&self, node: u32, session: &Session) -> Result<Client, Refusal> {
-        Client::connect(&self.sim.host(), &address(node), session.clone()).await
+        Client::connect(&self.sim.host(), &self.address(node), session.clone()).await
+    }
+
+    pub fn address(&self, node: u32) -> String {
+        match self.route {
+            Route::Direct => address(node),
+            Route::ByGateway => format!("g{node}:2181"),
+        }
     }
 
     pub fn saboteur(&self, node: u32) -> Arc<Saboteur> {

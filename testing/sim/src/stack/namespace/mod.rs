@@ -50,11 +50,21 @@ pub struct ZooKeeperClients {
     presence: Mutex<BTreeMap<i64, bool>>,
     /// Has every visitor read a register on the heels of a write, when a stale answer is likeliest.
     just_written: watch::Sender<Key>,
-    /// Whether the nodes without a replica take clients too.
-    is_relayed: bool,
+    entry: Entry,
 }
 
-struct AnyInstance;
+/// Which nodes take clients, and how.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Entry {
+    Replicas,
+    /// The others do too, as before format 8.
+    ReplicasAndRelays,
+    ReplicasAndGateways,
+    /// Each node's gateway does, whether or not the node has a replica.
+    Gateways,
+}
+
+struct AnyInstance(Entry, NodeId);
 
 impl InstanceFrontend for AnyInstance {
     type Database = Namespace;
@@ -72,6 +82,24 @@ impl InstanceFrontend for AnyInstance {
     ) {
         frontend::serve(served, replica, entrance, Default::default()).await;
     }
+
+    async fn serve_as_gateway(
+        &self,
+        instance: &Instance,
+        served: Served<Namespace>,
+        entrance: impl FnOnce() -> Entrance + Send,
+        departure: watch::Receiver<bool>,
+    ) {
+        let entrance = match self.0 {
+            Entry::Replicas | Entry::ReplicasAndRelays => return,
+            Entry::Gateways if instance.is_default() => {
+                let address = frontend_address(self.1);
+                served.host().network().listen(&address).await.expect("a free port").into()
+            }
+            Entry::ReplicasAndGateways | Entry::Gateways => entrance(),
+        };
+        frontend::serve_as_gateway(served, entrance, Default::default(), departure).await;
+    }
 }
 
 fn frontend_address(node: NodeId) -> String {
@@ -80,14 +108,10 @@ fn frontend_address(node: NodeId) -> String {
 
 impl ZooKeeperClients {
     pub fn new(stage: &Stage) -> Arc<Self> {
-        Self::on(stage, false)
+        Self::by(stage, Entry::Replicas)
     }
 
-    pub fn on_every_node(stage: &Stage) -> Arc<Self> {
-        Self::on(stage, true)
-    }
-
-    fn on(stage: &Stage, is_relayed: bool) -> Arc<Self> {
+    pub fn by(stage: &Stage, entry: Entry) -> Arc<Self> {
         let history = History::new(&stage.sim, "the namespace".into());
         let (lock, watches, presence, just_written) = Default::default();
         Arc::new(Self {
@@ -97,7 +121,7 @@ impl ZooKeeperClients {
             watches,
             presence,
             just_written,
-            is_relayed,
+            entry,
         })
     }
 
@@ -169,10 +193,15 @@ impl Workload for ZooKeeperClients {
 
     fn open_frontend(&self, node: &Node) -> Option<Task> {
         let (host, node) = (node.host().clone(), node.clone());
-        if self.is_relayed {
+        if let entry @ (Entry::ReplicasAndRelays | Entry::ReplicasAndGateways | Entry::Gateways) =
+            self.entry
+        {
+            let address = match entry {
+                Entry::Gateways => format!("{}:2182", node.id()),
+                _ => frontend_address(node.id()),
+            };
             return Some(host.spawn(async move {
-                let Err(why) =
-                    node.serve_instances(&frontend_address(node.id()), AnyInstance).await;
+                let Err(why) = node.serve_instances(&address, AnyInstance(entry, node.id())).await;
                 panic!("the port is not free: {why}");
             }));
         }

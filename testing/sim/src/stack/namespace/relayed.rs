@@ -8,7 +8,7 @@ use stratum_namespace::frontend::open_connections;
 use stratum_namespace::testing::client::{Client, Refusal, Session};
 use stratum_types::NodeId;
 
-use super::{ZooKeeperClients, frontend_address};
+use super::{Entry, ZooKeeperClients, frontend_address};
 use crate::meta::site::Site;
 use crate::stack::StackSystem;
 use crate::{Cluster, ms};
@@ -22,7 +22,7 @@ const RECONNECT_PAUSE: Duration = ms(300);
 pub fn a_relayed_session_moves_off_a_replica_that_is_cut_off(sim: &Sim) -> Result<(), String> {
     sim.try_run(async {
         let mut system = StackSystem::draw_on(Site::draw(sim).grown_to(RELAY.0));
-        system.workloads = vec![ZooKeeperClients::on_every_node(&system.stage)];
+        system.workloads = vec![ZooKeeperClients::by(&system.stage, Entry::ReplicasAndRelays)];
         system.has_leases = false;
         let (stage, system) = (system.stage.clone(), Arc::new(system));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());

@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -21,21 +20,18 @@ use tokio::sync::Semaphore;
 use super::copying::copy_both_ways;
 use super::draining::Relays;
 use super::surplus::is_hello;
-use super::{Arrival, Arrivals, Shared};
+use crate::gateway::{Arrival, Arrivals, Shared};
 
 /// A frontend's first byte in a tunnel.
 const ACCEPTED: u8 = 1;
-/// A relay lasts as long as its connection, so a replica that is just starting here is worth a wait.
-const START_WAIT: Duration = Duration::from_millis(300);
-const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
 /// What an idle tunnel with TLS takes, with both buffers.
 const TUNNEL_BYTES: usize = 16 << 10;
 /// More than a client sends before it waits for an answer, unless it brings a request.
-pub(super) const EARLY_BYTES_MAX: u64 = 1 << 10;
+pub(in crate::gateway) const EARLY_BYTES_MAX: u64 = 1 << 10;
 
 /// Opens a tunnel.
 #[derive(Serialize, Deserialize)]
-pub(super) struct RelayedClient {
+pub(in crate::gateway) struct RelayedClient {
     pub principal: Principal,
     pub address: String,
 }
@@ -45,7 +41,7 @@ impl Message for RelayedClient {
 }
 
 /// Gives a frontend the connections that other nodes relay, while its replica can serve them.
-pub(super) fn take_tunnels<D: Database>(
+pub(in crate::gateway) fn take_tunnels<D: Database>(
     peers: &Peers,
     replica: Handle<D>,
     frontend: Arrivals,
@@ -62,7 +58,7 @@ pub(super) fn take_tunnels<D: Database>(
 }
 
 impl<D: Database> Shared<D> {
-    pub(super) async fn keep_relaying(self: Arc<Self>, mut entrance: Entrance) {
+    pub(in crate::gateway) async fn keep_relaying(self: Arc<Self>, mut entrance: Entrance) {
         let surplus =
             (entrance.surplus_max > 0).then(|| Arc::new(Semaphore::new(entrance.surplus_max)));
         (entrance.capacity, entrance.is_relay) = (Some(TUNNELS_MAX), true);
@@ -134,18 +130,12 @@ impl<D: Database> Shared<D> {
         }
     }
 
-    async fn is_about_to_serve(&self) -> bool {
-        let starting = async {
-            while self.serving_frontend().is_none() {
-                self.host().sleep(START_CHECK_INTERVAL).await;
-            }
-        };
-        self.served.shared.directory.hosts(self.shard).writers.contains(&self.peers.me())
-            && self.host().timeout(START_WAIT, starting).await.is_ok()
-    }
-
     /// Succeeds once the frontend on `node` has taken the connection.
-    pub(super) async fn reach(&self, node: NodeId, client: &RelayedClient) -> io::Result<Tunnel> {
+    pub(in crate::gateway) async fn reach(
+        &self,
+        node: NodeId,
+        client: &RelayedClient,
+    ) -> io::Result<Tunnel> {
         let mut tunnel = self.peers.open_tunnel(node, client).await?;
         tunnel.stream.read_u8().await.map(|_accepted| tunnel)
     }

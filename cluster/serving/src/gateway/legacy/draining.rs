@@ -15,7 +15,7 @@ use stratum_stack::Database;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
-use super::Shared;
+use crate::gateway::Shared;
 
 /// Drains every connection that the sender has relayed here so far.
 #[derive(Serialize, Deserialize)]
@@ -32,7 +32,7 @@ impl Request for AwaitWrites {
 
 /// The nodes that bring connections to one frontend, its own included.
 #[derive(Clone, Default)]
-pub(super) struct Relays(Arc<Mutex<BTreeMap<NodeId, watch::Sender<()>>>>);
+pub(in crate::gateway) struct Relays(Arc<Mutex<BTreeMap<NodeId, watch::Sender<()>>>>);
 
 impl Relays {
     pub fn drain_of(&self, relay: NodeId) -> Drain {
@@ -52,7 +52,7 @@ impl Relays {
 }
 
 impl<D: Database> Shared<D> {
-    pub(super) async fn drain_when_leaving(self: Arc<Self>) {
+    pub(in crate::gateway) async fn drain_when_leaving(self: Arc<Self>) {
         let _ = self.departure.subscribe().changed().await;
         let nodes = self.upstreams.nodes_in_use().into_iter();
         let ask = async |node| {

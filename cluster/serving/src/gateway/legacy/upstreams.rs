@@ -21,9 +21,9 @@ use stratum_types::NodeId;
 use tokio::sync::{Notify, Semaphore, watch};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Shared;
 use super::relay::RelayedClient;
 use crate::PATIENCE;
+use crate::gateway::Shared;
 
 /// So that a storm of clients leaves room at the replica's port for its peers' own connections.
 const DIALS_AT_ONCE: usize = 128;
@@ -54,7 +54,7 @@ impl Request for CheckUpstream {
     type Reply = bool;
 }
 
-pub(super) struct Upstreams {
+pub(in crate::gateway) struct Upstreams {
     /// Each tunnel has a receiver, and closes when the sender is dropped.
     in_use: Mutex<BTreeMap<NodeId, watch::Sender<()>>>,
     opened: Notify,
@@ -80,14 +80,14 @@ impl Default for Upstreams {
 }
 
 impl Upstreams {
-    pub(super) fn nodes_in_use(&self) -> Vec<NodeId> {
+    pub(in crate::gateway) fn nodes_in_use(&self) -> Vec<NodeId> {
         let mut in_use = self.in_use.lock();
         in_use.retain(|_, tunnels| !tunnels.is_closed());
         in_use.keys().copied().collect()
     }
 }
 
-pub(super) fn answer_checks<D: Database>(peers: &Peers, replica: Handle<D>) -> Handler {
+pub(in crate::gateway) fn answer_checks<D: Database>(peers: &Peers, replica: Handle<D>) -> Handler {
     peers.serve(move |_, CheckUpstream, responder| {
         let same = replica.clone();
         let checking = async move {
@@ -103,7 +103,7 @@ impl<D: Database> Shared<D> {
     ///
     /// A client that has `closed` its side may still want an answer, or may have given up. So it is
     /// dialled for only if it need not wait for its turn.
-    pub(super) async fn reach_any(
+    pub(in crate::gateway) async fn reach_any(
         &self,
         client: &RelayedClient,
         closed: impl Future<Output = ()>,
@@ -161,7 +161,7 @@ impl<D: Database> Shared<D> {
 
     /// Nodes are dealt out evenly to the replicas. Their further choices differ, so that the clients
     /// of a replica that fails are spread over the rest.
-    pub(super) fn replicas_in_order(&self) -> Vec<NodeId> {
+    pub(in crate::gateway) fn replicas_in_order(&self) -> Vec<NodeId> {
         let (me, now) = (self.peers.me(), self.host().now());
         let mut nodes = self.served.shared.directory.hosts(self.shard).writers;
         nodes.retain(|&node| node != me);
@@ -191,7 +191,7 @@ impl<D: Database> Shared<D> {
         }
     }
 
-    pub(super) async fn keep_checking_upstreams(self: Arc<Self>) {
+    pub(in crate::gateway) async fn keep_checking_upstreams(self: Arc<Self>) {
         join(self.keep_vetting_first_choice(), self.keep_checking_those_in_use()).await;
     }
 

@@ -12,7 +12,7 @@ use stratum_stack::Database;
 use tokio::io::AsyncReadExt;
 
 use super::relay::{EARLY_BYTES_MAX, RelayedClient};
-use super::{Arrival, Arrivals, Shared};
+use crate::gateway::{Arrival, Arrivals, Shared};
 
 const HELLO_WAIT: Duration = Duration::from_secs(1);
 
@@ -26,7 +26,7 @@ impl Message for TurnedAway {
     const NAME: &'static str = "serving.turned_away";
 }
 
-pub(super) fn take_hellos(peers: &Peers, frontend: Arrivals) -> Handler {
+pub(in crate::gateway) fn take_hellos(peers: &Peers, frontend: Arrivals) -> Handler {
     peers.on(move |_, TurnedAway { client, hello }| {
         let stream = Box::new(tokio::io::join(io::Cursor::new(hello), tokio::io::sink()));
         let _ = frontend.send(Arrival::new(stream, client.principal, client.address, Some(0)));
@@ -34,7 +34,11 @@ pub(super) fn take_hellos(peers: &Peers, frontend: Arrivals) -> Handler {
 }
 
 impl<D: Database> Shared<D> {
-    pub(super) async fn pass_hello_on(&self, client: RelayedClient, stream: Box<dyn Connection>) {
+    pub(in crate::gateway) async fn pass_hello_on(
+        &self,
+        client: RelayedClient,
+        stream: Box<dyn Connection>,
+    ) {
         if let Ok(Ok(hello)) = self.host().timeout(HELLO_WAIT, first_frame(stream)).await
             && let Some(&replica) =
                 self.replicas_in_order().iter().find(|&&it| !self.peers.health(it).is_down())
@@ -53,6 +57,6 @@ async fn first_frame(mut stream: Box<dyn Connection>) -> io::Result<Vec<u8>> {
 }
 
 /// A four-letter word reads as a far greater length.
-pub(super) fn is_hello(early: &[u8]) -> bool {
+pub(in crate::gateway) fn is_hello(early: &[u8]) -> bool {
     early.first_chunk().is_some_and(|it| u64::from(u32::from_be_bytes(*it)) <= EARLY_BYTES_MAX)
 }

@@ -30,7 +30,7 @@ const LINGER: Duration = Duration::from_millis(100);
 /// Ends when the frontend closes, or either side fails. Once this node is `leaving`, a frontend that
 /// `will_close` gets as long as a call may take, and any other little time.
 /// A client that has only stopped writing still gets its answers.
-pub(super) async fn copy_both_ways(
+pub(in crate::gateway) async fn copy_both_ways(
     host: &Host,
     account: &Account,
     client: Box<dyn Connection>,

@@ -1,0 +1,220 @@
+//! The replica's end of the streams.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::{Connection, Host, Instant};
+use stratum_net::Message;
+use stratum_stack::{Database, Handle, Readiness};
+use stratum_types::LogId;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::mpsc;
+
+use super::offers::{Inquiry, Offer, Rate};
+use super::pipe::{Broken, Header, Pipe, records};
+use crate::{PATIENCE, Served};
+
+/// A replica's first byte in a stream.
+const ACCEPTED: u8 = 1;
+/// A gateway beats ten times a second, so it is gone, or paused. In that case it opens a new stream.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+const FRAMES_PER_TURN_MAX: usize = 64;
+/// Renewals that have not counted for this long are a reason to look for a better replica.
+const UNCONFIRMED_MAX: Duration = Duration::from_millis(1000);
+const BEATS_KEPT_MAX: usize = 1024;
+
+/// What a protocol does at a replica for the gateways.
+pub trait Upstream: Send + Sync + 'static {
+    type Responder: Responder;
+
+    /// Whether it could tell a gateway that has heard up to `position` of all that came after.
+    fn can_resume(&self, position: u64) -> bool;
+
+    /// All renewals that it took before this instant have counted.
+    fn confirmed(&self) -> Instant;
+
+    /// Takes a stream's first batch. The replica has passed a barrier since that came.
+    fn open(self: Arc<Self>, opening: &[u8]) -> Result<Self::Responder, Broken>;
+}
+
+/// Serves one stream. Every call must be brief.
+pub trait Responder: Send + 'static {
+    /// It must take the batch's renewals at once.
+    fn take(&mut self, batch: Bytes) -> Result<(), Broken>;
+
+    /// Does what is due, and says whether there is news to send. The task is woken when more is.
+    fn work(&mut self, context: &mut Context) -> Result<bool, Broken>;
+
+    /// Puts the news in `batch`, which is empty.
+    fn seal(&mut self, batch: &mut Vec<u8>) -> Result<(), Broken>;
+
+    /// Whether all that it has taken has its answer, in a batch that has been sealed.
+    fn is_settled(&self) -> bool;
+}
+
+/// Opens a tunnel.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OpenStream;
+
+impl Message for OpenStream {
+    const NAME: &'static str = "serving.open_stream";
+}
+
+/// Takes the streams of this node's own gateways, by shard.
+pub(crate) type LocalStreams = Mutex<BTreeMap<LogId, mpsc::UnboundedSender<Box<dyn Connection>>>>;
+
+struct Downlinks<D: Database, U> {
+    host: Host,
+    replica: Handle<D>,
+    upstream: Arc<U>,
+    rate: Mutex<Rate>,
+}
+
+impl<D: Database> Served<D> {
+    /// Serves gateways from this node's `replica`, until it is dropped.
+    pub async fn serve_gateways(&self, replica: Handle<D>, upstream: Arc<impl Upstream>) {
+        let (host, shard) = (self.host(), replica.replica().shard());
+        let all =
+            Arc::new(Downlinks { host: host.clone(), replica, upstream, rate: Mutex::default() });
+        let (peers, (arrive, mut arrivals)) =
+            (self.peers_for_streams(shard), mpsc::unbounded_channel());
+        self.shared.local_streams.lock().insert(shard, arrive.clone());
+        let _tunnels = peers.on_tunnel(move |_, OpenStream, stream, _| drop(arrive.send(stream)));
+        let asked = all.clone();
+        let _inquiries = peers.serve(move |_, inquiry: Inquiry, responder| {
+            let all = asked.clone();
+            asked.host.spawn(async move { responder.reply(&all.offer(inquiry).await) }).detach();
+        });
+        let open = host.metrics().labelled("database", D::NAME).labelled("shard", shard);
+        let open = open.gauge("gateway_streams", "Gateways that this replica serves");
+        let mut streams = FuturesUnordered::new();
+        loop {
+            open.set(streams.len() as i64);
+            tokio::select! {
+                biased;
+                Some(_) = streams.next() => {}
+                Some(stream) = arrivals.recv() => streams.push(host.run(all.clone().serve(stream))),
+            }
+        }
+    }
+}
+
+impl<D: Database, U: Upstream> Downlinks<D, U> {
+    fn is_fit(&self) -> bool {
+        let is_unfit =
+            |it: &Readiness| it.new_clients.is_err() || it.calls.is_err() || it.reads.is_err();
+        !self.replica.replica().was_found(is_unfit)
+            && self.host.now() - self.upstream.confirmed() < UNCONFIRMED_MAX
+    }
+
+    async fn pass_barrier(&self) -> Option<()> {
+        self.host.timeout(PATIENCE, self.replica.read()).await.ok()?.ok().map(drop)
+    }
+
+    async fn offer(&self, Inquiry { position, calls_per_second }: Inquiry) -> Option<Offer> {
+        self.replica.replica().readiness().new_clients.ok()?;
+        self.pass_barrier().await?;
+        let has_room = self.is_fit() && self.rate.lock().reserve(calls_per_second, self.host.now());
+        Some(Offer { can_resume: self.upstream.can_resume(position), has_room })
+    }
+
+    async fn serve(self: Arc<Self>, mut stream: Box<dyn Connection>) -> Result<(), Broken> {
+        stream.write_u8(ACCEPTED).await?;
+        let mut pipe = Pipe::new(stream);
+        let opening = self.host.timeout(SILENCE_MAX, poll_fn(|context| pipe.poll_frame(context)));
+        let (_, opening) = opening.await.map_err(|_| Broken)??;
+        self.pass_barrier().await.ok_or(Broken)?;
+        let mut downlink = Downlink {
+            responder: self.upstream.clone().open(&opening)?,
+            all: &self,
+            pipe,
+            heard: Header::default(),
+            beats: VecDeque::new(),
+            told: Header::default(),
+            owes_header: true,
+            batch: Vec::new(),
+        };
+        loop {
+            let beat = downlink.heard.beat;
+            match self.host.timeout(SILENCE_MAX, poll_fn(|context| downlink.poll(context))).await {
+                Ok(ended) => return ended,
+                Err(_) if downlink.heard.beat == beat => return Err(Broken),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+struct Downlink<'a, D: Database, U: Upstream> {
+    all: &'a Downlinks<D, U>,
+    responder: U::Responder,
+    pipe: Pipe,
+    heard: Header,
+    /// Those that are not confirmed yet, each with when the renewals before it had been taken.
+    beats: VecDeque<(u64, Instant)>,
+    told: Header,
+    owes_header: bool,
+    batch: Vec<u8>,
+}
+
+impl<D: Database, U: Upstream> Downlink<'_, D, U> {
+    /// Ends once a gateway that is parting has had all its answers.
+    fn poll(&mut self, context: &mut Context) -> Poll<Result<(), Broken>> {
+        self.receive(context)?;
+        // While the gateway takes nothing, no more answers are made.
+        if !self.pipe.poll_flush(context)? {
+            return Poll::Pending;
+        }
+        if self.responder.work(context)? | std::mem::take(&mut self.owes_header) {
+            // First, since the batch must tell of each end that a renewal came too late for.
+            let confirmed = self.all.upstream.confirmed();
+            while let Some((beat, _)) = self.beats.pop_front_if(|(_, taken)| *taken < confirmed) {
+                self.told.beat = beat;
+            }
+            self.responder.seal(&mut self.batch)?;
+            self.pipe.push(self.told, &mut self.batch);
+        }
+        match self.pipe.poll_flush(context)? && self.heard.is_parting && self.responder.is_settled()
+        {
+            true => Poll::Ready(Ok(())),
+            false => Poll::Pending,
+        }
+    }
+
+    fn receive(&mut self, context: &mut Context) -> Result<(), Broken> {
+        let mut calls = 0;
+        for count in 1..=FRAMES_PER_TURN_MAX {
+            let Poll::Ready((header, batch)) = self.pipe.poll_frame(context)? else { break };
+            calls += records(&batch).count();
+            self.responder.take(batch)?;
+            if std::mem::replace(&mut self.heard, header).beat != header.beat {
+                self.note_beat(header.beat);
+            }
+            if count == FRAMES_PER_TURN_MAX {
+                context.waker().wake_by_ref();
+            }
+        }
+        if calls > 0 {
+            self.all.host.note_batch(calls);
+            self.all.rate.lock().add(calls as u64);
+        }
+        Ok(())
+    }
+
+    fn note_beat(&mut self, beat: u64) {
+        let (all, now) = (self.all, self.all.host.now());
+        if self.beats.len() < BEATS_KEPT_MAX {
+            self.beats.push_back((beat, now));
+        }
+        self.told.is_parting = !all.is_fit() || all.rate.lock().should_shed(now);
+        self.owes_header = true;
+    }
+}

@@ -1,0 +1,322 @@
+//! A frontend's backend on a node without a replica: one stream to some node's [`upstream`](super::upstream).
+//!
+//! The gateway has all that belongs to a session's connection: its rights, its credentials, its watches
+//! and its unanswered calls. So it can take them to another replica, and the client notices nothing.
+//! `journal/decisions/databases/gateways.md` has the reasons.
+
+mod inbox;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use stratum_access::Account;
+use stratum_host::Instant;
+use stratum_serving::stream::{Broken, Downstream, Record, Uplink, records};
+use stratum_serving::{PATIENCE, Served};
+use stratum_stack::{Answer, Format};
+use stratum_types::{LogId, NodeId, wire};
+use tokio::sync::{oneshot, watch};
+
+pub(super) use self::inbox::Inbox;
+use super::Frontend;
+use super::backend::{Backend, Condition, Freshness, Standing};
+use super::claimant::Claimant;
+use super::connection::RemoteCalls;
+use super::hangup::Hangup;
+use super::hub::{Client, Hub};
+use super::mailbox::Mailbox;
+use super::records::{Payer, Question, Remark, Renewal, down, put, up};
+use crate::Namespace;
+use crate::machine::Command;
+use crate::model::{ConnectionEpoch, SessionId};
+
+/// In each tick.
+const UNWATCHED_MAX: usize = 8192;
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct Remote {
+    pub uplink: Uplink<Namespace>,
+    served: Served<Namespace>,
+    channels: Mutex<Channels>,
+    is_leaving: AtomicBool,
+}
+
+#[derive(Default)]
+struct Channels {
+    last: u64,
+    inboxes: HashMap<u64, Arc<Inbox>>,
+    questions: BTreeMap<u64, oneshot::Sender<Vec<u8>>>,
+    /// How many `WATCHED` this stream has brought, and how many of those the replica knows it has.
+    watches_heard: u64,
+    watches_acknowledged: u64,
+    /// A node that is stopping waits until then, for clients that are still reading their last answers.
+    stays_until: Instant,
+}
+
+impl Remote {
+    pub fn new(served: Served<Namespace>, shard: LogId) -> Self {
+        let (channels, is_leaving) = Default::default();
+        Self { uplink: Uplink::new(served.clone(), shard), served, channels, is_leaving }
+    }
+
+    /// Keeps a node that is to stop from stopping, until its connections have drained.
+    pub async fn see_clients_off(&self, mut departure: watch::Receiver<bool>) {
+        if departure.wait_for(|&is_leaving| is_leaving).await.is_ok() {
+            self.is_leaving.store(true, Relaxed);
+            while !self.channels.lock().inboxes.is_empty() {
+                self.served.host().sleep(DRAIN_CHECK_INTERVAL).await;
+            }
+            let stays_until = self.channels.lock().stays_until;
+            self.served.host().sleep_until(stays_until).await;
+        }
+    }
+
+    pub fn close_channel(&self, channel: u64, stay_until: Instant) {
+        let mut channels = self.channels.lock();
+        channels.inboxes.remove(&channel);
+        if self.is_leaving.load(Relaxed) {
+            channels.stays_until = channels.stays_until.max(stay_until);
+        }
+    }
+
+    /// It is lost if there is no stream just now.
+    fn send(&self, write: impl FnOnce(&mut Vec<u8>)) {
+        self.uplink.send(self.uplink.stream(), write);
+    }
+
+    fn tell(&self, remark: &Remark) {
+        self.send(|batch| put(batch, up::TELL, 0, remark));
+    }
+
+    fn tell_of_hello(&self, claimant: &Claimant, client: &str, is_unanswered: bool) {
+        if claimant.hello.resume.is_some() {
+            let (claimant, client) = (claimant.clone(), client.into());
+            self.tell(&Remark::Hello { claimant, client, is_unanswered });
+        }
+    }
+
+    /// Asks one replica after another, for as long as it takes.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        account: &Account,
+        question: Question,
+    ) -> Result<T, Hangup> {
+        if self.uplink.is_cut_off() {
+            return Err(Hangup::CutOff);
+        }
+        let has_certificate = account.client() == account.payer();
+        let asked = (Payer { name: account.client_name().into(), has_certificate }, question);
+        let (answer, mut answered) = oneshot::channel();
+        let open = OpenQuestion::new(self, answer);
+        loop {
+            let stream = self.uplink.stream();
+            self.uplink.send(stream, |batch| put(batch, up::ASK, open.channel, &asked));
+            tokio::select! {
+                biased;
+                Ok(answer) = &mut answered => {
+                    return wire::decode_message(&answer).unwrap_or(Err(Hangup::Unavailable));
+                }
+                () = self.uplink.until_stream_after(stream) => {}
+            }
+        }
+    }
+}
+
+/// Withdraws a question whose asker has stopped waiting.
+struct OpenQuestion<'a> {
+    remote: &'a Remote,
+    channel: u64,
+}
+
+impl<'a> OpenQuestion<'a> {
+    fn new(remote: &'a Remote, answer: oneshot::Sender<Vec<u8>>) -> Self {
+        let Channels { last, questions, .. } = &mut *remote.channels.lock();
+        *last += 1;
+        questions.insert(*last, answer);
+        Self { remote, channel: *last }
+    }
+}
+
+impl Drop for OpenQuestion<'_> {
+    fn drop(&mut self) {
+        let is_unanswered = self.remote.channels.lock().questions.remove(&self.channel).is_some();
+        if is_unanswered {
+            self.remote.send(|batch| put(batch, up::LEAVE, self.channel, &()));
+        }
+    }
+}
+
+impl Backend for Remote {
+    fn is_open(&self) -> bool {
+        !self.is_leaving.load(Relaxed)
+    }
+
+    fn node(&self) -> NodeId {
+        self.uplink.node()
+    }
+
+    fn format(&self) -> Format {
+        self.served.common_format()
+    }
+
+    async fn condition(&self) -> Option<Condition> {
+        let asking = self.ask(self.served.account(), Question::Totals);
+        let totals = self.served.host().timeout(PATIENCE, asking).await.ok()?.ok()?;
+        Some(Condition { totals, mode: "observer" })
+    }
+
+    fn keep_alive(&self, session: SessionId, client: &str) {
+        self.send(|batch| Renewal { session, client, wants_pong: false }.put(batch, 0));
+    }
+
+    fn note_backlog(&self, client: Option<&str>) {
+        self.tell(&Remark::Backlog(client.map(Into::into)));
+    }
+
+    fn renew_at_once(&self, claimant: &Claimant, client: &str) -> Result<bool, Hangup> {
+        self.tell_of_hello(claimant, client, false);
+        Ok(claimant.hello.resume.is_some())
+    }
+
+    fn hear_unanswered(&self, claimant: &Claimant, client: &str) {
+        self.tell_of_hello(claimant, client, true);
+    }
+
+    async fn standing(
+        &self,
+        claimant: &Claimant,
+        account: &Account,
+        freshness: Freshness,
+    ) -> Result<Standing, Hangup> {
+        if claimant.hello.resume.is_none() && claimant.hello.last_seen.0 == 0 {
+            return Ok(Standing { has_passed: true, held_since: None });
+        }
+        self.ask(account, Question::Standing(claimant.clone(), freshness)).await
+    }
+
+    async fn connect(
+        &self,
+        command: &Command,
+        account: &Account,
+        is_urgent: bool,
+    ) -> Result<Answer<Namespace>, Hangup> {
+        self.ask(account, Question::Connect { command: command.clone(), is_urgent }).await
+    }
+
+    fn attach(
+        &self,
+        hub: &Hub,
+        client: Client,
+        account: &Account,
+    ) -> Result<(Mailbox, RemoteCalls), Hangup> {
+        let mailbox = hub.attach_to_mirror(client, account)?;
+        let inbox =
+            Arc::new(Inbox { notices: mailbox.notices.clone(), arrivals: Mutex::default() });
+        let Channels { last, inboxes, .. } = &mut *self.channels.lock();
+        *last += 1;
+        inboxes.insert(*last, inbox.clone());
+        Ok((mailbox, RemoteCalls::new(*last, inbox, self.uplink.stream())))
+    }
+
+    async fn confirm_attached(
+        &self,
+        epoch: ConnectionEpoch,
+        account: &Account,
+    ) -> Result<(), Hangup> {
+        self.ask(account, Question::IsHeld(epoch)).await
+    }
+}
+
+impl Downstream for Frontend<Remote> {
+    fn position(&self) -> u64 {
+        self.hub.heard_until().map_or(0, |zxid| zxid.0.cast_unsigned())
+    }
+
+    fn write_opening(&self, batch: &mut Vec<u8>) {
+        wire::encode_into(&self.hub.opening(), batch);
+        let channels = &mut *self.backend.channels.lock();
+        (channels.watches_heard, channels.watches_acknowledged) = (0, 0);
+    }
+
+    fn resume(&self) {
+        let mut all = Vec::from_iter(self.backend.channels.lock().inboxes.clone());
+        // A simulation must replay exactly.
+        all.sort_unstable_by_key(|(channel, _)| *channel);
+        all.iter().for_each(|(_, inbox)| inbox.notices.announce());
+    }
+
+    /// No connection sees its output before the hub has all the notices that may precede it.
+    fn take(&self, batch: &[u8]) -> Result<(), Broken> {
+        let channels = &mut *self.backend.channels.lock();
+        self.tell_hub(batch, channels)?;
+        for Record { kind, channel, body } in records(batch).filter(|it| it.kind <= down::ANSWER) {
+            match (kind, channels.inboxes.get(&channel)) {
+                (down::OUTPUT | down::METERED_OUTPUT, Some(inbox)) => inbox.add(|it| {
+                    it.output.extend_from_slice(body);
+                    it.metered_bytes += if kind == down::OUTPUT { 0 } else { body.len() };
+                }),
+                (down::PONG, Some(inbox)) => inbox.add(|it| it.has_pong = true),
+                (down::HANG_UP, Some(inbox)) => {
+                    let why = wire::decode_message(body)?;
+                    inbox.add(|it| it.hangup = Some(why));
+                }
+                (down::ANSWER, _) => {
+                    let _ = channels.questions.remove(&channel).map(|it| it.send(body.into()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn tick(&self) -> bool {
+        let Remote { uplink, channels, .. } = &self.backend;
+        if uplink.is_cut_off() {
+            self.hub.dismiss(Hangup::CutOff, |_| true);
+        }
+        self.dismiss_the_unrenewed(uplink.confirmed());
+
+        let channels = &mut *channels.lock();
+        let (watches_heard, topics) =
+            (channels.watches_heard, self.hub.take_unwanted(UNWATCHED_MAX));
+        if std::mem::replace(&mut channels.watches_acknowledged, watches_heard) != watches_heard
+            || !topics.is_empty()
+        {
+            self.backend.tell(&Remark::Unwatch { watches_heard, topics });
+        }
+        !(channels.inboxes.is_empty() && channels.questions.is_empty())
+    }
+}
+
+impl Frontend<Remote> {
+    fn tell_hub(&self, batch: &[u8], channels: &mut Channels) -> Result<(), Broken> {
+        let mut notices = Vec::new();
+        for Record { kind, channel, body } in records(batch).filter(|it| it.kind > down::ANSWER) {
+            if kind != down::NOTICE && !notices.is_empty() {
+                self.hub.hear_notices(notices.drain(..));
+            }
+            match kind {
+                down::NOTICE => notices.push(wire::decode_message(body)?),
+                down::WATCHED => {
+                    let inbox = channels.inboxes.get(&channel);
+                    inbox.inspect(|it| it.arrivals.lock().has_new_watch = true);
+                    channels.watches_heard += 1;
+                    self.hub.hear_watched(inbox.map(|it| &it.notices), wire::decode_message(body)?);
+                }
+                down::DISMISSAL => self.hub.hear_dismissal(wire::decode_message(body)?),
+                down::PROGRESS => self.hub.hear_progress(wire::decode_message(body)?),
+                down::GAP => {
+                    self.host().mark("namespace.gateway_missed_changes");
+                    self.hub.dismiss(Hangup::Gap, |_| true);
+                }
+                _ => return Err(Broken),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! The hub's part in gateways. At a replica each is one subscriber. Its own hub is a mirror, which has
+//! its clients' watches.
+
+use std::sync::Arc;
+
+use stratum_access::Account;
+use stratum_serving::hub::{self, Subscriptions, Topic};
+
+use super::clients::{Client, Posted, Rules};
+use super::history::Dismissal;
+use super::modes::{self, Mode};
+use super::{Hub, Settings};
+use crate::frontend::hangup::Hangup;
+use crate::frontend::mailbox::Mailbox;
+use crate::frontend::records::Opening;
+use crate::machine::Notice;
+use crate::model::{Zxid, path};
+use crate::tree::{Session, Totals};
+
+/// A gateway that has left so much unread loses its stream.
+const UNREAD_BYTES_MAX: usize = 256 << 20;
+/// A gateway is sent each notice once, however many of its topics have it.
+pub(in crate::frontend) const GATEWAY_LABEL: hub::Label = 0;
+
+type Notices = Arc<hub::Mailbox<Rules>>;
+
+pub(in crate::frontend) struct Subscribed {
+    pub notices: Notices,
+    /// The mailbox has the notices after this.
+    pub zxid: Zxid,
+    /// Those before, that the gateway has not heard. There are none if they have been forgotten.
+    pub missed: Option<Vec<Posted>>,
+}
+
+/// At a replica.
+impl Hub {
+    pub fn can_resume(&self, heard_until: Zxid) -> bool {
+        self.hub.at_view(|view, rules, _| {
+            Totals::load(&view).is_ok_and(|totals| {
+                rules.history.reach(totals.zxid);
+                rules.history.has_all_after(heard_until)
+            })
+        }) == Ok(true)
+    }
+
+    pub fn subscribe_gateway(&self, opening: Opening) -> Result<Subscribed, Hangup> {
+        self.hub.at_view(|view, rules, subscriptions| {
+            let report = |fault| self.hub.handle().report(fault);
+            // The last event may have been before the feed was opened, or in a gap.
+            rules.zxid = Totals::load(&view).map_err(report)?.zxid;
+            rules.ending = Session::all_ending(&view).map_err(report)?;
+            rules.history.reach(rules.zxid);
+
+            let notices = subscriptions.open(&Account::UNLIMITED, UNREAD_BYTES_MAX);
+            let since = opening.heard_until.unwrap_or(rules.zxid);
+            let mut missed = rules.history.has_all_after(since).then(Vec::new);
+            if let Some(missed) = missed.as_mut().filter(|_| !opening.topics.is_empty()) {
+                let has_prefixes = opening.topics.iter().any(|it| matches!(it, Topic::Prefix(_)));
+                for topic in opening.topics {
+                    subscriptions.subscribe(&notices, GATEWAY_LABEL, topic)?;
+                }
+                let wanted = |it: &Notice| fire(subscriptions, &notices, it, has_prefixes);
+                rules.history.replay(&view, since, wanted, |posted| missed.push(posted));
+            }
+            Ok(Subscribed { notices, zxid: rules.zxid, missed })
+        })?
+    }
+
+    /// Runs `work` with every notice up to its zxid in the gateways' mailboxes, and no later one.
+    pub fn with_gateways<T>(
+        &self,
+        work: impl FnOnce(Zxid, &super::History, &mut Subscriptions<Rules>) -> T,
+    ) -> T {
+        self.hub.with(|rules, subscriptions| work(rules.zxid, &rules.history, subscriptions))
+    }
+}
+
+/// Does for one subscriber what publishing the notice would have. If that hears it, it says whether by
+/// a recursive watch.
+fn fire(
+    subscriptions: &mut Subscriptions<Rules>,
+    notices: &Notices,
+    Notice { change, path, .. }: &Notice,
+    has_prefixes: bool,
+) -> Option<bool> {
+    let mut is_named = false;
+    modes::with_keys(*change, path, |keys| {
+        for key in keys.iter().map(|key| bytes::Bytes::copy_from_slice(key)) {
+            is_named |= subscriptions.has(notices, GATEWAY_LABEL, Topic::Key(key.clone()));
+            is_named |= subscriptions.unsubscribe(notices, GATEWAY_LABEL, Topic::KeyOnce(key));
+        }
+    });
+    let covers = |top| subscriptions.has(notices, GATEWAY_LABEL, Mode::Recursive.topic(top));
+    let is_covered = has_prefixes
+        && *change != crate::model::Change::Children
+        && path::lineage(path).any(covers);
+    (is_named || is_covered).then_some(is_covered)
+}
+
+/// At a gateway.
+impl Hub {
+    pub fn mirror(settings: Settings) -> Self {
+        Self::of(hub::Hub::mirror(Rules::default()), settings)
+    }
+
+    pub fn attach_to_mirror(&self, client: Client, account: &Account) -> Result<Mailbox, Hangup> {
+        self.hub.with(|rules, subscriptions| {
+            let session = client.epoch.session;
+            match rules.by_session.get(&session) {
+                Some((it, _)) if it.epoch > client.epoch => return Err(Hangup::SessionMoved),
+                Some((_, earlier)) => subscriptions.interrupt(earlier, Hangup::SessionMoved),
+                None => {}
+            }
+            let notices = subscriptions.open(account, self.notification_bytes_max);
+            rules.by_session.insert(session, (client, notices.clone()));
+            Ok(Mailbox::new(notices))
+        })
+    }
+
+    /// There is none while no session is attached.
+    pub fn heard_until(&self) -> Option<Zxid> {
+        self.hub.with(|rules, _| (!rules.by_session.is_empty()).then_some(rules.zxid))
+    }
+
+    pub fn opening(&self) -> Opening {
+        let heard_until = self.heard_until();
+        Opening { heard_until, topics: self.hub.with(|_, subscriptions| subscriptions.topics()) }
+    }
+
+    /// They must be all that there are of their zxids.
+    pub fn hear_notices(&self, notices: impl Iterator<Item = Posted>) {
+        self.hub.publish(|rules, fan_out| {
+            for posted in notices {
+                let Notice { zxid, change, path, .. } = &*posted.notice;
+                rules.zxid = *zxid;
+                modes::with_keys(*change, path, |keys| fan_out.publish(keys, &posted));
+            }
+        });
+    }
+
+    pub fn hear_watched(&self, by: Option<&Notices>, topic: Topic) {
+        self.hub.with(|_, subscriptions| {
+            if let Some(notices) = by
+                && subscriptions.subscribe(notices, modes::label_of(&topic), topic.clone()).is_err()
+            {
+                subscriptions.interrupt(notices, Hangup::TooManyWatches);
+            }
+            subscriptions.give_up(topic);
+        });
+    }
+
+    pub fn hear_dismissal(&self, Dismissal { zxid, session, why }: Dismissal) {
+        self.hub.with(|rules, subscriptions| {
+            if rules.by_session.get(&session).is_some_and(|(it, _)| it.epoch.since < zxid)
+                && let Some((_, notices)) = rules.by_session.remove(&session)
+            {
+                subscriptions.interrupt(&notices, why);
+            }
+        });
+    }
+
+    pub fn hear_progress(&self, zxid: Zxid) {
+        self.hub.with(|rules, _| rules.zxid = zxid);
+    }
+
+    pub fn take_unwanted(&self, count: usize) -> Vec<Topic> {
+        self.hub.with(|_, subscriptions| subscriptions.take_unwanted(count))
+    }
+}

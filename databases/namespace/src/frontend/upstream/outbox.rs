@@ -1,0 +1,112 @@
+//! What waits to go down one gateway's stream, and the tasks that add to it.
+//!
+//! Whoever needs both locks takes the hub's first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use stratum_host::Task;
+use stratum_serving::hub::{self, Subscriptions, Topic};
+use stratum_serving::stream::Broken;
+
+use super::channel::Channel;
+use crate::frontend::hub::{GATEWAY_LABEL, Hub, Rules, Subscribed};
+use crate::frontend::records::{down, put};
+use crate::model::Zxid;
+
+/// So many channels that wait for room are let in after each batch.
+const ADMITTED_MAX: usize = 16;
+
+pub(in crate::frontend) struct Outbox {
+    /// It wakes the stream's task for all other news too.
+    pub(super) notices: Arc<hub::Mailbox<Rules>>,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+pub(super) struct Contents {
+    pub batch: Vec<u8>,
+    /// The gateway has been sent all up to here.
+    told_until: Zxid,
+    /// How many `WATCHED` it has been sent, and the last for each topic, until it has heard that.
+    watches_told: u64,
+    unheard_watches: BTreeMap<Topic, u64>,
+    pub delegates: BTreeMap<u64, (Arc<Channel>, Task)>,
+    /// How many have ended.
+    pub retirements: u64,
+    pub questions: BTreeMap<u64, Task>,
+    /// They have large output, and wait for the batch to go.
+    pub waiting: VecDeque<Arc<Channel>>,
+}
+
+impl Outbox {
+    pub(super) fn new(
+        Subscribed { notices, zxid, missed }: Subscribed,
+        since: Option<Zxid>,
+    ) -> Self {
+        let mut contents = Contents { told_until: zxid, ..Contents::default() };
+        match missed {
+            Some(missed) => {
+                missed.iter().for_each(|it| put(&mut contents.batch, down::NOTICE, 0, it));
+                contents.told_until = since.unwrap_or(zxid);
+            }
+            None => put(&mut contents.batch, down::GAP, 0, &()),
+        }
+        Self { notices, contents: Mutex::new(contents) }
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock()
+    }
+
+    /// Sets a watch of the gateway's `channel`. The hub's lock is held, so it falls between the notices
+    /// of the changes that its view shows, and those of later ones.
+    pub fn watch(&self, subscriptions: &mut Subscriptions<Rules>, channel: u64, topic: Topic) {
+        let contents = &mut *self.lock();
+        // A lapse lasts, and so the batch will never be sealed.
+        let _ = self.move_notices(&mut contents.batch);
+        put(&mut contents.batch, down::WATCHED, channel, &topic);
+        contents.watches_told += 1;
+        contents.unheard_watches.insert(topic.clone(), contents.watches_told);
+        let _has_no_limit = subscriptions.subscribe(&self.notices, GATEWAY_LABEL, topic);
+    }
+
+    /// A topic stays if a watch on it is on its way to the gateway.
+    pub(super) fn unwatch(&self, hub: &Hub, watches_heard: u64, topics: Vec<Topic>) {
+        hub.with_gateways(|_, _, subscriptions| {
+            let unheard = &mut self.lock().unheard_watches;
+            unheard.retain(|_, number| *number > watches_heard);
+            for topic in topics.into_iter().filter(|topic| !unheard.contains_key(topic)) {
+                subscriptions.unsubscribe(&self.notices, GATEWAY_LABEL, topic);
+            }
+        });
+    }
+
+    fn move_notices(&self, batch: &mut Vec<u8>) -> Result<(), Broken> {
+        while let Some((_, posted)) = self.notices.take_one(|_| true, |_| false).or(Err(Broken))? {
+            put(batch, down::NOTICE, 0, &posted);
+        }
+        Ok(())
+    }
+
+    /// Completes the batch with all that its output may show, and swaps it for the `empty` one.
+    pub(super) fn seal(&self, hub: &Hub, empty: &mut Vec<u8>) -> Result<(), Broken> {
+        let admitted = hub.with_gateways(|zxid, history, _| {
+            let Contents { batch, told_until, waiting, .. } = &mut *self.lock();
+            self.move_notices(batch)?;
+            for dismissal in history.dismissals_after(*told_until).ok_or(Broken)? {
+                put(batch, down::DISMISSAL, 0, dismissal);
+            }
+            *told_until = zxid;
+            put(batch, down::PROGRESS, 0, &zxid);
+            std::mem::swap(batch, empty);
+            if waiting.len() > ADMITTED_MAX {
+                self.notices.announce();
+            }
+            Ok::<_, Broken>(Vec::from_iter(waiting.drain(..waiting.len().min(ADMITTED_MAX))))
+        })?;
+        admitted.iter().for_each(|channel| channel.admit());
+        Ok(())
+    }
+}

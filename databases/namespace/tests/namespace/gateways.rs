@@ -1,0 +1,306 @@
+//! A gateway changes replica, and its clients notice nothing, or else are hung up on.
+//!
+//! Gateway `g2` begins with `n2`. The leader is `n1`, and so goes on when that fails.
+
+use std::time::Duration;
+
+use stratum_namespace::model::acl::{Grant, permission};
+use stratum_namespace::model::{Change, Code};
+use stratum_namespace::protocol::opcode::*;
+use stratum_types::NodeId;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, Message, Session, event, refused, say};
+use crate::support::cluster::{Cluster, Route, address, simulate_only};
+
+const MOMENT: Duration = Duration::from_millis(50);
+
+fn simulate(test: impl AsyncFn(&Cluster, Client, Client)) {
+    simulate_only(Route::ByGateway, async |cluster| {
+        let direct = Client::open(&cluster.sim.host(), &address(1)).await;
+        test(cluster, cluster.client(2).await, direct).await;
+    });
+}
+
+async fn count(cluster: &Cluster, address: &str, name: &str) -> usize {
+    let counts = say(&cluster.sim.host(), address, b"mntr").await;
+    let line = counts.lines().find_map(|line| line.strip_prefix(name)).expect("it is counted");
+    line.trim().parse().unwrap()
+}
+
+#[test]
+fn watches_hear_every_change_that_came_while_their_replica_was_dead_or_paused() {
+    for is_killed in [true, false] {
+        simulate(async |cluster, mut client, mut writer| {
+            for path in ["/once", "/quiet", "/tree"] {
+                writer.ok(create(path, PERSISTENT)).await;
+            }
+            client.ok(get_and_watch("/once")).await;
+            client.ok(get_and_watch("/quiet")).await;
+            client.ask(call(EXISTS, ("/brief", true))).await.unwrap_err();
+            client.ok(watch_recursively("/tree")).await;
+            let machine = cluster.shard.machine(2);
+            cluster.sim.cut("g2", "n1");
+            cluster.sim.cut("g2", "n3");
+            if is_killed {
+                machine.kill()
+            } else {
+                machine.pause()
+            }
+            for change in [
+                set("/once", "1"),
+                set("/once", "2"),
+                create("/brief", PERSISTENT),
+                delete("/brief"),
+                set("/tree", "1"),
+                set("/tree", "2"),
+            ] {
+                writer.ok(change).await;
+            }
+            cluster.sim.heal_all();
+            let heard = [
+                event(Change::Data, "/once"),
+                event(Change::Created, "/brief"),
+                event(Change::Data, "/tree"),
+                event(Change::Data, "/tree"),
+            ];
+            assert_eq!(client.take_events().await, heard);
+            writer.ok(multi(MULTI, [set("/once", "3"), set("/quiet", "1")])).await;
+            assert_eq!(client.take_events().await, [event(Change::Data, "/quiet")]);
+        });
+    }
+}
+
+#[test]
+fn a_recursive_watch_is_not_told_after_a_move_of_what_was_hidden_at_the_time() {
+    simulate(async |cluster, mut client, mut writer| {
+        writer.ok(create("/top", PERSISTENT)).await;
+        client.ok(watch_recursively("/")).await;
+        cluster.shard.machine(2).pause();
+        let unlistable = vec![Grant::to_anyone(permission::ALL & !permission::READ)];
+        writer.ok(call(SET_ACL, ("/top", unlistable, ANY_VERSION))).await;
+        writer.ok(create("/top/hidden", PERSISTENT)).await;
+        writer.ok(call(SET_ACL, ("/top", open_acl(), ANY_VERSION))).await;
+        writer.ok(create("/top/shown", PERSISTENT)).await;
+        assert_eq!(client.take_events().await, [event(Change::Created, "/top/shown")]);
+    });
+}
+
+#[test]
+fn writes_that_a_paused_replica_was_sent_take_effect_once_and_in_order() {
+    simulate(async |cluster, mut client, mut other| {
+        client.ok(create("/n", PERSISTENT)).await;
+        cluster.shard.machine(2).pause();
+        client.send([set("/n", ""), get("/n"), set("/n", ""), get("/n")]).await;
+        for version in [1, 1, 2, 2] {
+            assert_eq!(client.reply().await.unwrap().unwrap().version(), version);
+        }
+        cluster.assert_ran("namespace.write_sent_again");
+        cluster.shard.machine(2).resume();
+        cluster.sim.sleep(Duration::from_secs(2)).await;
+        assert_eq!(other.ok(get("/n")).await.version(), 2);
+        assert_eq!(client.ok(set("/n", "")).await.version(), 3);
+    });
+}
+
+#[test]
+fn only_a_client_whose_write_lost_its_answer_is_hung_up_on_and_it_is_shown_nothing() {
+    simulate(async |cluster, mut client, mut other| {
+        let mut reader = cluster.client(2).await;
+        client.ok(create("/n", PERSISTENT)).await;
+        cluster.sim.cut("n2", "g2");
+        client.send([get("/n"), set("/n", "")]).await;
+        cluster.sim.sleep(MOMENT).await;
+        assert_eq!(other.ok(get("/n")).await.version(), 1);
+        reader.send([get("/n")]).await;
+        assert_eq!(client.next().await, None, "its read would show its later write");
+        assert_eq!(reader.reply().await.unwrap().unwrap().version(), 1);
+        let mut resumed = cluster.connect(2, &client.session).await.unwrap();
+        assert_eq!(resumed.ok(get("/n")).await.version(), 1);
+    });
+}
+
+/// The log forgets the numbers of a session that has ended, and would call the create's repeat expired.
+#[test]
+fn a_write_before_a_close_is_not_called_refused_after_both_took_effect() {
+    simulate(async |cluster, mut client, mut other| {
+        cluster.sim.cut("n2", "g2");
+        client.send([create("/n", PERSISTENT), call(CLOSE_SESSION, ())]).await;
+        assert_eq!(client.next().await, None);
+        other.ok(exists("/n")).await;
+    });
+}
+
+#[test]
+fn a_garbled_write_takes_no_number() {
+    simulate(async |_, mut client, _| {
+        let garbled = Call { opcode: SET_DATA, body: vec![0xff] };
+        client.send([create("/n", PERSISTENT), garbled]).await;
+        client.reply().await.unwrap().unwrap();
+        assert_eq!(client.reply().await, Some(refused(Code::MarshallingError)));
+        assert_eq!(client.ok(set("/n", "")).await.version(), 1);
+    });
+}
+
+#[test]
+fn a_session_that_moved_while_its_gateway_had_no_stream_is_served_no_more() {
+    simulate(async |cluster, mut client, _| {
+        cluster.shard.machine(2).pause();
+        let host = cluster.sim.host();
+        let _moved = Client::connect(&host, &address(1), client.session.clone()).await.unwrap();
+        client.send([get("/")]).await;
+        assert_eq!(client.next().await, None);
+        cluster.assert_ran("namespace.session_moved");
+    });
+}
+
+#[test]
+fn a_hello_that_a_paused_replica_was_sent_takes_no_session_when_that_wakes() {
+    simulate(async |cluster, client, _| {
+        cluster.shard.log.delay_appends(NodeId(2));
+        let host = cluster.sim.host();
+        assert!(host.timeout(MOMENT, cluster.connect(2, &client.session)).await.is_err());
+        cluster.shard.machine(2).pause();
+        let mut moved = cluster.connect(3, &client.session).await.unwrap();
+        cluster.shard.machine(2).resume();
+        cluster.shard.log.land_appends(NodeId(2));
+        cluster.sim.sleep(Duration::from_secs(2)).await;
+        moved.ok(get("/")).await;
+    });
+}
+
+#[test]
+fn clients_are_hung_up_on_if_no_replica_remembers_what_they_missed() {
+    simulate(async |cluster, mut client, mut writer| {
+        let path = format!("/{}", "x".repeat(30_000));
+        writer.ok(multi(MULTI, [create("/n", PERSISTENT), create(&path, PERSISTENT)])).await;
+        client.ok(get_and_watch("/n")).await;
+        cluster.sim.isolate("g2");
+        cluster.shard.machine(2).kill();
+        writer.ok(set("/n", "")).await;
+        for _ in 0..20 {
+            writer.ok(multi(MULTI, vec![set(&path, ""); 30])).await;
+        }
+        cluster.sim.heal_all();
+        assert_eq!(client.next().await, None);
+        cluster.assert_ran("namespace.gateway_missed_changes");
+    });
+}
+
+#[test]
+fn a_replica_that_is_leaving_answers_all_that_it_was_sent_and_loses_no_client() {
+    simulate(async |cluster, mut client, _| {
+        client.ok(create("/n", PERSISTENT)).await;
+        cluster.shard.replica(2).announce_leaving();
+        let mut version = 0;
+        while cluster.sim.marked("serving.stream_parted") == 0 || version % 100 != 0 {
+            client.send([set("/n", ""), get("/n")]).await;
+            version += 1;
+            for _ in 0..2 {
+                assert_eq!(client.reply().await.unwrap().unwrap().version(), version);
+            }
+        }
+        cluster.shard.machine(2).kill();
+        client.ok(get("/n")).await;
+        assert_eq!(cluster.sim.marked("namespace.write_sent_again"), 0);
+    });
+}
+
+#[test]
+fn a_session_outlives_a_replica_that_is_cut_off_on_one_connection() {
+    const SHORTEST: Duration = Duration::from_secs(4);
+    simulate(async |cluster, _, mut other| {
+        let mut holder = cluster.connect(2, &Session::new(SHORTEST)).await.unwrap();
+        holder.ok(create("/lock", EPHEMERAL)).await;
+        cluster.shard.log.set_cut_off(NodeId(2), true);
+        for (from, to) in [("n2", "n1"), ("n1", "n2"), ("n2", "n3"), ("n3", "n2")] {
+            cluster.sim.cut(from, to);
+        }
+        for _ in 0..9 {
+            cluster.sim.sleep(SHORTEST / 3).await;
+            assert!(holder.ping().await);
+        }
+        other.ok(exists("/lock")).await;
+    });
+}
+
+#[test]
+fn a_session_lasts_its_whole_timeout_from_a_call_that_brought_no_renewal() {
+    const LONG: Duration = Duration::from_secs(20);
+    simulate(async |cluster, _, mut rival| {
+        let mut holder = cluster.connect(2, &Session::new(LONG)).await.unwrap();
+        holder.ok(create("/lock", EPHEMERAL)).await;
+        cluster.sim.sleep(LONG / 10 - MOMENT).await;
+        holder.ok(exists("/lock")).await;
+        rival.ok(get_and_watch("/lock")).await;
+        let last_call = cluster.sim.elapsed();
+        assert_eq!(rival.next().await, Some(Message::Event(event(Change::Deleted, "/lock"))));
+        assert!((LONG..LONG * 6 / 5).contains(&(cluster.sim.elapsed() - last_call)));
+    });
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_answers_no_ping_and_soon_hangs_up() {
+    simulate(async |cluster, mut client, _| {
+        for node in ["n1", "n2", "n3"] {
+            cluster.sim.cut("g2", node);
+        }
+        client.send([call(PING, ())]).await;
+        let heard = cluster.sim.host().timeout(Duration::from_secs(2), client.next()).await;
+        assert_eq!(heard, Ok(None::<Message>));
+    });
+}
+
+#[test]
+fn a_replica_keeps_one_subscription_for_each_path_and_only_while_it_is_watched() {
+    simulate(async |cluster, mut client, mut writer| {
+        let mut others = Vec::new();
+        for number in 0..20 {
+            let mut other = cluster.client(2).await;
+            other.ok(get_and_watch("/zookeeper")).await;
+            other.ok(watch_recursively(&format!("/{number}"))).await;
+            others.push(other);
+        }
+        client.ok(get_and_watch("/zookeeper")).await;
+        assert_eq!(count(cluster, &cluster.address(2), "zk_watch_count").await, 41);
+        assert_eq!(count(cluster, &address(2), "zk_watch_count").await, 21);
+        assert_eq!(count(cluster, &cluster.address(2), "zk_global_sessions").await, 22);
+        drop(others);
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(count(cluster, &address(2), "zk_watch_count").await, 1);
+        writer.ok(set("/zookeeper", "")).await;
+        assert_eq!(client.take_events().await, [event(Change::Data, "/zookeeper")]);
+    });
+}
+
+#[test]
+fn a_watch_holds_that_is_set_while_the_gateway_gives_its_path_up() {
+    simulate(async |cluster, mut client, mut writer| {
+        writer.ok(create("/n", PERSISTENT)).await;
+        cluster.sim.delay("n2", "g2", 3 * MOMENT);
+        for _ in 0..10 {
+            let mut leaver = cluster.client(2).await;
+            leaver.ok(get_and_watch("/n")).await;
+            drop(leaver);
+            client.ok(get_and_watch("/n")).await;
+            cluster.sim.sleep(4 * MOMENT).await;
+            writer.ok(set("/n", "")).await;
+            assert_eq!(client.take_events().await, [event(Change::Data, "/n")]);
+        }
+    });
+}
+
+#[test]
+fn a_client_that_reads_none_of_its_large_answers_holds_little_and_delays_nobody() {
+    simulate(async |cluster, mut client, _| {
+        let data = "x".repeat(500_000);
+        client.ok(call(CREATE, ("/large", &data[..], open_acl(), PERSISTENT))).await;
+        client.send(vec![get("/large"); 200]).await;
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        assert!(cluster.budgets[1].bytes() < 4 << 20, "{}", cluster.budgets[1].bytes());
+        cluster.client(2).await.ok(get("/large")).await;
+        for _ in 0..200 {
+            assert_eq!(client.reply().await.unwrap().unwrap().text().len(), data.len());
+        }
+    });
+}

@@ -1,0 +1,49 @@
+# Gateways for ZooKeeper's clients
+
+## The problem
+A session lived on one replica, directly or through a relay that copied its bytes. So a replica's failure cut off its sessions, and each came back
+through the log. With two of five frozen at 100,000 calls a second, 146,000 calls failed. On 400 servers, three surviving replicas did not have the files for 60,000
+sessions, and at 225,000 calls a second each replica's machine was full of packets. A relay does not help: it takes a socket at the replica for each client.
+
+## Where the connection's logic runs
+The frontend had 4,000 lines of rules: parked reads, restored watches, sessions that end in steps, large listings. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Many virtual sockets on one stream, with today's connection at the replica for each | The replica keeps a task, a mailbox and the watches of every session. A move is then work for each session, and a change wakes each watcher's task at the replica. |
+| A gateway that has all the rules, and a replica that answers plain questions | Every rule would be written again, and twice while relays and direct clients stay. Parked reads need a session's order at the replica in any case. |
+| Every gateway gets every event | No subscriptions to keep, but the bytes grow with writes times gateways. |
+| **The gateway has the connection and its watches. The replica has a connection only while calls are under way** | chosen |
+
+`Connection` became generic over its backend, so pings, logins, congestion and the order of notices are the same code at both. The replica's short-lived
+connection, the *delegate*, is the direct one on a socket in memory. Small reads skip it. In a profile at 50,000 calls a second, a tenth of them writes, the replica's
+end of the streams took 2.7 µs a call, making the delegates included. A gateway took 20 µs, most of it the client's two system calls and two wake-ups.
+
+The namespace's tests now run by both routes. At the first run 115 of 127 passed through a gateway. Ten of the rest test the direct route itself, or looked at the
+wrong node. Two found one real gap: a gateway holds notices while calls are under way, and so held them behind a write that waited for disk room. The delegate now releases them.
+
+## A change of replica
+[The model](../../../testing/models/src/gateway.rs) has 160,000 states, and six weakenings that each break a promise.
+
+- **Watches are replayed, and not compared.** The plan was to set each path's watch again, as after a reconnect. But these clients are told of no disconnection,
+  and comparing loses a node that came and went, and all but the last change under a lasting watch. So each replica keeps 16 MB of notices. If that is too short, clients are hung up on.
+- **Writes are sent again.** The plan was to hang up on each client with a write under way. It takes a quarter of a second to give up a frozen replica, which at 10,000 writes a second
+  is 2,500 writes (arithmetic). The sessions layer takes each number once, so a repeat is safe, and only a write that was applied and not answered is lost. With two replicas frozen at 20,000 calls a second from 30,000 sessions, 13 calls failed.
+- **A repeat must not show itself.** A read that is sent again could see the session's later write, which the old replica applied. So no reply is passed on until the repeated writes have theirs.
+- **A repeat must keep its number.** A garbled write takes none, so the gateway decodes each write too. Otherwise one write could be tried under two numbers, and both apply.
+- **A close ends that.** The log forgets an ended session's numbers, and would call an applied write's repeat expired. Found by reading, and not by the model.
+- **The gateway reads `held_since`, and not the replica.** Otherwise a replica that woke with an old hello in its stream would take the session from wherever its client had gone.
+- The model's first promise for watches asked only that *some* event had come, and two weakenings passed it. It now names the event.
+
+## Renewals
+- **A pong waits for the replica.** Otherwise the expiry leader would have to learn of each gateway's death. It costs a ping one more wake-up.
+- **A busy session is renewed ten times in a timeout**, and its timeout in the log is a tenth longer. Each renewal took 0.44 µs of the expiry leader's control task. At 225,000 calls a second
+  from 60,000 sessions that would hold it for about 14 ms in every 200, and now for 4 (both extrapolated).
+
+## What is not done
+- **A client of a node with a replica is still served directly**, so it moves when that replica loads a snapshot, and every such replica runs read rounds. A stream to the node's own replica works, and the simulation uses it.
+  To make it the only route changes what many scripts observe, and was not measured.
+- **etcd is still relayed.** The stream in `cluster/serving` knows nothing of ZooKeeper.
+- **A node with TLS that has not heard the grants relays**, as after a restart while the MetaStore is down. Relays cannot be deleted until a replica can lend those.
+- A gateway's connection is still a task of its own. Equal reads in one batch are not merged. A replica charges nobody for a gateway's subscriptions.
+- The rates at which a replica takes and sheds gateways are reasoned from the profile, and not tuned.

@@ -1,0 +1,13 @@
+# Checks that looked for a relay, where there is now a gateway
+
+From format 8 a node without a replica ends ZooKeeper's protocol itself. These checks asked that it be a relay.
+
+| check | it asked | it asks |
+| --- | --- | --- |
+| `a_client_with_one_address_keeps_its_lock_when_the_namespace_leaves_that_node` | that `relayed_connections` is 1 | that the gateway counts one connection |
+| `stopping_relay_refuses_calls`, `stopping_relay_swallows_requests` | that `relayed_connections` counts all clients, to set the scene | that it and the gateway's count together do |
+| the same two | that a replica counted a hang-up as `finished` | that the client saw an orderly end, and no reset. The gateway's own count ends with its process |
+
+The last is a little weaker, since a process that merely exits may close in good order too. Both scripts still ask that no write took effect unanswered, which is what the drain is for.
+
+The namespace's own tests now run through gateways as well. Eight run only directly, as before, since they are about a replica's own clients: its snapshots, its being cut off, its barriers, its four-letter words and the spreading of sessions.

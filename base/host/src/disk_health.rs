@@ -22,6 +22,9 @@ const SLOW_MEMORY: Duration = Duration::from_secs(5);
 /// A disk counts as crawling for twice as long as its last write took, up to this.
 const CRAWL_MEMORY_MAX: Duration = Duration::from_secs(30);
 
+/// Whoever waits for a slow write looks at so many changes, and then takes the disk for busy and sleeps.
+const LOOKS_MAX: u32 = 32;
+
 /// With `HUNG_AFTER` and a ping, this is how long a bad disk may go unknown to its peers.
 const IDLE_PROBE_PERIOD: Duration = Duration::from_secs(1);
 const IDLE_PROBE_PATH: &str = "idle-probe";
@@ -153,9 +156,14 @@ impl Host {
 
     pub async fn until_write_takes(&self, time: Duration) {
         let mut writes = self.disk_health.writes.subscribe();
+        let (mut since, mut looks) = (self.now(), 0);
         while self.write_wait() < time {
-            let oldest = writes.borrow_and_update().unfinished.first().copied();
+            let (oldest, now) =
+                (writes.borrow_and_update().unfinished.first().copied(), self.now());
+            (since, looks) = if now - since < time { (since, looks + 1) } else { (now, 0) };
             match oldest {
+                // No write can have taken so long any sooner.
+                _ if looks > LOOKS_MAX => self.sleep_until(oldest.unwrap_or(now) + time).await,
                 // A timer that outlived its write would wake an idle node for nothing.
                 Some(began) => _ = self.timeout_at(began + time, writes.changed()).await,
                 None => _ = writes.changed().await,

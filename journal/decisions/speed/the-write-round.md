@@ -50,6 +50,35 @@ The first rows' gaps had a bound of 4 ms, which hides their gain: the rounds are
 
 With read rounds 1.5 ms apart, that shard took 0.86 cores. Without the followers' naps it took 0.75, and with announcements 30 ms apart in their place, 0.79.
 
+With the new read rounds too (b29d34c8), that shard took 0.86 cores. It took 0.98 without lazy apply, and 0.92 if the sync thread did not acknowledge.
+
+Timing each kind of task there showed two that every sync woke twice, only to see whether the disk hangs: the MetaStore's member and the node's look-out. They took 0.05 of those cores.
+On a busy disk they now sleep until a write could be overdue. **That change was not timed.** What is left, in cores: table calls with `h2` 0.26, reading peers' sockets 0.09, the log's writer 0.05, and
+no other task 0.02. Apply, syncs, sends to peers and the loops themselves are the remaining 0.3.
+
+## The loops: built, and not settled
+Both trials' commits have these. `kestrel.json` at 200,000, with the old read rounds:
+
+| | cores | loops that wait for a core | reads' p50; p99, ms | writes' p50; p99 |
+| --- | --- | --- | --- | --- |
+| as kept | 4.20 | 0.7 | 2.6; 7.8 | 4.3; 12.7 |
+| loops are counted by their CPU time, and leave at 80% (ec261224's rule) | 4.07 | 0.2 | 2.7; 4.4 | 4.4; 10.1 |
+| that, and a *doorbell*: a peer's message ends a nap | 4.44 | 0.7 | 1.8; 4.4 | 3.7; 8.4 |
+| that, and clients' sockets are read only every 0.8 ms | 4.12 | 0.4 | 2.0; 4.3 | 3.8; 8.5 |
+| that, with all nodes' turns aligned | 4.13 | 0.6 | 2.2; 6.3 | 4.1; 11.2 |
+| as kept, but never napping | 4.06 | 0.5 | 2.5; 7.5 | 4.6; 11.8 |
+
+Counting loops saved 7% of `many-clients.json` (3.14 cores to 2.91). On `one-shard.json` no doorbell or longer nap saved anything (0.90 to 0.95 against 0.86).
+
+**The fourth row meets the goals for both medians, at no cost, and was not kept.** This kernel lacks `sched_vcpu_pack`. The idle machine's has it, and there [woken loops lost](where-a-read-waits.md) although they had won on a shared one.
+Our one session on that machine gave no figures. Two trials outran our script's limit of 230 s, and the three after them failed in the referee's preload. **The cause of that is not known.** The script had cut the
+message short, and neither that build nor a trial that was ended so reproduced it here. The next step is to run that commit's `scripts/trials` there, with a longer limit.
+
+## Against the goals
+- A median write of 4.0 ms at 200,000 is **missed**: 4.3 ms, in memory. The gap has since gone from 2.4 ms to 2.0, which should take off 0.2.
+- One round trip at the leader and two elsewhere, with no hedges at 6 ms between nodes, are shown in the simulator only.
+- The highest rates, the p99 with 2 ms between nodes, and the stalls of a failover were **not measured** for this work.
+
 ## Quicker rounds, or cheaper ones
 A write round costs about 1 ms of CPU on the five nodes, so 160 more a second take 0.15 cores, and save a write 1.3 ms. That is 4% of a busy shard's CPU, and would be a fifth of a quiet one's.
 So neither wins everywhere, and the gap follows the rate: a busy shard gets quick rounds and a quiet one cheap rounds.

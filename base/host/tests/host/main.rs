@@ -1,5 +1,6 @@
 //! The simulator is only worth what its faults are, so each is shown to happen.
 
+mod busy_disk;
 mod disk;
 mod loops;
 mod network;

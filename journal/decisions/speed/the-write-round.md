@@ -77,7 +77,9 @@ message short, and neither that build nor a trial that was ended so reproduced i
 ## Against the goals
 - A median write of 4.0 ms at 200,000 is **missed**: 4.3 ms, in memory. The gap has since gone from 2.4 ms to 2.0, which should take off 0.2.
 - One round trip at the leader and two elsewhere, with no hedges at 6 ms between nodes, are shown in the simulator only.
-- The highest rates, the p99 with 2 ms between nodes, and the stalls of a failover were **not measured** for this work.
+- With 2 ms between nodes, at 50,000, the writes' median was 6.1 ms and their p99 16.4, against a goal of 20. The reads' p99 was 9.7, with 1.6 loops waiting for a core. That is one cluster, on crowded cores.
+- Two later trials at 200,000 had 5 to 16 loops waiting for a core, and medians of 12 ms to over a second with every setting. They say nothing of the design.
+- The highest rates and the stalls of a failover were **not measured** for this work.
 
 ## Quicker rounds, or cheaper ones
 A write round costs about 1 ms of CPU on the five nodes, so 160 more a second take 0.15 cores, and save a write 1.3 ms. That is 4% of a busy shard's CPU, and would be a fifth of a quiet one's.

@@ -188,7 +188,11 @@ fn strike_between_rounds(strike: fn(&TestShard, u32, &AtomicU32)) {
             let flaky = Flaky { node: parts.peers.me(), victim: chosen.clone() };
             let slow = snapshot::Settings { bytes_per_second_max: 1000, ..Default::default() };
             // So no replica finds out by itself that it has diverged.
-            let seldom = Settings { compare_every: VERIFY_EVERY, verify_every: VERIFY_EVERY };
+            let seldom = Settings {
+                compare_every: VERIFY_EVERY,
+                verify_every: VERIFY_EVERY,
+                ..Default::default()
+            };
             let stack = Stack::over(parts).service(Snapshot::with(slow));
             stack.layer(Checksum::with(seldom)).serve(flaky)
         };

@@ -273,36 +273,24 @@ fn a_replica_that_is_somewhat_slow_for_good_does_not_set_the_pace_for_good() {
 }
 
 #[test]
-fn a_shard_that_outruns_both_copy_and_player_is_throttled_until_its_replica_has_caught_up() {
+fn a_shard_that_outruns_both_copy_and_player_keeps_its_rate_and_its_replica_catches_up_afterwards()
+{
     for nodes in [&[1][..], &[1, 2]] {
         return_to_flood(nodes, 100, true, async |flood| {
-            let mut calm_seconds = 0;
-            while calm_seconds < 10 {
-                assert!(flood.sim.elapsed() < 80 * SECOND, "it does not catch up");
-                let taken = flood.go_on_for(1).await;
-                assert!(taken >= 20, "the shard took {taken}%");
-                calm_seconds = if flood.is_n3_behind() { 0 } else { calm_seconds + 1 };
+            for _ in 0..12 {
+                let taken = flood.go_on_for(5).await;
+                assert!(taken >= 85, "the shard took {taken}%");
             }
-            assert!(flood.go_on_for(5).await >= 95, "the shard is still throttled");
             assert!(*flood.slowest.lock().unwrap() < 2 * SECOND, "{:?}", flood.slowest);
+            flood.sim.sleep(60 * SECOND).await;
+            assert!(!flood.is_n3_behind());
+            flood.shard.assert_same_contents(1, 3).await;
         });
     }
 }
 
 #[test]
-fn a_throttle_ends_when_its_replica_dies() {
-    return_to_flood(&[1], 100, true, async |flood| {
-        while flood.go_on_for(1).await > 60 {
-            assert!(flood.sim.elapsed() < 100 * SECOND, "the shard is never throttled");
-        }
-        flood.shard.machine(3).kill();
-        flood.go_on_for(4).await;
-        assert!(flood.go_on_for(5).await >= 85);
-    });
-}
-
-#[test]
-fn a_replica_that_no_throttle_helps_costs_its_shard_little() {
+fn a_replica_that_is_ten_times_too_slow_costs_its_shard_little() {
     return_to_flood(&[1], 10, true, async |flood| {
         let taken = flood.go_on_for(120).await;
         assert!(taken >= 85, "the shard took {taken}%");

@@ -235,12 +235,6 @@ impl<S: Service> Context<S> {
         self.shared.lag.lock().at(self.host().now())
     }
 
-    /// For a while, this node proposes no more than keeps a player busy for this share of its time.
-    pub fn throttle(&self, busy_share: f64, lasting: Duration) {
-        assert!(busy_share > 0.0, "a throttle of {busy_share} would stop the shard");
-        self.shared.inbox.throttle(busy_share, lasting);
-    }
-
     /// Says that no other replica has a store to give. One that [needs a
     /// snapshot](crate::Condition::NeedsSnapshot) since it met [damage](Fault::Damaged) tries its own again.
     pub fn note_no_donor(&self) {

@@ -129,6 +129,8 @@ features! {
         BackupsNoteTls,
         /// A node asks the only member of the MetaStore whether its cluster may grow.
         GrowthIntent,
+        /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
+        DigestsAreSums,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.

@@ -244,6 +244,13 @@ pub trait Snapshot: Send + Sync {
         self.range(from, until, direction)
     }
 
+    /// The last key before `until`, though it may leave recent writes out. Like a sweep of the whole store,
+    /// it is kept out of the caches. *Slow.*
+    fn key_near_before(&self, until: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let last = self.range(&[], until, Direction::Backward).next().transpose()?;
+        Ok(last.map(|(key, _)| key))
+    }
+
     /// Whether to jump from one key to another may read megabytes, as among many long keys. It is
     /// then much quicker to read ranges in order, and to drop each only once the next is open.
     fn is_slow_to_seek(&self) -> bool {

@@ -289,6 +289,7 @@ impl Tuning {
     pub fn layers(&self) -> LayerSettings {
         let mut layers = LayerSettings::default();
         layers.lease.term = self.lease_term;
+        layers.checksum.readers_max = (self.threads() / 2).clamp(1, 8);
         layers.trim.flush_every = self.flush_every;
         layers.trim.absence_max = self.absence_max;
         layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second.saturating_mul(1 << 20);

@@ -1,7 +1,7 @@
 //! The stack that every shard runs, below its databases.
 
 use stratum_layers::batching::Batching;
-use stratum_layers::checksum::Checksum;
+use stratum_layers::checksum::{self, Checksum};
 use stratum_layers::fencing::Fencing;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::lease::{self, Lease};
@@ -23,6 +23,7 @@ pub struct LayerSettings {
     pub snapshot: snapshot::Settings,
     pub trim: trim::Settings,
     pub lease: lease::Settings,
+    pub checksum: checksum::Settings,
     /// Whether clients are known by the names in their certificates.
     pub has_tls: bool,
 }
@@ -35,7 +36,7 @@ pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings)
         .layer(Points::new) // these two are lowest, so that they see every entry
         .layer(Observe::new)
         .layer(Lease::with(settings.lease))
-        .layer(Checksum::new)
+        .layer(Checksum::with(settings.checksum))
         .layer(DiskPressure::new)
         .layer(Time::new)
         .layer(Jobs::new)

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{DiskPace, Instant};
-use stratum_stack::{Condition, Context, Fault, Position, View};
+use stratum_stack::{Condition, Context, Fault, Feature, Position, View};
 use tokio::sync::{Notify, mpsc};
 
 use super::comparison::{DigestReply, Question, gather};
-use super::{Checksum, whole};
+use super::pace::Pace;
+use super::{Checksum, legacy, whole};
 
 /// Whole digests are kept, or waiting to be made, for this many positions.
 const AUDITS_MAX: usize = 8;
@@ -20,6 +21,7 @@ const PART_TIME_MAX: Duration = Duration::from_secs(120);
 /// What this replica can tell of its own state.
 pub(super) struct LocalDigests {
     pub context: Context<Checksum>,
+    pub readers_max: usize,
     pub state: Mutex<State>,
     pub audit_waits: Notify,
     pub loaded_unsalted: Notify,
@@ -38,7 +40,7 @@ pub(super) struct State {
     pub unaudited: VecDeque<View>,
     /// A replica is out of service until the digests up to this position are made.
     pub urgent_until: Position,
-    /// When the part that is being digested was begun.
+    /// When the latest part of the digest that is being made was begun.
     pub part_began: Option<Instant>,
     /// It is a store that was tried again, and no audit has read all of it yet. To stop it for that
     /// would keep it from serving what it can, though there may be no better one.
@@ -93,6 +95,11 @@ impl LocalDigests {
         self.audit_waits.notify_one();
     }
 
+    pub fn hurry_until(&self, position: Position) {
+        let mut state = self.state.lock();
+        state.urgent_until = state.urgent_until.max(position);
+    }
+
     pub fn is_digesting_up_to(&self, position: Position) -> bool {
         let state = self.state.lock();
         state.audits.range(..=position).any(|(_, audit)| matches!(audit, DigestReply::Working))
@@ -140,13 +147,11 @@ impl LocalDigests {
             };
             let position = view.position();
             let host = self.context.host();
-            let note_progress = || self.state.lock().part_began = Some(host.now());
-            let mut served = self.context.calls_served();
-            let should_rest = || {
-                let before = std::mem::replace(&mut served, self.context.calls_served());
-                served > before && position > self.state.lock().urgent_until
+            let pace = Pace::new(self, position);
+            let digest = match view.has(Feature::DigestsAreSums) {
+                true => whole::digest(host, view, pace).await,
+                false => legacy::digest(host, view, pace).await,
             };
-            let digest = whole::digest(host, view, note_progress, should_rest).await;
             self.state.lock().part_began = None;
             let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);

@@ -115,13 +115,3 @@ impl Message for Probe {
 impl Request for Probe {
     type Reply = DonorLoad;
 }
-
-/// For a few seconds, give the player work for only so much of its time.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Throttle {
-    pub busy_percent: u8,
-}
-
-impl Message for Throttle {
-    const NAME: &'static str = "snapshot.throttle";
-}

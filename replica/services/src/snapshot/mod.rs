@@ -11,7 +11,6 @@ mod messages;
 mod pace;
 mod receiver;
 mod room;
-mod throttle;
 mod transfer;
 
 use std::sync::Arc;
@@ -47,15 +46,13 @@ pub struct Snapshot {
     donor: Arc<Donor>,
     /// Held while this replica receives a transfer.
     fetching: tokio::sync::Mutex<()>,
-    checkpoint_arrived: tokio::sync::Notify,
 }
 
 impl Snapshot {
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
         move |context| {
             let donor = Donor::new(context.clone(), settings);
-            let (fetching, checkpoint_arrived) = Default::default();
-            Self { context, settings, donor, fetching, checkpoint_arrived }
+            Self { context, settings, donor, fetching: Default::default() }
         }
     }
 
@@ -76,11 +73,6 @@ impl Service for Snapshot {
     const NAME: &'static str = Condition::SNAPSHOT_SERVICE;
 
     async fn run(self: Arc<Self>) {
-        let _heeding = self.heed_throttles();
-        futures::join!(
-            self.donor.clone().serve(),
-            self.fetch_whenever_needed(),
-            self.throttle_after_checkpoints()
-        );
+        futures::join!(self.donor.clone().serve(), self.fetch_whenever_needed());
     }
 }

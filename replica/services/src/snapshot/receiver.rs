@@ -18,14 +18,14 @@ pub(super) const BORROW_WAIT: Duration = Duration::from_secs(60);
 /// How long a replica that has met damage looks for a donor before each new try of its own store.
 pub(super) const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
 
-pub(super) const LAG_CHECK: Duration = Duration::from_secs(1);
+const LAG_CHECK: Duration = Duration::from_secs(1);
 /// A replica that plays fetches a snapshot if it lags by more than this at so many checks in a row, and
 /// would by that trend need this much longer to catch up than the snapshot takes at best.
-pub(super) const LAG_TOLERATED: Duration = Duration::from_millis(700);
+const LAG_TOLERATED: Duration = Duration::from_millis(700);
 const LAG_CHECKS: u32 = 5;
 const REPLAY_TIME_MAX: Duration = Duration::from_secs(30);
 /// One that is slow for good is soon behind again. So after fetching for T, it waits 4T.
-pub(super) const REST_PER_FETCH: u32 = 4;
+const REST_PER_FETCH: u32 = 4;
 const REST_MIN: Duration = Duration::from_secs(30);
 
 struct NoSnapshot {
@@ -93,7 +93,7 @@ impl Snapshot {
         }
     }
 
-    pub(super) fn applied(&self) -> Option<Position> {
+    fn applied(&self) -> Option<Position> {
         self.context.view().ok().map(|view| view.position())
     }
 

@@ -204,7 +204,6 @@ impl Transfer<'_> {
             fetched = self.fetch_files(manifest, received, room) => fetched?,
             why = self.keep_handle() => return Err(why),
         }
-        self.service.checkpoint_arrived.notify_waiters();
         // The files may be of use, though the donor is lost meanwhile.
         let keeping_handle = async {
             self.keep_handle().await;

@@ -25,8 +25,6 @@ pub(super) struct ApplyPace {
     own_bytes: f64,
     /// When the player will have had time for all that was sent.
     played_by: Instant,
-    /// It takes the place of [`BUSY_SHARE_MAX`] until then.
-    throttle: (f64, Instant),
 }
 
 impl ApplyPace {
@@ -48,20 +46,7 @@ impl ApplyPace {
     pub fn note_sent(&mut self, weight: usize, now: Instant) {
         let own_share = (self.own_bytes / self.bytes.max(1.0)).clamp(OWN_SHARE_MIN, 1.0);
         let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
-        let gap = gap.min(GAP_MAX).mul_f64(BUSY_SHARE_MAX / self.busy_share(now));
-        self.played_by = self.played_by.max(now) + gap;
-    }
-
-    /// Of several throttles, the tightest holds.
-    pub fn throttle(&mut self, busy_share: f64, now: Instant, lasting: Duration) {
-        if busy_share <= self.busy_share(now) {
-            self.throttle = (busy_share, now + lasting);
-        }
-    }
-
-    fn busy_share(&self, now: Instant) -> f64 {
-        let (share, until) = self.throttle;
-        if now < until { share } else { BUSY_SHARE_MAX }
+        self.played_by = self.played_by.max(now) + gap.min(GAP_MAX);
     }
 
     /// When the next batch may be sent, unless it may now. That is early enough for a late timer.

@@ -120,6 +120,11 @@ impl View {
         Box::new(rows.filter(move |row| !row.as_ref().is_ok_and(|(key, _)| is_mark(key))))
     }
 
+    /// For dividing [`everything`](Self::everything) into parts. See [`Snapshot::key_near_before`].
+    pub fn key_near_before(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        Ok(self.snapshot.key_near_before(key)?)
+    }
+
     pub(crate) fn of(self, owner: Tag) -> Self {
         Self { owner, ..self }
     }

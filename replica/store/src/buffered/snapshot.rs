@@ -162,6 +162,10 @@ impl Snapshot for Strata {
         self.rows((from, until), direction, Some(cold))
     }
 
+    fn key_near_before(&self, until: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.base.below.key_near_before(until)
+    }
+
     fn is_slow_to_seek(&self) -> bool {
         self.base.below.is_slow_to_seek()
     }

@@ -88,7 +88,7 @@ pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
             catch_up_max: *sim.pick(&[ms(3000), ms(300_000)]),
         },
         lease: lease::Settings { term: *sim.pick(&[lease::Settings::default().term, ms(600)]) },
-        has_tls: false,
+        ..LayerSettings::default()
     }
 }
 

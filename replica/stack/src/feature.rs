@@ -131,6 +131,8 @@ features! {
         GrowthIntent,
         /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
         DigestsAreSums,
+        /// A snapshot's receiver may ask for the next round while it still reads the last.
+        RoundsOverlap,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.

@@ -272,8 +272,8 @@ pub trait Checkpoint: Send + Sync {
     fn read(&self, file: &str, offset: u64, length: usize) -> Result<Bytes, StoreError>;
 
     /// Files with all that the store has flushed since this was made, in the order in which to take
-    /// them. It may be asked once. It fails if the store has had other contents since, or could not
-    /// afford to keep them. *Slow.*
+    /// them, and with other names than these. It may be asked once. It fails if the store has had other
+    /// contents since, or could not afford to keep them. *Slow.*
     fn increment(&self) -> Result<Box<dyn Checkpoint>, StoreError>;
 
     /// Where its files are, if they are real ones that can be linked to.

@@ -151,7 +151,7 @@ impl Store for MemoryStore {
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
         self.check_readable()?;
         let (rows, latest) = (self.rows.lock().clone(), Arc::downgrade(&self.rows));
-        Ok(Box::new(Image { file: to_image(&rows).into(), rows, latest }))
+        Ok(Box::new(Image { file: to_image(&rows).into(), rows, latest, number: 0 }))
     }
 
     fn size(&self) -> u64 {
@@ -226,6 +226,8 @@ impl Snapshot for Frozen {
 }
 
 struct Image {
+    /// How many came before it.
+    number: u32,
     file: Bytes,
     /// What the file brings its receiver to.
     rows: Map,
@@ -234,7 +236,10 @@ struct Image {
 
 impl Checkpoint for Image {
     fn files(&self) -> Vec<CheckpointFile> {
-        vec![CheckpointFile { name: "image".into(), size: self.file.len() as u64 }]
+        vec![CheckpointFile {
+            name: format!("image-{}", self.number),
+            size: self.file.len() as u64,
+        }]
     }
 
     fn read(&self, _: &str, offset: u64, length: usize) -> Result<Bytes, StoreError> {
@@ -250,7 +255,7 @@ impl Checkpoint for Image {
         let changed = written.map(|(key, _)| key).chain(deleted);
         let changes = Changes::from_iter(changed.map(|key| (key.clone(), rows.get(key).cloned())));
         let file = with_checksum(&changes).into();
-        Ok(Box::new(Self { file, rows, latest: self.latest.clone() }))
+        Ok(Box::new(Self { file, rows, latest: self.latest.clone(), number: self.number + 1 }))
     }
 }
 

@@ -61,7 +61,7 @@ fn copy_files(
 ) -> Result<(), StoreError> {
     for file in checkpoint.files() {
         let mut bytes = checkpoint.read(&file.name, 0, file.size as usize)?.to_vec();
-        if file.name == "image" || file.name.ends_with(".sst") {
+        if file.name.starts_with("image") || file.name.ends_with(".sst") {
             spoil(&mut bytes);
         }
         incoming.append(&file.name, &bytes)?;

@@ -71,13 +71,13 @@ impl Request for IsSound {
     type Reply = Result<bool, String>;
 }
 
-/// The receiver has all of this checkpoint's files. It asks for what the donor has written since, which
-/// then takes their place under the same handle.
+/// Asks for what the donor has written since the last round. Those files take the last round's place under
+/// the same handle, once the receiver begins to read them.
 #[derive(Serialize, Deserialize)]
 pub(super) struct BorrowIncrement {
     pub checkpoint_handle: CheckpointHandleId,
-    /// How many increments the receiver has. Each is cut once, so that none can be missed.
-    pub absorbed: u32,
+    /// How many increments the receiver was lent. Each is cut once, so that none can be missed.
+    pub borrowed: u32,
 }
 
 impl Message for BorrowIncrement {

@@ -3,17 +3,18 @@
 //! A round is quicker than the time that it covers, so the rounds shrink, and little of the log is
 //! left to play. The store is whole after each, so the loss of the donor then wastes nothing.
 //! The donor's audit and the new store's compaction go on beside them. Only the last rounds wait for those.
+//! To flush a round takes the donor about as long as to fetch and check one, so large rounds overlap.
 
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_net::{Health, Request};
-use stratum_stack::{Claim, TrimPin};
+use stratum_stack::{Claim, Feature, Position, TrimPin};
 use stratum_store::{Incoming, StoreError};
 use stratum_types::NodeId;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
 use super::Snapshot;
 use super::messages::{BorrowIncrement, CheckpointHandleId, IsSound, Manifest, ReadChunk, Release};
@@ -25,8 +26,10 @@ const CHUNKS_IN_FLIGHT: usize = 12;
 const FINDING_PAUSE: Duration = Duration::from_millis(20);
 /// Until the store may be installed, rounds are this far apart. Each has the donor flush.
 const WAITING_ROUND: Duration = Duration::from_secs(2);
-/// After a round that took no longer, the replica is near enough to serve.
-const LAST_ROUND_MAX: Duration = Duration::from_millis(150);
+/// While a round of so many chunks is fetched, the donor flushes the next.
+const OVERLAPPED_CHUNKS_MIN: u64 = 64;
+/// It begins once so few are left, which take about as long as a write buffer's drain.
+const OVERLAP_CHUNKS: usize = 512;
 /// A replica that has not proved too slow for its log plays so many entries sooner than a round ends.
 const ENTRIES_LEFT_MAX: u64 = 100;
 /// Rounds also end once so many have not been shorter, by a tenth, than all before them. One may have
@@ -42,6 +45,14 @@ pub(super) enum Reason {
 }
 
 impl Reason {
+    /// After a round that took no longer, the replica is near enough to serve.
+    fn last_round_max(self) -> Duration {
+        match self {
+            Self::NoStore => Duration::from_millis(300),
+            Self::Outrun => Duration::from_millis(150),
+        }
+    }
+
     /// The log is played instead, if a round's files would take more than this share of the time in
     /// which they were written.
     fn round_share_max(self) -> f64 {
@@ -61,6 +72,13 @@ struct Transfer<'a> {
     found_sound: OnceCell<()>,
 }
 
+/// Files that the donor has lent.
+struct Round {
+    manifest: Manifest,
+    /// About when it cut them.
+    cut: Instant,
+}
+
 /// What has come so far.
 struct Received {
     /// `None` once the store has failed to take some.
@@ -69,6 +87,10 @@ struct Received {
     pin: TrimPin,
     /// About when the donor cut the last of them.
     cut: Instant,
+    /// What came of asking for the next round, while the last was fetched.
+    next: Option<Result<Round, String>>,
+    /// That is done only so long after the last was cut.
+    overlap_after: Duration,
     increments: u32,
     bytes: u64,
     fetching_time: Duration,
@@ -97,6 +119,7 @@ impl Snapshot {
             Reason::NoStore => self.context.install(files).await.map_err(text)?,
             Reason::Outrun => self.context.skip_ahead(files).await.map_err(text)?,
         }
+        tracing::info!("installed the snapshot from {donor}");
         host.mark("snapshot.installed");
         self.context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
         Ok(())
@@ -114,8 +137,10 @@ impl Transfer<'_> {
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         host.mark("snapshot.transfer_begun");
         let files = Some(host.unblock(move || store.receive()).await.map_err(text)?);
-        let (increments, bytes, fetching_time) = Default::default();
-        let mut received = Received { files, pin, cut: began, increments, bytes, fetching_time };
+        let (next, increments, bytes, fetching_time) = Default::default();
+        let (cut, overlap_after) = (began, WAITING_ROUND);
+        let mut received =
+            Received { files, pin, cut, next, overlap_after, increments, bytes, fetching_time };
         self.fetch_round(manifest, &mut received, &mut room).await?;
         if let Err(why) = self.fetch_increments(&mut received).await {
             tracing::info!("the rest comes from the log, and not from {donor}: {why}");
@@ -132,10 +157,12 @@ impl Transfer<'_> {
             let covered = self.service.context.host().now() - received.cut;
             setbacks += u32::from(covered > shortest - shortest / 10);
             shortest = shortest.min(covered);
-            let is_short = covered <= LAST_ROUND_MAX && self.can_play_on(received);
-            if is_short || self.is_near(received) || setbacks == SETBACKS_MAX {
+            let is_short = covered <= self.reason.last_round_max() && self.can_play_on(received);
+            let may_end = is_short || self.is_near(received) || setbacks >= SETBACKS_MAX;
+            if may_end && received.next.is_none() {
                 return Ok(());
             }
+            received.overlap_after = if may_end { Duration::MAX } else { Duration::ZERO };
             self.fetch_increment(received).await?;
         }
     }
@@ -151,7 +178,8 @@ impl Transfer<'_> {
                     return Ok(());
                 }
             }
-            match host.now() - received.cut < WAITING_ROUND || self.is_near(received) {
+            let may_wait = host.now() - received.cut < WAITING_ROUND || self.is_near(received);
+            match may_wait && received.next.is_none() {
                 true => host.sleep(FINDING_PAUSE).await,
                 false => self.fetch_increment(received).await?,
             }
@@ -164,22 +192,33 @@ impl Transfer<'_> {
     }
 
     fn is_near(&self, received: &Received) -> bool {
-        let left_max = received.pin.position() + ENTRIES_LEFT_MAX;
-        self.reason == Reason::NoStore
-            && self.service.context.log().committed() <= left_max
-            && self.can_play_on(received)
+        self.has_little_after(received.pin.position()) && self.can_play_on(received)
     }
 
-    async fn fetch_increment(&self, received: &mut Received) -> Result<(), String> {
-        let (context, now) = (&self.service.context, self.service.context.host().now());
-        let covered = now - std::mem::replace(&mut received.cut, now);
-        let borrow =
-            BorrowIncrement { checkpoint_handle: self.handle, absorbed: received.increments };
+    fn has_little_after(&self, position: Position) -> bool {
+        self.reason == Reason::NoStore
+            && self.service.context.log().committed() <= position + ENTRIES_LEFT_MAX
+    }
+
+    async fn borrow_increment(&self, borrowed: u32) -> Result<Round, String> {
+        let (context, cut) = (&self.service.context, self.service.context.host().now());
+        let borrow = BorrowIncrement { checkpoint_handle: self.handle, borrowed };
         let manifest = tokio::select! {
             biased;
             lent = context.peers().call(self.donor, &borrow, BORROW_WAIT) => lent.map_err(text)??,
             why = self.keep_handle() => return Err(why),
         };
+        Ok(Round { manifest, cut })
+    }
+
+    async fn fetch_increment(&self, received: &mut Received) -> Result<(), String> {
+        let context = &self.service.context;
+        let Round { manifest, cut } = match received.next.take() {
+            Some(lent) => lent?,
+            None => self.borrow_increment(received.increments).await?,
+        };
+        received.increments += 1;
+        let covered = cut - std::mem::replace(&mut received.cut, cut);
         let (bytes, position) = (manifest.bytes(), manifest.position);
         let expected = received.fetching_time.mul_f64(bytes as f64 / received.bytes.max(1) as f64);
         if self.can_play_on(received) && expected > covered.mul_f64(self.reason.round_share_max()) {
@@ -188,7 +227,7 @@ impl Transfer<'_> {
         tracing::info!("fetching {bytes} bytes more, which were written in {covered:.1?}");
         let mut room = context.quota().budget().claim_store(bytes).await.map_err(text)?;
         self.fetch_round(manifest, received, &mut room).await?;
-        (received.pin, received.increments) = (context.pin(position), received.increments + 1);
+        received.pin = context.pin(position);
         context.host().mark("snapshot.increment_absorbed");
         Ok(())
     }
@@ -199,9 +238,36 @@ impl Transfer<'_> {
         received: &mut Received,
         room: &mut Claim,
     ) -> Result<(), String> {
+        let Snapshot { context, settings, .. } = self.service;
+        let may_overlap = context.log().cluster_format().has(Feature::RoundsOverlap)
+            && manifest.bytes() / OVERLAPPED_CHUNKS_MIN >= settings.chunk_bytes as u64;
+        let Received { cut, overlap_after, increments, .. } = *received;
+        let (position, nearly_fetched) = (manifest.position, Notify::new());
+        let borrowing_next = async {
+            may_overlap.then(|| nearly_fetched.notified())?.await;
+            if context.host().now() - cut < overlap_after || self.has_little_after(position) {
+                return None;
+            }
+            context.host().mark("snapshot.rounds_overlapped");
+            Some(self.borrow_increment(increments).await)
+        };
+        let taking = self.take_files(manifest, received, room, &nearly_fetched);
+        let ((), next) = futures::try_join!(taking, borrowing_next.map(Ok))?;
+        tracing::info!("TRIAL next");
+        received.next = next;
+        Ok(())
+    }
+
+    async fn take_files(
+        &self,
+        manifest: Manifest,
+        received: &mut Received,
+        room: &mut Claim,
+        nearly_fetched: &Notify,
+    ) -> Result<(), String> {
         tokio::select! {
             biased;
-            fetched = self.fetch_files(manifest, received, room) => fetched?,
+            fetched = self.fetch_files(manifest, received, room, nearly_fetched) => fetched?,
             why = self.keep_handle() => return Err(why),
         }
         // The files may be of use, though the donor is lost meanwhile.
@@ -211,7 +277,7 @@ impl Transfer<'_> {
         };
         tokio::select! {
             biased;
-            absorbed = self.use_files(received, |files| files.absorb()) => absorbed,
+            absorbed = self.use_files(received, |files| files.absorb()) => { tracing::info!("TRIAL absorbed"); absorbed },
             never = keeping_handle => never,
         }
     }
@@ -221,6 +287,7 @@ impl Transfer<'_> {
             while !self.ask(&IsSound(self.handle)).await? {
                 self.service.context.host().sleep(FINDING_PAUSE).await;
             }
+            tracing::info!("{} has passed its audit", self.donor);
             Ok(())
         };
         self.found_sound.get_or_try_init(asking).await.copied()
@@ -242,10 +309,12 @@ impl Transfer<'_> {
         manifest: Manifest,
         received: &mut Received,
         room: &mut Claim,
+        nearly_fetched: &Notify,
     ) -> Result<(), String> {
         let host = self.service.context.host();
-        let (began, bytes) = (host.now(), manifest.bytes());
-        let mut chunks = futures::stream::iter(self.chunks_of(manifest))
+        let (began, bytes, chunks) = (host.now(), manifest.bytes(), self.chunks_of(manifest));
+        let mut chunks_left = chunks.len();
+        let mut chunks = futures::stream::iter(chunks)
             .map(async |chunk| self.ask(&chunk).await.map(|bytes| (chunk.file, bytes)))
             .buffered(CHUNKS_IN_FLIGHT);
         while let Some(fetched) = chunks.next().await {
@@ -253,6 +322,10 @@ impl Transfer<'_> {
             let length = bytes.len();
             host.mark("snapshot.chunk_received");
             room.release(length as u64);
+            chunks_left -= 1;
+            if chunks_left <= OVERLAP_CHUNKS {
+                nearly_fetched.notify_one();
+            }
             let appending = self.use_files(received, move |files| {
                 let began = clock.now();
                 files.append(&file, &bytes).map(|()| clock.now() - began)
@@ -265,6 +338,7 @@ impl Transfer<'_> {
         }
         received.bytes += bytes;
         received.fetching_time += host.now() - began;
+        tracing::info!("TRIAL fetched");
         Ok(())
     }
 

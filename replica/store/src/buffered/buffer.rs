@@ -3,14 +3,13 @@
 //! A range finds a changed row by its key, which it has from the store below. So only the keys that
 //! may be new are kept in order as they come. The drain sorts the rest, away from the writer.
 
-use std::collections::BTreeSet;
-use std::ops::Bound::{self, Excluded, Included};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use stratum_host::Host;
 
+use super::created::Created;
 use super::key_list::KeyList;
 use super::pins::{Pin, Serial};
 use super::pool::{BufferPool, Tally};
@@ -21,13 +20,6 @@ use crate::{Change, Direction, Key};
 const KEY_OVERHEAD: usize = 184;
 /// A list of changed keys takes no more once it is this long, so that none is slow to grow.
 const LIST_BYTES: usize = 60 << 10;
-/// A range waits for no more new keys than this to be put in order.
-const ORDERED_AT_ONCE_MAX: usize = 64;
-/// How many new keys a range copies each time it takes their lock, at first and at most.
-const STRIDE_MIN: usize = 16;
-const STRIDE_MAX: usize = 512;
-/// More new keys than this take too long to free on a thread that serves requests.
-const QUICK_TO_FREE: usize = 1024;
 
 /// A buffer as it was after one write.
 #[derive(Clone)]
@@ -44,11 +36,10 @@ struct Keys {
     /// Each once, in the order in which they were first changed.
     changed: Mutex<Vec<Arc<KeyList>>>,
     /// Those that were given a value, and were not known to have one.
-    created: RwLock<BTreeSet<Key>>,
+    created: Arc<Created>,
     /// How many the drain has passed on.
     drained: AtomicUsize,
     bytes: Tally,
-    host: Host,
 }
 
 fn cost((key, value): Change) -> usize {
@@ -57,9 +48,9 @@ fn cost((key, value): Change) -> usize {
 
 impl Buffer {
     pub fn new(host: &Host, pool: &BufferPool, after: Serial) -> Self {
-        let (changed, created, drained) = Default::default();
-        let (bytes, host) = (pool.new_buffer_tally(), host.clone());
-        let keys = Arc::new(Keys { changed, created, drained, bytes, host });
+        let (changed, drained) = Default::default();
+        let (created, bytes) = (Created::new(host), pool.new_buffer_tally());
+        let keys = Arc::new(Keys { changed, created, drained, bytes });
         Self { after, len: 0, bytes: 0, keys }
     }
 
@@ -79,9 +70,7 @@ impl Buffer {
         self.len += changed.len();
         self.keys.bytes.set(self.bytes);
         self.keys.add_changed(&changed);
-        for some in created.chunks(ORDERED_AT_ONCE_MAX) {
-            self.keys.created.write().extend(some.iter().copied().map(Key::from_slice));
-        }
+        self.keys.created.add(&created);
         added_bytes
     }
 
@@ -90,35 +79,13 @@ impl Buffer {
         self.keys.changed.lock().clone()
     }
 
-    /// The keys in a range that may be new, by now or by a later write. `None` if there is none. It
-    /// holds the lock only briefly at a time, so that a long range never holds up the writer.
+    /// See [`Created::within`].
     pub fn created_keys(
         &self,
-        (from, until): (&[u8], &[u8]),
+        bounds: (&[u8], &[u8]),
         direction: Direction,
     ) -> Option<impl Iterator<Item = Key> + use<'_>> {
-        let take = move |bounds: (Bound<&[u8]>, Bound<&[u8]>), count| -> Vec<Key> {
-            let created = self.keys.created.read();
-            let keys = created.range::<[u8], _>(bounds).map(|key| Key::from_slice(key));
-            match direction {
-                Direction::Forward => keys.take(count).collect(),
-                Direction::Backward => keys.rev().take(count).collect(),
-            }
-        };
-        let first = take((Included(from), Excluded(until)), STRIDE_MIN);
-        if first.is_empty() {
-            return None;
-        }
-        let ends = (first.len() == STRIDE_MIN).then(|| (from.to_vec(), until.to_vec()));
-        let strides = std::iter::successors(Some(first), move |stride| {
-            let ((from, until), last) = (ends.as_ref()?, stride.last()?);
-            let rest = match direction {
-                Direction::Forward => (Excluded(&last[..]), Excluded(&until[..])),
-                Direction::Backward => (Included(&from[..]), Excluded(&last[..])),
-            };
-            Some(take(rest, (2 * stride.len()).min(STRIDE_MAX)))
-        });
-        Some(strides.flatten())
+        self.keys.created.within(bounds, direction)
     }
 
     pub fn note_drained(&self, keys: usize) {
@@ -144,15 +111,6 @@ impl Keys {
                 list.push(key);
             }
             lists.push(last);
-        }
-    }
-}
-
-impl Drop for Keys {
-    fn drop(&mut self) {
-        let created = std::mem::take(self.created.get_mut());
-        if created.len() > QUICK_TO_FREE {
-            drop(self.host.unblock(|| drop(created)));
         }
     }
 }

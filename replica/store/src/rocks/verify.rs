@@ -2,50 +2,58 @@
 //!
 //! The files are opened apart from the node's cache, which may hold good copies of their blocks.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use parking_lot::Mutex;
 use rocksdb::{DB, ReadOptions};
 
+use super::generation::Generation;
 use super::trailer::{self, Tag};
 use super::{RocksEngine, pending};
 use crate::StoreError;
 
 const CACHE_BYTES: usize = 8 << 20;
 /// One reads about as fast as files arrive, and the log grows until they are done.
-const THREADS_MAX: usize = 4;
+const THREADS_MAX: usize = 8;
+/// An increment's file is read in parts of about this size.
+const PART_BYTES: u64 = 16 << 20;
 
 /// Of the database in `folder`.
 pub(super) fn checkpoint(folder: &Path) -> Result<(), StoreError> {
     let db = DB::open_for_read_only(&RocksEngine::new(CACHE_BYTES).options(), folder, false)?;
-    let (tag, files) = (Tag::load(&db)?, db.live_files()?);
-    let mut starts = Vec::from_iter(files.into_iter().filter_map(|file| file.start_key));
-    starts.push(Vec::new());
-    starts.sort();
-    starts.dedup();
-    let ends = starts.iter().skip(1).map(Some).chain([None]);
-    side_by_side(Vec::from_iter(starts.iter().zip(ends)), |(from, until)| {
-        read_rows(&db, tag, from, until.map(Vec::as_slice))
-    })
+    let (tag, starts) = (Tag::load(&db)?, starts_of_files(&db)?);
+    side_by_side(ranges(&starts, usize::MAX), |(from, until)| read_rows(&db, tag, from, until))
 }
 
-/// Of files that a database with this `tag` is about to ingest. Each is read as a database of its own,
-/// within `scratch`.
+/// Of a file that `generation` is about to ingest. It is read as a database of its own, in `scratch`.
 pub(super) fn increment(
-    files: &[PathBuf],
-    tag: Option<Tag>,
+    file: &Path,
+    generation: &Generation,
     scratch: &Path,
 ) -> Result<(), StoreError> {
     let mut options = RocksEngine::new(CACHE_BYTES).options();
     options.create_if_missing(true);
-    side_by_side(Vec::from_iter(files.iter().enumerate()), |(number, file)| {
-        let folder = scratch.join(number.to_string());
-        let (db, link) = (DB::open(&options, &folder)?, folder.join("link"));
-        fs::hard_link(file, &link)?;
-        pending::ingest(&db, &link)?;
-        read_rows(&db, Tag::load(&db)?.or(tag), &[], None)
-    })
+    let (db, link) = (DB::open(&options, scratch)?, scratch.join("link"));
+    fs::hard_link(file, &link)?;
+    pending::ingest(&db, &link)?;
+    // New keys lie about where the old ones do.
+    let (tag, starts) = (Tag::load(&db)?.or(generation.tag()), starts_of_files(generation.db())?);
+    let parts = ranges(&starts, (file.metadata()?.len() / PART_BYTES) as usize);
+    side_by_side(parts, |(from, until)| read_rows(&db, tag, from, until))
+}
+
+/// In order, and beginning with the empty key.
+fn starts_of_files(db: &DB) -> Result<Vec<Vec<u8>>, StoreError> {
+    let starts = db.live_files()?.into_iter().filter_map(|file| file.start_key);
+    Ok(Vec::from_iter(BTreeSet::from_iter(starts.chain([Vec::new()]))))
+}
+
+/// Divides all keys at some of the `starts`.
+fn ranges(starts: &[Vec<u8>], count_max: usize) -> Vec<(&[u8], Option<&[u8]>)> {
+    let starts = starts.iter().step_by(starts.len().div_ceil(count_max.max(1))).map(Vec::as_slice);
+    starts.clone().zip(starts.skip(1).map(Some).chain([None])).collect()
 }
 
 fn read_rows(

@@ -48,6 +48,7 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed when writes in doubt came to be refused during an upgrade](writes-in-doubt-during-an-upgrade.md)
 - [A second reading of checks that changed from 19faeba8 to c6f276d1](checks-since-19faeba8.md)
 - [`NotBeforeItsTime`, once a row names the latest end of its life](rows-cut-back.md)
+- [Checks that changed when the shard's throttle was deleted](catching-up-without-a-throttle.md)
 - [Checks that changed when CI came to upgrade from the real last release](upgrades-from-97c10ed1.md)
 - [Imports that now say what the last zxid is](imports-with-last-zxid.md)
 - [Recoveries that now send the operator's time](recover-with-a-witness.md)

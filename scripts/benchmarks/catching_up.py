@@ -97,7 +97,7 @@ class DonorKiller:
 def show_steps(log: str, since: float) -> None:
     """What the snapshot service said, by the second. Sizes are in MB."""
     steps = [(datetime.fromisoformat(at).timestamp() - since, what) for at, what in STEPS.findall(log)]
-    briefly = (re.sub(r"TRIAL |fetching |(?<=\d)\d{6} bytes| more, which.*| shard=\w+", "", f"{at:.1f}:{what}")[:70] for at, what in steps if at > 0)
+    briefly = (re.sub(r"fetching |(?<=\d)\d{6} bytes| more, which.*| shard=\w+", "", f"{at:.1f}:{what}")[:70] for at, what in steps if at > 0)
     print(*briefly, sep="; ")
 
 

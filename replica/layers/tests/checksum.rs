@@ -181,12 +181,25 @@ fn a_snapshot_does_not_copy_damage_that_no_audit_has_found() {
 
 /// n5 is emptied, and fetches a snapshot in several rounds. `strike` gets its donor after the first.
 fn strike_between_rounds(strike: fn(&TestShard, u32, &AtomicU32)) {
+    strike_in_transfer(1 << 20, &["snapshot.increment_absorbed"], strike);
+}
+
+/// The same, once the transfer has passed these `marks`.
+fn strike_in_transfer(
+    chunk_bytes: usize,
+    marks: &[&'static str],
+    strike: fn(&TestShard, u32, &AtomicU32),
+) {
     for sim in (0..5).map(Sim::new) {
         let victim = Arc::new(AtomicU32::new(0));
         let chosen = victim.clone();
         let stack = move |parts: Parts| {
             let flaky = Flaky { node: parts.peers.me(), victim: chosen.clone() };
-            let slow = snapshot::Settings { bytes_per_second_max: 1000, ..Default::default() };
+            let slow = snapshot::Settings {
+                bytes_per_second_max: 1000,
+                chunk_bytes,
+                ..Default::default()
+            };
             // So no replica finds out by itself that it has diverged.
             let seldom = Settings {
                 compare_every: VERIFY_EVERY,
@@ -206,7 +219,9 @@ fn strike_between_rounds(strike: fn(&TestShard, u32, &AtomicU32)) {
             let striking = async {
                 let donor: NodeId =
                     sim.next_mark("snapshot.chunk_lent").await.name().parse().unwrap();
-                sim.next_mark("snapshot.increment_absorbed").await;
+                for mark in marks {
+                    sim.next_mark(mark).await;
+                }
                 strike(&shard, donor.0, &victim);
             };
             let writing = async {
@@ -232,6 +247,13 @@ fn a_snapshot_does_not_copy_what_its_donor_applies_wrongly_after_the_audit() {
 #[test]
 fn the_rounds_of_a_snapshot_that_have_come_outlive_their_donor() {
     strike_between_rounds(|shard, donor, _| shard.machine(donor).kill());
+}
+
+#[test]
+fn a_donor_that_dies_or_applies_wrongly_while_two_rounds_are_lent_spoils_neither() {
+    let marks = ["snapshot.rounds_overlapped"; 2];
+    strike_in_transfer(100, &marks, |shard, donor, _| shard.machine(donor).kill());
+    strike_in_transfer(100, &marks, |_, donor, victim| victim.store(donor, SeqCst));
 }
 
 #[test]
@@ -301,6 +323,33 @@ fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
             let verdict = shard.replica(1).layer::<Checksum>().unwrap().verify().await;
             let digests = Vec::from_iter(verdict.digests.into_values().flatten());
             assert!(digests[0] == digests[1] && digests[1] != digests[2]);
+        });
+    }
+}
+
+/// Keys share long prefixes, are prefixes of each other, and lie where a span is halved.
+#[test]
+fn a_digest_is_the_same_however_many_threads_divide_its_rows() {
+    let stack = |parts: Parts| {
+        let readers_max = [1, 3, 8][parts.peers.me().0 as usize - 1];
+        let settings = Settings { readers_max, ..Settings::default() };
+        Stack::over(parts).layer(Checksum::with(settings)).serve(Counters)
+    };
+    for sim in (0..10).map(Sim::new) {
+        sim.run(async {
+            let (shard, value) = (TestShard::start(&sim, 3, stack).await, vec![7; 512 << 10]);
+            for _ in 0..60 {
+                let ending = (0..sim.below(12)).map(|_| *sim.pick(&[0, 0, 0x7f, 0x80, 0xff]));
+                let key = Vec::from_iter(b"x of a table".iter().copied().chain(ending));
+                for node in 1..=3 {
+                    shard
+                        .store(node)
+                        .write(&mut [(&key[..], Some(&value[..]))].into_iter())
+                        .unwrap();
+                }
+            }
+            assert!(shard.replica(1).layer::<Checksum>().unwrap().verify().await.ok());
+            assert!(sim.marked("checksum.span_halved") >= 4);
         });
     }
 }

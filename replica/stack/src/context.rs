@@ -88,6 +88,11 @@ impl<T> Context<T> {
         self.shared.counts.reads.load(Relaxed) + self.shared.counts.writes.load(Relaxed)
     }
 
+    /// How much of the log this replica has played since it started.
+    pub fn bytes_played(&self) -> u64 {
+        self.shared.counts.bytes_played.load(Relaxed)
+    }
+
     pub fn host(&self) -> &Host {
         self.shared.peers.host()
     }
@@ -261,11 +266,6 @@ impl<S: Service> Context<S> {
     /// The earliest position that a service on this replica has pinned.
     pub fn pinned(&self) -> Option<Position> {
         self.shared.pins.lock().iter().min().copied()
-    }
-
-    /// How much of the log this replica has played since it started.
-    pub fn bytes_played(&self) -> u64 {
-        self.shared.counts.bytes_played.load(Relaxed)
     }
 
     /// Like [`Log::read`], but only entries that this replica has applied, each in the form in

@@ -1,5 +1,6 @@
 //! What a buffered store keeps in memory, and how much.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stratum_host::Host;
@@ -119,5 +120,32 @@ fn the_index_has_room_for_the_keys_of_far_more_rows_than_the_cache_holds() {
         let now = store.snapshot();
         assert!((0..500).filter(|&partition| now.is_cold(&key(partition, 0))).count() > 200);
         assert!(!(0..500).any(|partition| now.is_cold(&key(partition, 15))));
+    });
+}
+
+#[test]
+fn a_range_finds_each_new_key_once_before_and_after_another_thread_has_put_it_in_order() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let host = sim.machine("n1").boot();
+        let below = MemoryStore::open(host.disk(), "store").unwrap();
+        let (store, mut all) = (Buffered::new(host, below, 1 << 30), BTreeSet::new());
+        for step in (1..=12).rev() {
+            let keys = Vec::from_iter((0..6000_u32).step_by(step).map(u32::to_be_bytes));
+            // Keys that are deleted and put again are in two writes' lists.
+            for value in [Some(&b"old"[..]), None, Some(b"new")] {
+                store.write(&mut keys.iter().map(|key| (&key[..], value))).unwrap();
+            }
+            all.extend(keys);
+            let [from, until] = [12_u32, 5904].map(u32::to_be_bytes);
+            let snapshot = store.snapshot();
+            let found = |direction| snapshot.range(&from, &until, direction).map(|row| row.unwrap().0.to_vec());
+            assert!(found(Direction::Forward).eq(all.range(from..until)));
+            assert!(found(Direction::Backward).eq(all.range(from..until).rev()));
+            if step == 5 {
+                sim.sleep(Duration::from_secs(1)).await;
+            }
+        }
+        assert_eq!(sim.marked("store.keys_ordered_aside"), 2);
     });
 }

@@ -11,7 +11,7 @@ use super::pace::{BRIEF_PART_BYTES, Pace};
 pub(super) async fn digest(host: &Host, view: View, mut pace: Pace<'_>) -> Result<u128, Fault> {
     let (mut hasher, mut from) = (Xxh3Default::new(), Bytes::new());
     loop {
-        let (view, start) = (view.clone(), pace.begin_part());
+        let (view, start) = (view.clone(), pace.begin_part(BRIEF_PART_BYTES));
         let hashing = move || hash_part(&view, &from, &mut hasher).map(|next| (hasher, next));
         match host.unblock(hashing).await? {
             (hashed, Some(next)) => (hasher, from) = (hashed, next),

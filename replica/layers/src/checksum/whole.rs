@@ -27,7 +27,7 @@ pub(super) async fn digest(host: &Host, view: View, mut pace: Pace<'_>) -> Resul
         while reading.len() < pace.readers
             && let Some(span) = unread.pop()
         {
-            let (view, start) = (view.clone(), pace.begin_part());
+            let (view, start) = (view.clone(), pace.begin_part(bytes_max));
             let hashing = host.unblock(move || {
                 let (sum, rest) = span.hash_part(&view, bytes_max)?;
                 let spans = match rest {

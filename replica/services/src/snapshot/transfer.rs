@@ -253,7 +253,6 @@ impl Transfer<'_> {
         };
         let taking = self.take_files(manifest, received, room, &nearly_fetched);
         let ((), next) = futures::try_join!(taking, borrowing_next.map(Ok))?;
-        tracing::info!("TRIAL next");
         received.next = next;
         Ok(())
     }
@@ -277,7 +276,7 @@ impl Transfer<'_> {
         };
         tokio::select! {
             biased;
-            absorbed = self.use_files(received, |files| files.absorb()) => { tracing::info!("TRIAL absorbed"); absorbed },
+            absorbed = self.use_files(received, |files| files.absorb()) => absorbed,
             never = keeping_handle => never,
         }
     }
@@ -338,7 +337,6 @@ impl Transfer<'_> {
         }
         received.bytes += bytes;
         received.fetching_time += host.now() - began;
-        tracing::info!("TRIAL fetched");
         Ok(())
     }
 

@@ -56,6 +56,7 @@ impl Created {
         drop(state);
         if is_first {
             let created = self.clone();
+            self.host.mark("store.keys_ordered_aside");
             drop(self.host.unblock(move || created.insert_runs()));
         }
     }
@@ -132,36 +133,5 @@ impl Drop for Created {
         if ordered.len() > QUICK_TO_FREE {
             drop(self.host.unblock(|| drop(ordered)));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use stratum_host::sim::Sim;
-
-    use super::*;
-
-    #[test]
-    fn a_range_finds_each_key_once_before_and_after_its_run_is_put_in_order() {
-        let sim = Sim::new(0);
-        sim.run(async {
-            let (created, mut all) = (Created::new(&sim.host()), BTreeSet::new());
-            for step in 1..=12 {
-                let keys = Vec::from_iter((0..3000_u32).step_by(step).map(u32::to_be_bytes));
-                created.add(&Vec::from_iter(keys.iter().map(|key| &key[..])));
-                all.extend(keys.iter().map(|key| Key::from_slice(key)));
-            }
-            assert_eq!(created.state.read().runs.len(), RUNS_MAX);
-            let [from, until] = [7_u32, 2901].map(|it| Key::from_slice(&it.to_be_bytes()));
-            let expected = Vec::from_iter(all.range(from.clone()..until.clone()));
-            for _ in 0..2 {
-                let found =
-                    |direction| Vec::from_iter(created.within((&from, &until), direction).unwrap());
-                assert!(found(Direction::Forward).iter().eq(expected.iter().copied()));
-                assert!(found(Direction::Backward).iter().rev().eq(expected.iter().copied()));
-                sim.sleep(std::time::Duration::from_secs(1)).await;
-                assert!(created.state.read().runs.is_empty());
-            }
-        });
     }
 }

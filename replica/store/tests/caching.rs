@@ -139,7 +139,9 @@ fn a_range_finds_each_new_key_once_before_and_after_another_thread_has_put_it_in
             all.extend(keys);
             let [from, until] = [12_u32, 5904].map(u32::to_be_bytes);
             let snapshot = store.snapshot();
-            let found = |direction| snapshot.range(&from, &until, direction).map(|row| row.unwrap().0.to_vec());
+            let found = |direction| {
+                snapshot.range(&from, &until, direction).map(|row| row.unwrap().0.to_vec())
+            };
             assert!(found(Direction::Forward).eq(all.range(from..until)));
             assert!(found(Direction::Backward).eq(all.range(from..until).rev()));
             if step == 5 {

@@ -56,6 +56,11 @@ impl Pace {
         (self.log_rate * LEAD_OVER_LOG_MIN).max(BYTES_PER_SECOND_MIN).min(self.rate_max)
     }
 
+    /// How long the log takes to grow by so much.
+    pub fn time_to_log(&self, bytes: usize) -> Duration {
+        Duration::try_from_secs_f64(bytes as f64 / self.log_rate).unwrap_or(Duration::MAX)
+    }
+
     fn note_probe(&mut self, took: Duration, load: DonorLoad, now: Instant) {
         self.quickest_probe = self.quickest_probe.min(took);
         let (began, first) = *self.first.get_or_insert((now, load));

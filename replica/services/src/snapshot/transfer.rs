@@ -24,8 +24,11 @@ use super::receiver::{BORROW_WAIT, RETRY_PAUSE};
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
 const FINDING_PAUSE: Duration = Duration::from_millis(20);
-/// Until the store may be installed, rounds are this far apart. Each has the donor flush.
-const WAITING_ROUND: Duration = Duration::from_secs(2);
+/// Until the store may be installed, rounds are so far apart that each has about this many chunks. Each has
+/// the donor flush, and a few dozen small files would stop its writes for a compaction.
+const WAITING_ROUND_CHUNKS: usize = 256;
+const WAITING_ROUND_MIN: Duration = Duration::from_secs(2);
+const WAITING_ROUND_MAX: Duration = Duration::from_secs(60);
 /// While a round of so many chunks is fetched, the donor flushes the next.
 const OVERLAPPED_CHUNKS_MIN: u64 = 64;
 /// It begins once so few are left, which take about as long as a write buffer's drain.
@@ -138,7 +141,7 @@ impl Transfer<'_> {
         host.mark("snapshot.transfer_begun");
         let files = Some(host.unblock(move || store.receive()).await.map_err(text)?);
         let (next, increments, bytes, fetching_time) = Default::default();
-        let (cut, overlap_after) = (began, WAITING_ROUND);
+        let (cut, overlap_after) = (began, WAITING_ROUND_MIN);
         let mut received =
             Received { files, pin, cut, next, overlap_after, increments, bytes, fetching_time };
         self.fetch_round(manifest, &mut received, &mut room).await?;
@@ -178,12 +181,17 @@ impl Transfer<'_> {
                     return Ok(());
                 }
             }
-            let may_wait = host.now() - received.cut < WAITING_ROUND || self.is_near(received);
+            let may_wait = host.now() - received.cut < self.waiting_round() || self.is_near(received);
             match may_wait && received.next.is_none() {
                 true => host.sleep(FINDING_PAUSE).await,
                 false => self.fetch_increment(received).await?,
             }
         }
+    }
+
+    fn waiting_round(&self) -> Duration {
+        let time = self.pace.lock().time_to_log(WAITING_ROUND_CHUNKS * self.service.settings.chunk_bytes);
+        time.clamp(WAITING_ROUND_MIN, WAITING_ROUND_MAX)
     }
 
     /// A pin does not hold while a move has dropped its replica.

@@ -181,7 +181,8 @@ impl Transfer<'_> {
                     return Ok(());
                 }
             }
-            let may_wait = host.now() - received.cut < self.waiting_round() || self.is_near(received);
+            let may_wait =
+                host.now() - received.cut < self.waiting_round() || self.is_near(received);
             match may_wait && received.next.is_none() {
                 true => host.sleep(FINDING_PAUSE).await,
                 false => self.fetch_increment(received).await?,
@@ -190,7 +191,8 @@ impl Transfer<'_> {
     }
 
     fn waiting_round(&self) -> Duration {
-        let time = self.pace.lock().time_to_log(WAITING_ROUND_CHUNKS * self.service.settings.chunk_bytes);
+        let time =
+            self.pace.lock().time_to_log(WAITING_ROUND_CHUNKS * self.service.settings.chunk_bytes);
         time.clamp(WAITING_ROUND_MIN, WAITING_ROUND_MAX)
     }
 

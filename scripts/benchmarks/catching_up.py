@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import datetime
-from pathlib import Path
+from itertools import pairwise
 from urllib.request import Request, urlopen
 
 from .by_referee import REFEREE, workload
@@ -153,7 +153,7 @@ def watch_return(nodes: Cluster, patience: int, donor_dies: bool) -> None:
         f"{'healthy' if has_caught_up else 'NOT healthy'} after {ended.at - returned.at:.1f} s and {cpu:.0f} s of CPU,",
         f"and at {sum(checks)} of {len(checks)} later checks. Puts a second: {killed.rate_since(began) / 1000:.0f}k before,",
         f"{returned.rate_since(killed) / 1000:.0f}k while it was down, {ended.rate_since(returned) / 1000:.0f}k meanwhile:",
-        *(f"{later.rate_since(earlier) / 1000:.0f}" for earlier, later in zip(readings, readings[1:], strict=False)),
+        *(f"{later.rate_since(earlier) / 1000:.0f}" for earlier, later in pairwise(readings)),
     )
     show_steps(log_of(nodes, follower), returned.at)
 

@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, growth, histories, lease, lifetimes, lives, log, losses, points,
+    archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
+    read_rounds,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -45,6 +46,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<log::Weakening>,
     },
+    /// A node's read rounds, with lost and late messages.
+    ReadRounds {
+        #[command(flatten)]
+        bounds: read_rounds::Bounds,
+        #[arg(long)]
+        weaken: Option<read_rounds::Weakening>,
+    },
     /// Taking a restore point.
     Points {
         #[command(flatten)]
@@ -58,6 +66,13 @@ enum Command {
         bounds: archive::Bounds,
         #[arg(long)]
         weaken: Option<archive::Weakening>,
+    },
+    /// A gateway's change of replica.
+    Gateway {
+        #[command(flatten)]
+        bounds: gateway::Bounds,
+        #[arg(long)]
+        weaken: Option<gateway::Weakening>,
     },
     /// Reads at the leaseholder.
     Lease {
@@ -88,6 +103,12 @@ fn main() -> ExitCode {
             check(archive::Archive { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::Gateway { bounds, weaken } => {
+            check(gateway::Gateway { bounds, weakening: weaken })
+        }
+        Command::ReadRounds { bounds, weaken } => {
+            check(read_rounds::ReadRounds { bounds, weakening: weaken })
+        }
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
         Command::Lifetimes { bounds, weaken } => {
             check(lifetimes::Lifetimes { bounds, weakening: weaken })

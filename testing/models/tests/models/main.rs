@@ -34,6 +34,7 @@ macro_rules! cases {
 }
 
 mod archive;
+mod gateway;
 mod growth;
 mod histories;
 mod lease;
@@ -42,4 +43,5 @@ mod lives;
 mod log;
 mod losses;
 mod points;
+mod read_rounds;
 mod shrinking;

@@ -182,7 +182,7 @@ impl Transfer<'_> {
                 }
             }
             let may_wait =
-                host.now() - received.cut < self.waiting_round() || self.is_near(received);
+                host.now() - received.cut < self.waiting_round(received) || self.is_near(received);
             match may_wait && received.next.is_none() {
                 true => host.sleep(FINDING_PAUSE).await,
                 false => self.fetch_increment(received).await?,
@@ -190,7 +190,11 @@ impl Transfer<'_> {
         }
     }
 
-    fn waiting_round(&self) -> Duration {
+    fn waiting_round(&self, received: &Received) -> Duration {
+        // The first lets the donor free its checkpoint.
+        if received.increments == 0 {
+            return WAITING_ROUND_MIN;
+        }
         let time =
             self.pace.lock().time_to_log(WAITING_ROUND_CHUNKS * self.service.settings.chunk_bytes);
         time.clamp(WAITING_ROUND_MIN, WAITING_ROUND_MAX)

@@ -120,6 +120,7 @@ impl<F: InstanceFrontend> Instances<F> {
         });
         let gateway = self.clone().serve_gateway(instance.clone(), served.clone(), entry.clone());
         let serving = self.clone().serve_replicas(shard, instance.clone(), served, entry.clone());
+        let (gateway, serving) = (self.host.run_as_group(gateway), self.host.run_as_group(serving));
         let mut tasks = vec![relaying, self.host.spawn(gateway), self.host.spawn(serving)];
         if !instance.is_default() {
             let (this, entry) = (self.clone(), entry.clone());

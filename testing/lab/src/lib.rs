@@ -4,10 +4,12 @@
 //! scratch_cluster   real nodes in a temporary folder, for these harnesses and for tests
 //! chaos             faults under load, checked against the promises
 //! log, sessions     benchmarks of a bare log, and of many namespace sessions
+//! echo              the control for a benchmark over a network
 //! fleet             a large cluster on one machine
 //! ```
 
 mod chaos;
+mod echo;
 mod fleet;
 mod log;
 pub mod scratch_cluster;
@@ -17,7 +19,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use stratum::cluster_file::Target;
-use stratum::commands::bench::driver;
+use stratum::commands::bench::{driver, traffic};
 
 /// Load and faults for Stratum's own developers.
 #[derive(clap::Parser)]
@@ -31,6 +33,10 @@ pub enum Command {
     Sessions(Benchmark<sessions::Options>),
     /// Start a large cluster here, measure it idle, and kill many of its nodes under load
     Fleet(Benchmark<fleet::Options>),
+    /// Send the traffic of `stratum bench` to echo servers, with rows of 600 bytes
+    Echo(Benchmark<traffic::Options>),
+    /// Answer `echo` at once
+    EchoServer { address: String },
 }
 
 #[derive(clap::Args)]
@@ -50,6 +56,8 @@ impl Command {
             Self::Log(it) => log::run(&it.own, &it.pace, &it.target),
             Self::Sessions(it) => sessions::run(&it.own, &it.pace, &it.target),
             Self::Fleet(it) => fleet::run(&it.own, &it.pace),
+            Self::Echo(it) => echo::run(it.own, &it.pace, &it.target),
+            Self::EchoServer { address } => echo::serve(&address),
         }
     }
 }

@@ -31,12 +31,20 @@ const GRACE: Duration = Duration::from_millis(250);
 /// How long a thread waits at a time for its last operations.
 const LAST_WAIT: Duration = Duration::from_millis(20);
 
+#[derive(Clone, Copy, Default)]
+pub struct Operation {
+    /// Its place among the workload's kinds.
+    pub kind: usize,
+    pub key: u64,
+}
+
 #[allow(async_fn_in_trait, reason = "its futures stay on one thread")]
 pub trait Workload: Sync {
-    /// Names the kinds of operation, which are timed apart.
-    const KINDS: &[&str];
     /// What one thread needs, such as connections.
     type Client;
+
+    /// Names the kinds of operation, which are timed apart.
+    fn kinds(&self) -> Vec<String>;
 
     /// Called on the tokio runtime that will use the result.
     fn connect(&self) -> anyhow::Result<Self::Client>;
@@ -44,13 +52,13 @@ pub trait Workload: Sync {
     /// Runs before anything is timed.
     async fn prepare(&self, client: &Self::Client) -> anyhow::Result<()>;
 
-    /// Chooses the next operation's place in `KINDS`.
-    fn draw_kind(&self) -> usize {
-        0
+    /// Chooses the next operation.
+    fn draw(&self) -> Operation {
+        Operation::default()
     }
 
     /// Makes one operation, which must end by some deadline.
-    async fn operate(&self, client: &Self::Client, kind: usize) -> Result<(), Miss>;
+    async fn operate(&self, client: &Self::Client, drawn: Operation) -> Result<(), Miss>;
 
     /// Runs beside the operations, on a thread of its own, and is told when they are timed.
     fn disturb(&self, _timed: Range<Instant>) -> anyhow::Result<()> {
@@ -111,6 +119,7 @@ pub fn on_own_runtime<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyho
 struct Run<'a, W> {
     workload: &'a W,
     options: &'a Options,
+    kinds: Vec<String>,
     spans: Vec<Span>,
     timed: Range<Instant>,
     /// Each thread's, since the last line of progress.
@@ -133,7 +142,8 @@ impl<'a, W: Workload> Run<'a, W> {
         let rate_max = phases.iter().fold(0, |most, phase| phase.rate.max(most));
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         let threads = options.threads.unwrap_or(rate_max.div_ceil(RATE_A_THREAD).min(cores));
-        let tallies = (0..threads).map(|_| Mutex::new(Tally::new(W::KINDS.len()))).collect();
+        let kinds = workload.kinds();
+        let tallies = (0..threads).map(|_| Mutex::new(Tally::new(kinds.len()))).collect();
 
         let mut start = Instant::now();
         let timed_from = start + Duration::from_secs(options.warm_up.into());
@@ -141,10 +151,10 @@ impl<'a, W: Workload> Run<'a, W> {
         let spans = Vec::from_iter(phases.into_iter().map(|phase| {
             end += Duration::from_secs(phase.seconds.into());
             let (time, late_misses) =
-                (std::mem::replace(&mut start, end)..end, Mutex::new(Tally::new(W::KINDS.len())));
+                (std::mem::replace(&mut start, end)..end, Mutex::new(Tally::new(kinds.len())));
             Span { phase, time, unsent: 0.into(), late_misses }
         }));
-        Self { workload, options, spans, timed: timed_from..end, tallies }
+        Self { workload, options, kinds, spans, timed: timed_from..end, tallies }
     }
 
     fn measure(&self, target: &Target) -> anyhow::Result<Vec<Report>> {
@@ -177,11 +187,11 @@ impl<'a, W: Workload> Run<'a, W> {
         sleep_until(from);
         let (mut servers, mut own) =
             (CpuMeter::of_servers(target), CpuMeter::of([std::process::id()]));
-        let mut tally = Tally::new(W::KINDS.len());
+        let mut tally = Tally::new(self.kinds.len());
         for second in 1..=seconds {
             sleep_until(from + Duration::from_secs(second.into()));
             let latest = self.collect();
-            print_progress(second, seconds, W::KINDS, &latest);
+            print_progress(second, seconds, &self.kinds, &latest);
             tally.absorb(latest);
             servers.as_mut().map(CpuMeter::read);
         }
@@ -190,7 +200,7 @@ impl<'a, W: Workload> Run<'a, W> {
         }
         tally.absorb(self.collect());
         Report {
-            kinds: W::KINDS,
+            kinds: self.kinds.clone(),
             offered: rate,
             unsent: 0,
             seconds: from.elapsed().as_secs_f64(),
@@ -202,9 +212,9 @@ impl<'a, W: Workload> Run<'a, W> {
     }
 
     fn collect(&self) -> Tally {
-        let mut sum = Tally::new(W::KINDS.len());
+        let mut sum = Tally::new(self.kinds.len());
         for tally in &self.tallies {
-            let empty = Tally::new(W::KINDS.len());
+            let empty = Tally::new(self.kinds.len());
             let taken = std::mem::replace(&mut *tally.lock(), empty);
             sum.absorb(taken);
         }
@@ -229,9 +239,9 @@ impl<'a, W: Workload> Run<'a, W> {
         while let Some((span, schedule)) = &mut current {
             let (now, room) = (Instant::now(), BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len()));
             for due in std::iter::from_fn(|| schedule.take_due(now)).take(room) {
-                let kind = self.workload.draw_kind();
-                let begun = recorder.begin(kind, due);
-                in_flight.push(async move { (begun, self.workload.operate(client, kind).await) });
+                let drawn = self.workload.draw();
+                let begun = recorder.begin(drawn.kind, due);
+                in_flight.push(async move { (begun, self.workload.operate(client, drawn).await) });
             }
             let Some(next_due) = schedule.next_due().filter(|_| now < span.time.end + GRACE) else {
                 span.unsent.fetch_add(schedule.left(), Relaxed);

@@ -12,6 +12,7 @@ mod report;
 mod schedule;
 mod table;
 pub mod tally;
+pub mod traffic;
 
 use crate::cluster_file::Target;
 
@@ -27,11 +28,12 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let part = self.table.fill;
+        let parts = (self.table.fill, self.table.read_back);
         let tables = table::Tables::new(self.target.clone(), self.table)?;
-        match part {
-            Some(part) => driver::on_own_runtime(tables.fill(part)),
-            None => driver::run(&tables, &self.options, &self.target),
+        match parts {
+            (Some(part), _) => driver::on_own_runtime(tables.fill(part)),
+            (_, Some(part)) => driver::on_own_runtime(tables.read_back(part)),
+            _ => driver::run(&tables, &self.options, &self.target),
         }
     }
 }

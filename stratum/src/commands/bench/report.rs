@@ -8,7 +8,7 @@ const PERCENTILES: [(&str, f64); 5] =
     [("p50", 50.0), ("p90", 90.0), ("p99", 99.0), ("p99.9", 99.9), ("max", 100.0)];
 
 pub struct Report {
-    pub kinds: &'static [&'static str],
+    pub kinds: Vec<String>,
     pub tally: Tally,
     pub offered: u64,
     /// Those that fell due, and still had not been sent when time was up.
@@ -23,7 +23,7 @@ pub struct Report {
 }
 
 /// One second's line. It goes to standard error, so that the result can be piped.
-pub fn print_progress(second: u32, of: u32, kinds: &[&str], tally: &Tally) {
+pub fn print_progress(second: u32, of: u32, kinds: &[String], tally: &Tally) {
     let mut line = format!("{second:>4}/{of} s {:>11} ops/s", grouped(tally.done() as f64));
     for (kind, timings) in kinds.iter().zip(&tally.kinds).filter(|(_, timings)| timings.done() > 0)
     {
@@ -115,7 +115,7 @@ impl Report {
     }
 
     fn by_kind(&self) -> impl Iterator<Item = (&str, &Timings)> {
-        let kinds = self.kinds.iter().copied().zip(&self.tally.kinds);
+        let kinds = self.kinds.iter().map(String::as_str).zip(&self.tally.kinds);
         let kinds = kinds.chain([("shed", &self.tally.shed)]);
         kinds.filter(|(_, timings)| timings.done() > 0 || !timings.stall.is_zero())
     }

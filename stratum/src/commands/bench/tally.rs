@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 
-const LATENCY_MICROS_MAX: u64 = 3600 * 1_000_000;
 const EXAMPLES_MAX: usize = 5;
 
 /// Why an operation does not count as done.
@@ -46,7 +45,7 @@ pub struct Misses {
 
 impl Tally {
     pub fn new(kinds: usize) -> Self {
-        let micros = Histogram::new_with_max(LATENCY_MICROS_MAX, 3).expect("the bounds are valid");
+        let micros = Histogram::new(3).expect("the precision is valid");
         let (none, no_misses) = (Timings { micros, stall: Duration::ZERO }, Misses::default);
         Self {
             kinds: vec![none.clone(); kinds],
@@ -81,7 +80,7 @@ impl Tally {
 
 impl Timings {
     pub fn record(&mut self, latency: Duration) {
-        self.micros.saturating_record(latency.as_micros() as u64);
+        self.micros.record(latency.as_micros() as u64).expect("the histogram grows to fit");
     }
 
     pub fn done(&self) -> u64 {

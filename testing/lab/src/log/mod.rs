@@ -28,7 +28,7 @@ use self::followers::Followers;
 use self::positions::{ENTRY_BYTES_MIN, Positions};
 use crate::scratch_cluster::ScratchCluster;
 use stratum::cluster_file::Target;
-use stratum::commands::bench::driver::{self, Workload, on_own_runtime};
+use stratum::commands::bench::driver::{self, Operation, Workload, on_own_runtime};
 use stratum::commands::bench::tally::Miss;
 
 /// Each writer numbers its entries from its own multiple of this.
@@ -142,8 +142,11 @@ impl<'a> Appends<'a> {
 }
 
 impl Workload for Appends<'_> {
-    const KINDS: &'static [&'static str] = &["append"];
     type Client = Writer;
+
+    fn kinds(&self) -> Vec<String> {
+        vec!["append".into()]
+    }
 
     fn connect(&self) -> anyhow::Result<Writer> {
         let index = self.writers.fetch_add(1, Relaxed);
@@ -152,11 +155,11 @@ impl Workload for Appends<'_> {
     }
 
     async fn prepare(&self, writer: &Writer) -> anyhow::Result<()> {
-        let appended = self.operate(writer, 0).await;
+        let appended = self.operate(writer, self.draw()).await;
         appended.map_err(|why| anyhow!("cannot append: {why}"))
     }
 
-    async fn operate(&self, writer: &Writer, _: usize) -> Result<(), Miss> {
+    async fn operate(&self, writer: &Writer, _: Operation) -> Result<(), Miss> {
         let (number, outcome) = {
             let mut next = writer.next.lock().await;
             *next += 1;

@@ -14,8 +14,6 @@ use super::sightings::Sightings;
 use crate::commands::bench::tally::Miss;
 
 pub const COLUMN: &str = "v";
-/// The checksum, and enough besides to tell one write from another.
-pub const VALUE_BYTES_MIN: u64 = 16;
 /// The low bits of a sighting are of the checksum, and the rest are the version.
 const CHECKSUM_BITS: u32 = 16;
 
@@ -50,6 +48,19 @@ impl Checker {
     }
 }
 
+/// Checks only that the row holds a value which was written to this key.
+pub fn check_alone(key: u64, row: &Row) -> Result<(), Miss> {
+    match row.columns.get(COLUMN) {
+        Some(Value::Blob(value)) if intact_checksum(key, value).is_some() => Ok(()),
+        _ => Err(Miss::Wrong(format!("row {key} has a damaged or foreign value"))),
+    }
+}
+
+fn intact_checksum(key: u64, value: &[u8]) -> Option<u64> {
+    let (body, checksum) = value.split_last_chunk()?;
+    Some(u64::from_le_bytes(*checksum)).filter(|&it| it == xxh3_64_with_seed(body, key))
+}
+
 impl Began<'_> {
     pub fn wrote(self, version: u64, value: &[u8]) -> Result<(), Miss> {
         if version <= self.known >> CHECKSUM_BITS {
@@ -71,11 +82,7 @@ impl Began<'_> {
     }
 
     fn saw(self, version: u64, value: &[u8]) -> Result<(), Miss> {
-        let checksum = value.split_last_chunk().and_then(|(body, checksum)| {
-            Some(u64::from_le_bytes(*checksum))
-                .filter(|&it| it == xxh3_64_with_seed(body, self.key))
-        });
-        let Some(checksum) = checksum else {
+        let Some(checksum) = intact_checksum(self.key, value) else {
             return Err(self.wrong(format!("has a damaged or foreign value at version {version}")));
         };
         let sighting = version << CHECKSUM_BITS | checksum >> (u64::BITS - CHECKSUM_BITS);
@@ -132,6 +139,7 @@ mod tests {
             ("a damaged value", read(Some(row(3, &new.slice(1..))))),
             ("another key's value", read(Some(row(3, &checker.new_value(1))))),
             ("an old value under a new version", read(Some(row(2, &old)))),
+            ("another key's value, alone", check_alone(0, &row(3, &checker.new_value(1)))),
             ("a version used again", checker.begin(0).wrote(2, &new)),
         ] {
             assert!(matches!(verdict, Err(Miss::Wrong(_))), "{what}");

@@ -1,0 +1,1 @@
+"""Kestrel's whole load, on many machines. `scripts/kestrel` runs it."""

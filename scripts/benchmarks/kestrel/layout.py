@@ -1,4 +1,5 @@
-"""Which machine does what. Each machine of servers is a rack, and the MetaStore is on the first five servers.
+"""Which machine does what. Each machine of servers is a rack, and servers are numbered as cards are dealt,
+one to each machine in turn. The MetaStore begins on the first five, and the namespace on the next five that suit it.
 
 {
   "programs": "target/release",          the folder with stratum, stratum-lab and referee
@@ -61,6 +62,7 @@ class Layout:
     def read(cls, file: Path) -> Self:
         given = json.loads(file.read_text())
         places = [(it["host"], it["zone"], given["port"] + n * PORTS_A_SERVER) for it in given["servers"] for n in range(it["count"])]
+        places.sort(key=lambda place: place[2])
         return cls(**given | {"servers": [Server(f"n{number}", *place) for number, place in enumerate(places, 1)]})
 
     @property
@@ -80,7 +82,7 @@ class Machine:
 
     def start(self, name: str, program: str, *words: object) -> subprocess.Popen[bytes]:
         with open(self.out / f"{name}.out", "a") as output, open(self.out / f"{name}.log", "a") as log:
-            return subprocess.Popen([Path(self.layout.programs, program), *map(str, words)], stdout=output, stderr=log)
+            return subprocess.Popen([Path(self.layout.programs, program).absolute(), *map(str, words)], stdout=output, stderr=log)
 
     def note(self, name: str, record: Json) -> None:
         with open(self.out / f"{name}.jsonl", "a") as file:

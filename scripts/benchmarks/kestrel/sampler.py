@@ -47,7 +47,9 @@ def disks() -> dict[str, float]:
 
 def network() -> dict[str, float]:
     tcp = tcp_counters()
-    return {f"tcp {it}": tcp[it] for it in ("InSegs", "OutSegs", "RetransSegs", "ActiveOpens", "CurrEstab")}
+    devices = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    sent: dict[str, float] = {f"{unit} on {it[0]}": int(it[column]) for it in devices for unit, column in (("bytes", 9), ("packets", 10)) if int(it[column])}
+    return sent | {f"tcp {it}": tcp[it] for it in ("RetransSegs", "ActiveOpens", "CurrEstab")}
 
 
 def programs() -> dict[str, float]:

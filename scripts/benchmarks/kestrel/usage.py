@@ -52,7 +52,9 @@ def cores_by_use(rates: Rates) -> dict[str, float]:
 def describe(machines: Sequence[Usage]) -> str:
     rates, cores, count = total(machines), sum(it.cores for it in machines), len(machines)
     shares = ", ".join(f"{use} {used / cores:.0%}" for use, used in cores_by_use(rates).items())
-    each = f"{rates['tcp OutSegs'] / count:,.0f} packets/s sent, disk {rates['disk busy'] / count:.0%} busy"
+    devices = [name.removeprefix("packets ") for name, rate in rates.items() if name.startswith("packets") and rate / count > 1000]
+    each = "".join(f"{rates[f'packets {it}'] / count:,.0f} packets/s and {rates[f'bytes {it}'] / count / 1e6:.0f} MB/s sent {it}, " for it in devices)
+    each += f"disk {rates['disk busy'] / count:.0%} busy"
     each += f", {rates['disk read'] / count / 1e6:.0f} MB/s read, {rates['disk written'] / count / 1e6:.0f} written"
     return f"{rates['own user'] + rates['own system']:.1f} of {cores:.0f} cores; {shares}; each: {each}"
 

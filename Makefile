@@ -53,8 +53,8 @@ lint: quick-lint slow-lint
 quick-lint: tools
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
-	for script in generate-docs floods kestrel test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
-	$(LINTERS)/mypy --strict --cache-dir target/mypy scripts/benchmark scripts/benchmarks
+	for script in generate-docs floods test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
+	for script in benchmark kestrel; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script scripts/benchmarks || exit; done
 	! gofmt -l testing clients/go | grep .
 	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done
 	go vet -C clients/go ./...

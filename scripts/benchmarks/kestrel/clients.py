@@ -46,7 +46,7 @@ def offer_table_calls(machine: Machine, at: int, phases: Sequence[Phase], tick: 
     echoes = ",".join(f"{it.host}:{layout.echo_port}" for it in reversed(layout.servers) if it.port == layout.port)
     words = ["echo", "--node", echoes, "--keys", layout.rows] if to_echo else [*bench(layout), "--no-load", "--filled"]
     time.sleep(max(at - WARM_UP_SECONDS - time.time(), 0))
-    machine.note("runs", {"at": at, "phases": phases})
+    machine.note("runs", {"at": at, "began": time.time() + WARM_UP_SECONDS, "phases": phases})
     machine.start(f"{at}-tables", "stratum-lab" if to_echo else "stratum", *words, *pace).wait()
 
 
@@ -67,6 +67,6 @@ def offer_session_calls(machine: Machine, at: int, phases: Sequence[Phase], zook
     source, cluster, result = (machine.out / f"{at}-{it}.json" for it in ("workload", "cluster", "sessions"))
     source.write_text(json.dumps(workload))
     cluster.write_text(json.dumps({"nodes": nodes}))
-    machine.note("runs", {"at": at, "phases": phases})
+    machine.note("runs", {"at": at, "began": max(at, time.time() + WARM_UP_SECONDS), "phases": phases})
     options = ["--cluster", cluster, "--json", result, "--no-digests", "--start-at", at - WARM_UP_SECONDS]
     machine.start(f"{at}-sessions", "referee", "load", source, *options).wait()

@@ -59,21 +59,22 @@ class Results:
             print(f"  last: {it['name']} on {it['host']}, from {it['began'] - began:.1f} to {it['ended'] - began:.1f} s {it['why'].strip()}")
         self.show_machines(began, began + quantile(ends, 0.9))
 
-    def show_run(self, at: int, phases: Sequence[Phase]) -> None:
+    def show_run(self, at: int, began: float, phases: Sequence[Phase]) -> None:
         tables = [json.loads(text) for file in self.folder.rglob(f"{at}-tables.out") if (text := file.read_text())]
         sessions = [json.loads(file.read_text()) for file in self.folder.rglob(f"{at}-sessions.json")]
         for number, phase in enumerate(phases):
-            print(f"{phase.name}: {phase.times} times the load, for {phase.seconds} s from {at}")
+            print(f"{phase.name}: for {phase.seconds} s from {began:.0f}")
             if tables:
-                show_tables([it[number] if isinstance(it, list) else it for it in tables])
+                show_tables([it[number] if isinstance(it, list) else it for it in tables], phase.seconds)
             if sessions:
                 show_sessions([it["phases"][number + 1] for it in sessions])
-            self.show_machines(at, at := at + phase.seconds)
+            self.show_machines(began, began := began + phase.seconds)
         print(f"{len(tables)} table clients and {len(sessions)} referees ended; violations: {[it['violations'] for it in sessions if it['violations']]}")
 
 
-def show_tables(clients: Sequence[Json]) -> None:
-    done, offered, unsent = (sum(it[name] for it in clients) for name in ("ops_per_second", "offered_per_second", "unsent"))
+def show_tables(clients: Sequence[Json], seconds: int) -> None:
+    done = sum(it["ops_per_second"] * it["seconds"] for it in clients) / seconds
+    offered, unsent = (sum(it[name] for it in clients) for name in ("offered_per_second", "unsent"))
     failed, wrong = (sum(it[name]["count"] for it in clients) for name in ("failed", "wrong"))
     shed = sum(it["kinds"].get("shed", {}).get("ops_per_second", 0) * it["seconds"] for it in clients)
     examples = sorted({example for it in clients for name in ("wrong", "failed") for example in it[name]["examples"]})[:LAST_SHOWN]
@@ -106,5 +107,6 @@ def show(layout: Layout, folder: Path) -> None:
     for name, records in [*steps, *((it, results.records(it)) for it in ("fill", "read-back"))]:
         if records:
             results.show_step(name, records)
-    for at, phases in sorted({it["at"]: it["phases"] for it in results.records("runs")}.items()):
-        results.show_run(at, [Phase(*it) for it in phases])
+    runs = results.records("runs")
+    for at, phases in sorted({it["at"]: it["phases"] for it in runs}.items()):
+        results.show_run(at, statistics.median(it["began"] for it in runs if it["at"] == at), [Phase(*it) for it in phases])

@@ -60,9 +60,15 @@ def programs() -> dict[str, float]:
             name, _, rest = (process / "stat").read_text().partition("(")[2].rpartition(")")
             if name.startswith(("stratum", "referee")):
                 user, system = (int(it) for it in rest.split()[11:13])
-                queued = sum(int(it.read_text().split()[1]) for it in process.glob("task/*/schedstat"))
+                queued = sum(map(nanoseconds_queued, (process / "task").iterdir()))
                 seconds.update({"own user": user, "own system": system, "own queued": queued * TICKS_A_SECOND // 10**9})
     return {name: ticks / TICKS_A_SECOND for name, ticks in seconds.items()}
+
+
+def nanoseconds_queued(thread: Path) -> int:
+    with suppress(OSError):
+        return int((thread / "schedstat").read_text().split()[1])
+    return 0
 
 
 def metrics(server: Server) -> dict[str, float]:

@@ -65,13 +65,13 @@ def waits(machines: Sequence[Usage]) -> str:
     def mean_ms(name: str) -> float:
         return 1000 * rates[f"{name}_seconds_sum"] / max(rates[f"{name}_seconds_count"], 1e-9)
 
-    queued = rates["own queued"] / max(rates["own user"] + rates["own system"], 1e-9)
+    queued = rates["own queued"] / len(machines)
     held = ", ".join(f"{name.split()[1]} {rate:.1f}" for name, rate in rates.items() if name.startswith("write_wait") and rate >= 0.05)
     sync = statistics.median(1000 * it.rates["storage_commit_seconds_sum"] / max(it.rates["storage_commit_seconds_count"], 1e-9) for it in machines)
     counts = ["table_calls", "table_cold_gets", "table_forwarded", "log_barrier_rounds", "entry_seconds_count", "storage_commit_seconds_count", "disk reads"]
     counts += ["namespace_received", "tcp RetransSegs", "tcp ActiveOpens"]
     return (
-        f"threads waited for a core {queued:.2f} times as long as they ran; an entry took {mean_ms('entry'):.1f} ms, a sync {mean_ms('storage_commit'):.1f}"
+        f"{queued:.1f} threads of each waited for a core; an entry took {mean_ms('entry'):.1f} ms, a sync {mean_ms('storage_commit'):.1f}"
         f" (on the median machine {sync:.1f}), a read of the disk {1000 * rates['disk reading'] / max(rates['disk reads'], 1):.1f},"
         f" a ZooKeeper call {mean_ms('namespace_request'):.1f}; logs whose writes were held, by limit: {held or 'none'};"
         f" a second: {', '.join(f'{rates[it]:,.0f} {it}' for it in counts if rates[it] >= 1)}"

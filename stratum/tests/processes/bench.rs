@@ -93,6 +93,16 @@ fn a_table_is_filled_only_once_every_part_is() {
 }
 
 #[test]
+fn reading_back_finds_a_part_that_was_never_filled() {
+    let cluster = start(1, &[]);
+    printed(&cluster, &["bench", "--keys", "200", "--fill", "1/2"]);
+    printed(&cluster, &["bench", "--keys", "200", "--read-back", "1/2"]);
+    let other = stratum(&cluster, &["bench", "--keys", "200", "--read-back", "2/2"]).output();
+    let std::process::Output { status, stderr, .. } = other.unwrap();
+    assert!(!status.success() && String::from_utf8_lossy(&stderr).contains("is missing"));
+}
+
+#[test]
 fn filling_sits_out_a_pause_that_is_longer_than_a_calls_deadline() {
     let cluster = start(1, &[]);
     let mut filling = stratum(&cluster, &["bench", "--keys", "300000", "--fill", "1/1"]);

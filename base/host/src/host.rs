@@ -37,6 +37,10 @@ pub trait Machine: Send + Sync + 'static {
     fn time_on_each_core(&self) -> Duration {
         Duration::ZERO
     }
+    /// See [`Host::idle_time_of_each_core`].
+    fn idle_time_of_each_core(&self) -> Option<Duration> {
+        None
+    }
     fn note_busy(&self) {}
     /// See [`Host::work_for`]. Says whether the running task must yield, to take its new place.
     fn assign_task(&self, _: Owner) -> bool {
@@ -225,6 +229,11 @@ impl Host {
     /// The CPU time that the process has used, divided by the cores that it may use.
     pub fn time_on_each_core(&self) -> Duration {
         self.machine.time_on_each_core()
+    }
+
+    /// For how long nothing at all has run on the cores that the process may use, on average.
+    pub fn idle_time_of_each_core(&self) -> Option<Duration> {
+        self.machine.idle_time_of_each_core()
     }
 
     pub fn network(&self) -> &dyn Network {

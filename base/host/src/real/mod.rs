@@ -1,5 +1,6 @@
 //! The host of a real process: tokio, TCP and a folder.
 
+mod cores;
 mod disk;
 mod idle;
 mod isolated;
@@ -60,6 +61,10 @@ impl Machine for RealMachine {
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
         let reading = clock_gettime(ClockId::ProcessCPUTime);
         Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32) / *CORES as u32
+    }
+
+    fn idle_time_of_each_core(&self) -> Option<Duration> {
+        cores::idle_time_of_each()
     }
 
     fn wall_time(&self) -> WallTime {

@@ -14,8 +14,6 @@ use super::plan::{Shard, Step};
 use crate::map::Map;
 use crate::placement::{Lead, next_handover};
 
-/// A shard must have had no seal, and its next leader no trouble, for this many times `balance_after`.
-const HANDOVER_REST: u32 = 4;
 const HANDOVER_GAP: Duration = Duration::from_secs(1);
 
 impl Controller {
@@ -53,10 +51,7 @@ impl Controller {
     }
 
     fn lead(&self, map: &Map, shard: &Shard, now: Instant) -> Option<Lead> {
-        let (live, rest) = (
-            &map.chains.get(&shard.id)?.live().config,
-            self.settings.balance_after * HANDOVER_REST,
-        );
+        let (live, rest) = (&map.chains.get(&shard.id)?.live().config, self.rest());
         let is_steady = |&node: &NodeId| self.tally.is_steady(node, now, rest);
         // While a log server is missing, a seal has less to spare.
         let is_free = live.kind == native::KIND

@@ -55,6 +55,9 @@ const MOVE_TIME_MAX: Duration = Duration::from_secs(3600);
 /// A node that has been relieved of a broken store looks sound, and idle. It is given nothing for
 /// this many times `replace_after`, so that the other spares are tried before it.
 const DISTRUST_PATIENCE: u32 = 10;
+/// A shard must have been left alone for this many times `balance_after`, before its lead moves or
+/// its load alone moves it.
+const REST_PATIENCE: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ControllerSettings {
@@ -267,6 +270,7 @@ impl Controller {
             is_pinned: record.is_pinned,
             // Moving an instance would make its clients reconnect.
             is_anchored: record.purpose.has_instance(),
+            is_rested: self.tally.rested_for(id, self.node.host().now()) > self.rest(),
             is_sweeping: self.tally.is_sweeping(id),
             is_unmeasured: self.tally.is_unmeasured(id),
             is_splitting: record.lineage.split.is_some() || self.splitting.contains_key(&id),
@@ -282,6 +286,10 @@ impl Controller {
         self.distrusted.keys().for_each(|&node| layout.close(node));
         layout.set_headrooms(|node| self.tally.headroom_of(node));
         (layout, map.shards.iter().map(describe).collect())
+    }
+
+    fn rest(&self) -> Duration {
+        self.settings.balance_after * REST_PATIENCE
     }
 
     /// Does nothing if the shard is no longer as it was seen. The next round will see what it is.

@@ -15,6 +15,9 @@ use crate::placement::{Bulk, COPIES, Layout, Placement, Weight, union};
 const MOVES_PER_NODE_MAX: usize = 2;
 /// There may be one repair under way for so many nodes, since the survivors have more to do already.
 const NODES_PER_REPAIR: usize = 10;
+/// Load alone begins a move only while there is less than one for so many nodes. Loads change, and
+/// each move is a load too.
+const NODES_PER_MOVE_FOR_LOAD: usize = 100;
 
 #[derive(Clone, Debug)]
 pub(super) struct Shard {
@@ -38,6 +41,8 @@ pub(super) struct Shard {
     pub is_splitting: bool,
     /// It is not moved merely to even things out.
     pub is_anchored: bool,
+    /// It has long had about the same weight, and no seal, and so no move.
+    pub is_rested: bool,
     /// Something else is being done to it, so it is not moved at all.
     pub is_busy: bool,
     /// Its log is not on the servers that its record names.
@@ -222,6 +227,10 @@ impl<'a> Planner<'a> {
         let unweighed = nodes_in_flux(self.shards);
         replicas.retain(|(_, it)| !it.placement.servers.iter().any(|it| unweighed.contains(it)));
         replicas.sort_by_key(|&(node, shard)| Reverse((self.layout.burden(node), shard.weight())));
+        let under_way = self.shards.iter().filter(|it| it.moving.is_some() && !it.is_down).count();
+        let moves_for_load_max = self.layout.size().div_ceil(NODES_PER_MOVE_FOR_LOAD);
+        let restless = self.shards.iter().filter(|it| !it.is_rested);
+        let restless = BTreeSet::from_iter(restless.flat_map(|it| it.placement.nodes()));
         for (heavy, shard) in replicas {
             if !self.has_budget(shard) || self.has_step_for(shard.id) {
                 continue;
@@ -229,6 +238,11 @@ impl<'a> Planner<'a> {
             self.layout.remove(&shard.placement, shard.weight());
             let idle = lightest_first.iter().copied().filter(|node| !self.moves.contains_key(node));
             let idle = idle.filter(|&node| shard.fits_on(node, &self.layout, Reason::Balance));
+            let may_follow_load =
+                !restless.contains(&heavy) && under_way + self.steps.len() < moves_for_load_max;
+            let has_fewer = |node| self.layout.shard_count(node) < self.layout.shard_count(heavy);
+            let idle = idle
+                .filter(|&node| has_fewer(node) || may_follow_load && !restless.contains(&node));
             let servers = self.layout.relieve(heavy, (&shard.placement, shard.weight()), idle);
             self.layout.add(&shard.placement, shard.weight());
             if let Some(servers) = servers {

@@ -12,7 +12,7 @@ use stratum_types::{LogId, NodeId};
 use super::TICK;
 use crate::fleet::{Census, FrontendHealth};
 use crate::map::Map;
-use crate::placement::Bulk;
+use crate::placement::{Bulk, Weight};
 use crate::{Node, ShardLoad};
 
 const ANSWER_WAIT: Duration = Duration::from_millis(400);
@@ -46,6 +46,8 @@ struct Gauge {
     segment: Option<SegmentNumber>,
     /// When that segment was first seen.
     sealed: Instant,
+    /// A weight that it has stayed near, and since when.
+    plateau: (Weight, Instant),
 }
 
 impl Tally {
@@ -117,7 +119,9 @@ impl Tally {
             let segment = map.chains.get(&shard).map(|chain| chain.live().number);
             let (earlier, is_sweeping) = (self.gauges.get(&shard), load.is_sweeping);
             let sealed = earlier.filter(|it| it.segment == segment).map_or(now, |it| it.sealed);
-            let mut gauge = Gauge { bulk, children, is_sweeping, changed: now, segment, sealed };
+            let plateau = earlier.map_or((bulk.weight(), now), |it| it.plateau);
+            let mut gauge =
+                Gauge { bulk, children, is_sweeping, changed: now, segment, sealed, plateau };
             let is_same = |it: &&Gauge| it.children == children && record.lineage.split.is_none();
             if let Some(earlier) = earlier.filter(is_same) {
                 gauge.changed = earlier.changed;
@@ -125,6 +129,9 @@ impl Tally {
                 if now - earlier.changed > REPORT_DELAY {
                     gauge.bulk = bulk.smoothed(earlier.bulk);
                 }
+            }
+            if !gauge.bulk.weight().is_near(plateau.0) {
+                gauge.plateau = (gauge.bulk.weight(), now);
             }
             self.gauges.insert(shard, gauge);
         }
@@ -158,6 +165,11 @@ impl Tally {
 
     pub fn unsealed_for(&self, shard: LogId, now: Instant) -> Duration {
         self.gauges.get(&shard).map_or(Duration::ZERO, |it| now - it.sealed)
+    }
+
+    /// For how long it has had no seal, and about the same weight.
+    pub fn rested_for(&self, shard: LogId, now: Instant) -> Duration {
+        self.gauges.get(&shard).map_or(Duration::ZERO, |it| now - it.sealed.max(it.plateau.1))
     }
 
     /// So that a handover which fails is not tried again at once.

@@ -10,7 +10,7 @@ use stratum_types::NodeId;
 
 use super::{Map, Purpose, ShardRecord};
 use crate::Node;
-use crate::placement::{COPIES, Layout, Placement, Presence, Weight, majority, union};
+use crate::placement::{COPIES, Layout, LeadCounts, Placement, Presence, Weight, majority, union};
 
 /// From this many nodes on, new datasets keep off the namespace's shard, so that a busy table
 /// cannot hold up locks and sessions.
@@ -155,29 +155,68 @@ impl Node {
         purposes: impl IntoIterator<Item = &'a Purpose>,
         is_down: impl Fn(NodeId) -> bool,
     ) -> Vec<LogletConfig> {
-        let (meta_members, map) = (self.meta().status().members, self.map());
-        let mut layout = map.filled_layout(is_down);
-        map.dedicate_nodes(&mut layout, &meta_members);
+        let meta_members = self.meta().status().members;
+        self.map().first_loglets(purposes, &meta_members, is_down)
+    }
+}
+
+impl Map {
+    fn first_loglets<'a>(
+        &self,
+        purposes: impl IntoIterator<Item = &'a Purpose>,
+        meta_members: &[NodeId],
+        is_down: impl Fn(NodeId) -> bool,
+    ) -> Vec<LogletConfig> {
+        let (mut layout, mut leads) = (self.filled_layout(is_down), LeadCounts::default());
+        self.dedicate_nodes(&mut layout, meta_members);
+        let leaders = self.shards.keys().filter_map(|&shard| self.sequencer(shard));
+        leaders.for_each(|leader| leads.add(&layout, leader));
         let place = |purpose: &Purpose| {
-            let placement = layout.place(|node| map.roll.draining.contains(&node));
+            let placement = layout.place(|node| self.roll.draining.contains(&node));
             layout.add(&placement, Weight::IDLE);
-            if *purpose == Purpose::HOME && map.is_large() {
+            if *purpose == Purpose::HOME && self.is_large() {
                 layout.dedicate(&placement.servers);
             }
-            // Shards on the same nodes take turns to lead. The lowest node comes last, since it is
-            // the MetaStore's first leader. Each group begins elsewhere, or one zone would lead
-            // all.
+            // Among nodes that lead equally, the lowest comes last, since it is the MetaStore's
+            // first leader. Each group begins elsewhere, or one zone would lead all.
             let servers = placement.servers;
             let lowest = *servers.first()?;
             let turn = (layout.burden(lowest).0 / Weight::IDLE.0) as usize;
             let turn = turn + (lowest.0 as usize).saturating_sub(1) / COPIES;
             let in_turn = servers.iter().cycle().skip(turn).take(servers.len());
-            let sequencer = in_turn.copied().find(|&node| layout.is_open(node));
+            let open = in_turn.copied().filter(|&node| layout.is_open(node));
+            let sequencer = open.min_by_key(|&node| leads.at(&layout, node)).unwrap_or(lowest);
+            leads.add(&layout, sequencer);
             Some(match servers[..] {
                 [only] => local::founding(only),
-                _ => native::founding(servers, sequencer.unwrap_or(lowest)),
+                _ => native::founding(servers, sequencer),
             })
         };
         purposes.into_iter().map_while(place).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::map::NodeRecord;
+    use crate::placement::Location;
+
+    #[test]
+    fn new_shards_fill_every_zone_and_no_rack_leads_much_more_than_its_share() {
+        let rack_of = |node: NodeId| (node.0 - 1) / 10;
+        let record = |node| {
+            let (zone, rack) = (format!("z{}", rack_of(node) / 4), format!("r{}", rack_of(node)));
+            let (peer_address, frontends) = Default::default();
+            (node, NodeRecord { peer_address, frontends, location: Location { zone, rack } })
+        };
+        let map = Map { nodes: (1..=120).map(NodeId).map(record).collect(), ..Map::default() };
+        let loglets = map.first_loglets(&vec![Purpose::Databases(1); 24], &[], |_| false);
+        assert_eq!(BTreeSet::from_iter(loglets.iter().flat_map(|it| &it.servers)).len(), 120);
+        let mut led = BTreeMap::<_, u32>::new();
+        loglets.iter().for_each(|it| *led.entry(it.sequencer.map(rack_of)).or_default() += 1);
+        assert!(led.values().all(|&shards| shards <= 3), "{led:?}");
     }
 }

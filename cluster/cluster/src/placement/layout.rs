@@ -19,6 +19,11 @@ impl Weight {
     /// Of a shard that does nothing.
     pub const IDLE: Self = Self(1000);
 
+    /// Whether neither is over one and a half times the other.
+    pub fn is_near(self, other: Self) -> bool {
+        self.0.abs_diff(other.0) <= self.min(other).0 / 2
+    }
+
     /// Whether to move this between two burdens, neither of which counts it. The other must be lighter
     /// by over half of it, and by over an eighth. So every move makes the cluster more even, and load
     /// must change much to undo one.
@@ -53,6 +58,7 @@ struct Spot {
     /// How many groups should have it to themselves. It is given more only if no other node will do.
     owners: usize,
     burden: Weight,
+    shards: usize,
     /// Of its disk, if that is known.
     headroom: Option<Headroom>,
     /// How many logs it shares with each.
@@ -123,6 +129,15 @@ impl Layout {
         self.nodes.get(&node).map_or(Weight(0), |spot| spot.burden)
     }
 
+    pub fn shard_count(&self, node: NodeId) -> usize {
+        self.nodes.get(&node).map_or(0, |spot| spot.shards)
+    }
+
+    /// A number that the nodes of one rack share.
+    pub fn rack(&self, node: NodeId) -> Option<usize> {
+        self.nodes.get(&node).map(|spot| spot.domains[1])
+    }
+
     pub fn set_headrooms(&mut self, headroom_of: impl Fn(NodeId) -> Option<Headroom>) {
         self.nodes.iter_mut().for_each(|(&node, spot)| spot.headroom = headroom_of(node));
     }
@@ -145,6 +160,7 @@ impl Layout {
     pub fn add(&mut self, placement: &Placement, weight: Weight) {
         self.for_each_spot(placement, |spot, peers| {
             spot.burden.0 += weight.0;
+            spot.shards += 1;
             peers.iter().for_each(|&peer| *spot.peers.entry(peer).or_default() += 1);
         });
     }
@@ -153,6 +169,7 @@ impl Layout {
     pub fn remove(&mut self, placement: &Placement, weight: Weight) {
         self.for_each_spot(placement, |spot, peers| {
             spot.burden.0 -= weight.0;
+            spot.shards -= 1;
             peers.iter().for_each(|peer| _ = spot.peers.get_mut(peer).map(|logs| *logs -= 1));
             spot.peers.retain(|_, logs| *logs > 0);
         });
@@ -172,13 +189,14 @@ impl Layout {
     ///
     /// Each is the node that crowds the domains least, then is not dedicated, then keeps peers within
     /// bounds, then has the least to do, then has the fewest strangers in the group. So groups repeat,
-    /// as copysets.
+    /// as copysets. Among equals it is of the lightest zone, so that none is left over at the end.
     pub fn fill(
         &self,
         mut group: Vec<NodeId>,
         size: usize,
         eligible: impl Fn(NodeId) -> bool,
     ) -> Vec<NodeId> {
+        let mean_burdens = self.mean_burdens_of_zones();
         while group.len() < size {
             let members = self.spots(&group);
             let cost = |(&node, spot): (&NodeId, &Spot)| {
@@ -186,7 +204,8 @@ impl Layout {
                 let crowding =
                     neighbours.map(|before| excess(before + 1, size) - excess(before, size));
                 let (strangers, overflow) = spot.strangers(&members);
-                (crowding, spot.owners, overflow, spot.burden, strangers, neighbours, node)
+                let zone = (neighbours[0], mean_burdens.get(&spot.domains[0]));
+                (crowding, spot.owners, overflow, spot.burden, strangers, zone, neighbours, node)
             };
             let candidates =
                 self.nodes.iter().filter(|&(node, _)| eligible(*node) && !group.contains(node));
@@ -195,6 +214,16 @@ impl Layout {
         }
         group.sort();
         group
+    }
+
+    /// Of the nodes that any shard may have.
+    fn mean_burdens_of_zones(&self) -> BTreeMap<usize, u64> {
+        let mut sums = BTreeMap::<_, (u64, u64)>::new();
+        for spot in self.nodes.values().filter(|spot| spot.owners == 0) {
+            let (burden, nodes) = sums.entry(spot.domains[0]).or_default();
+            (*burden, *nodes) = (*burden + spot.burden.0, *nodes + 1);
+        }
+        sums.into_iter().map(|(zone, (burden, nodes))| (zone, burden / nodes)).collect()
     }
 
     pub fn crowding(&self, group: &[NodeId]) -> Crowding {

@@ -5,7 +5,27 @@ use std::collections::BTreeMap;
 
 use stratum_types::{LogId, NodeId};
 
-use super::Weight;
+use super::{Layout, Weight};
+
+/// How many shards each node and each rack leads.
+#[derive(Default)]
+pub(crate) struct LeadCounts {
+    nodes: BTreeMap<NodeId, usize>,
+    racks: BTreeMap<Option<usize>, usize>,
+}
+
+impl LeadCounts {
+    pub fn add(&mut self, layout: &Layout, leader: NodeId) {
+        *self.nodes.entry(leader).or_default() += 1;
+        *self.racks.entry(layout.rack(leader)).or_default() += 1;
+    }
+
+    /// The node's count, and its rack's.
+    pub fn at(&self, layout: &Layout, node: NodeId) -> [usize; 2] {
+        [self.nodes.get(&node), self.racks.get(&layout.rack(node))]
+            .map(|it| it.copied().unwrap_or(0))
+    }
+}
 
 /// Who leads one shard, and who could.
 #[derive(Clone, Debug)]

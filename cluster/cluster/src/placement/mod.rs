@@ -21,7 +21,7 @@ use stratum_types::NodeId;
 
 pub(crate) use self::bulk::Bulk;
 pub(crate) use self::layout::{Layout, Presence, Weight};
-pub(crate) use self::leaders::{Lead, next_handover};
+pub(crate) use self::leaders::{Lead, LeadCounts, next_handover};
 
 /// How many log servers a shard has, where there are that many nodes.
 pub(crate) const COPIES: usize = 5;

@@ -29,6 +29,7 @@ pub fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
         is_splitting: false,
         disk_bytes: 100,
         is_anchored: false,
+        is_rested: true,
         is_busy: false,
         has_strayed: false,
         is_down: false,
@@ -66,6 +67,28 @@ fn a_new_cluster_needs_no_move() {
     for (nodes, count) in [(1, 1), (3, 4), (5, 16), (7, 1), (9, 2), (9, 8), (10, 3), (400, 81)] {
         let placed = shards(place_many(&mut plain(nodes), count));
         assert_eq!(plan(&plain(nodes), &placed, &[]), [], "{nodes} nodes, {count} shards");
+    }
+}
+
+#[test]
+fn load_alone_moves_few_shards_at_once_and_none_that_has_just_moved() {
+    let mut shards = shards(place_many(&mut plain(400), 160));
+    shards.iter_mut().step_by(2).for_each(|shard| shard.bulk.load = 100_000);
+    assert_eq!(plan(&plain(400), &shards, &[]).len(), 4);
+    shards.iter_mut().for_each(|shard| shard.is_rested = false);
+    assert_eq!(plan(&plain(400), &shards, &[]), []);
+    assert!(plan(&plain(800), &shards, &[]).len() >= 40, "new nodes get work at once");
+}
+
+#[test]
+fn a_load_that_has_just_changed_neither_drives_shards_away_nor_draws_them() {
+    let mut shards = shards([on(1..=5), on(1..=5), on(6..=10)]);
+    shards[0].bulk.load = 100_000;
+    assert_eq!(plan(&plain(10), &shards, &[]).len(), 1);
+    for changed in [0, 2] {
+        let mut shards = shards.clone();
+        shards[changed].is_rested = false;
+        assert_eq!(plan(&plain(10), &shards, &[]), []);
     }
 }
 

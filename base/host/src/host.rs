@@ -45,6 +45,10 @@ pub trait Machine: Send + Sync + 'static {
     fn time_on_each_core(&self) -> Duration {
         Duration::ZERO
     }
+    /// See [`Host::idle_time_of_each_core`].
+    fn idle_time_of_each_core(&self) -> Option<Duration> {
+        None
+    }
     fn note_busy(&self) {}
     /// See [`Host::have_clients_work`].
     fn have_clients_work(&self) -> bool {
@@ -248,6 +252,11 @@ impl Host {
     /// The CPU time that the process has used, divided by the cores that it may use.
     pub fn time_on_each_core(&self) -> Duration {
         self.machine.time_on_each_core()
+    }
+
+    /// For how long nothing at all has run on the cores that the process may use, on average.
+    pub fn idle_time_of_each_core(&self) -> Option<Duration> {
+        self.machine.idle_time_of_each_core()
     }
 
     pub fn network(&self) -> &dyn Network {

@@ -88,6 +88,11 @@ impl<T> Context<T> {
         self.shared.counts.reads.load(Relaxed) + self.shared.counts.writes.load(Relaxed)
     }
 
+    /// How much of the log this replica has played since it started.
+    pub fn bytes_played(&self) -> u64 {
+        self.shared.counts.bytes_played.load(Relaxed)
+    }
+
     pub fn host(&self) -> &Host {
         self.shared.peers.host()
     }
@@ -235,12 +240,6 @@ impl<S: Service> Context<S> {
         self.shared.lag.lock().at(self.host().now())
     }
 
-    /// For a while, this node proposes no more than keeps a player busy for this share of its time.
-    pub fn throttle(&self, busy_share: f64, lasting: Duration) {
-        assert!(busy_share > 0.0, "a throttle of {busy_share} would stop the shard");
-        self.shared.inbox.throttle(busy_share, lasting);
-    }
-
     /// Says that no other replica has a store to give. One that [needs a
     /// snapshot](crate::Condition::NeedsSnapshot) since it met [damage](Fault::Damaged) tries its own again.
     pub fn note_no_donor(&self) {
@@ -267,11 +266,6 @@ impl<S: Service> Context<S> {
     /// The earliest position that a service on this replica has pinned.
     pub fn pinned(&self) -> Option<Position> {
         self.shared.pins.lock().iter().min().copied()
-    }
-
-    /// How much of the log this replica has played since it started.
-    pub fn bytes_played(&self) -> u64 {
-        self.shared.counts.bytes_played.load(Relaxed)
     }
 
     /// Like [`Log::read`], but only entries that this replica has applied, each in the form in

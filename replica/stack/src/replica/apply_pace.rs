@@ -30,8 +30,6 @@ pub(super) struct ApplyPace {
     own_bytes: f64,
     /// When the player will have had time for all that was sent.
     played_by: Instant,
-    /// It takes the place of [`BUSY_SHARE_MAX`] until then.
-    throttle: (f64, Instant),
 }
 
 impl ApplyPace {
@@ -55,20 +53,7 @@ impl ApplyPace {
         let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
         let excess = self.lag.saturating_sub(PLAYING_TIME);
         let stretch = STRETCH_MAX.min(1.0 + excess.div_duration_f64(LAG_THAT_DOUBLES_GAPS));
-        let gap = gap.min(GAP_MAX).mul_f64(stretch * BUSY_SHARE_MAX / self.busy_share(now));
-        self.played_by = self.played_by.max(now) + gap;
-    }
-
-    /// Of several throttles, the tightest holds.
-    pub fn throttle(&mut self, busy_share: f64, now: Instant, lasting: Duration) {
-        if busy_share <= self.busy_share(now) {
-            self.throttle = (busy_share, now + lasting);
-        }
-    }
-
-    fn busy_share(&self, now: Instant) -> f64 {
-        let (share, until) = self.throttle;
-        if now < until { share } else { BUSY_SHARE_MAX }
+        self.played_by = self.played_by.max(now) + gap.min(GAP_MAX).mul_f64(stretch);
     }
 
     /// When the next batch may be sent, unless it may now. That is early enough for a late timer.

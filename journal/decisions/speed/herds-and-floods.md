@@ -11,6 +11,7 @@ Each was run before anything was changed for it.
 | workload | how it ran | reads' p99 before | after |
 | --- | --- | --- | --- |
 | `herd-on-one-node` | one node on two cores, 1,600 watchers | 28 (4.2 with no watchers) | 3.9, 5.5, 6.2, 8.6 |
+| the same, in turn, with the new read and write rounds too. The last run's referee was 3.4 ms late | | 22, 24, 23 | 4.0, 3.3, 19 |
 | the same, while others took those cores too | | 51, 70, 86 | 18, 37, 32 |
 | `manifests-among-rows` | one node; then at four times that rate, on a full core | 3.0; 7.4 | 3.7; 10.2 |
 | `morning-after-idle` | one node; three nodes on two cores | 1.4 to 4.1; 5.6 to 22 | 2.1 to 3.2; 4.7 to 6.1 |

@@ -14,7 +14,7 @@ use stratum_layers::transactions::{
 use stratum_stack::FailureKind::{
     Aborted, Held, Invalid, Moved, OutcomeUnknown, OverBudget, Overloaded, Unavailable,
 };
-use stratum_stack::{Database, Failure, Handle, Place, Tag, decode_answer};
+use stratum_stack::{Attachments, Database, Failure, Handle, Place, Tag, decode_answer};
 use stratum_types::{LogId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +36,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(100);
 pub(super) struct Transact<D: Database> {
     pub first: Write<D>,
     pub others: Vec<Arc<D::Command>>,
+    /// For those of the others that are in the first's dataset.
+    pub guards: Attachments,
 }
 
 /// An attempt under way. While it lasts, this node resolves none of its intents.
@@ -192,10 +194,13 @@ impl<D: Database> Coordinating<D> {
         let patience = deadline.max(self.served.host().now()) - self.served.host().now();
         for (part, command) in (1..).zip(&job.others) {
             let (served, place) = (self.served.within(patience), places[part]);
+            let is_guarded = place.dataset == places[0].dataset;
+            let mut attachments = if is_guarded { job.guards.clone() } else { Attachments::default() };
+            attachments.set_sender(job.first.attachments.sender());
             let prepare = Prepare::<D> {
                 attempt: self.attempt,
                 command: command.clone(),
-                sender: job.first.attachments.sender().into(),
+                attachments,
                 is_alone: count == 1,
             };
             self.preparing.push(async move {

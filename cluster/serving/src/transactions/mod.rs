@@ -107,7 +107,7 @@ impl<D: Database> Served<D> {
         let first = self.write(first, Attachments::default());
         Transacting {
             served: self,
-            job: Transact { first, others: Vec::new() },
+            job: Transact { first, others: Vec::new(), guards: Attachments::default() },
             may_reorder: false,
         }
     }
@@ -168,6 +168,13 @@ impl<D: Database> Transacting<'_, D> {
     pub fn with_all(mut self, mut attachments: Attachments) -> Self {
         attachments.set_sender(self.job.first.attachments.sender());
         self.job.first.attachments = attachments;
+        self
+    }
+
+    /// Adds something for a layer to each other part in the first part's dataset, such as a fence that its
+    /// shard must check too.
+    pub fn guarding_others(mut self, attachment: impl Attachment) -> Self {
+        self.job.guards.attach(attachment);
         self
     }
 

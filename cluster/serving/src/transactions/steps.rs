@@ -26,7 +26,7 @@ const COORDINATOR_CHECK: Duration = Duration::from_millis(25);
 pub(super) struct Prepare<D: Database> {
     pub attempt: Attempt,
     pub command: Arc<D::Command>,
-    pub sender: String,
+    pub attachments: Attachments,
     /// The attempt holds nothing else, so it can wait for any other with no deadlock.
     pub is_alone: bool,
 }
@@ -78,12 +78,12 @@ impl<D: Database> Job<D> for Prepare<D> {
     type Output = Prepared;
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Prepared, Failure> {
-        let Self { attempt, ref command, ref sender, is_alone } = *self;
+        let Self { attempt, ref command, ref attachments, is_alone } = *self;
         let place = D::SHARDING.place_of(command).expect("its coordinator has checked that");
         let (client, needs_clock_poll) =
-            (xxh3_64(sender.as_bytes()), D::describe(command).needs_clock_poll);
+            (xxh3_64(attachments.sender().as_bytes()), D::describe(command).needs_clock_poll);
         let header = Header::Prepare { attempt, place, client, needs_clock_poll };
-        let send = || send_inside(served, replica, &header, command, &Attachments::sent_by(sender));
+        let send = || send_inside(served, replica, &header, command, attachments);
         let turn = (place, Rank::Prepare(attempt.age), (!is_alone).then_some(attempt.age));
         decode(served.in_turn(&*layer_of(replica)?, turn, served.wait_deadline(), send).await)
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_access::Permit;
+use stratum_layers::fencing::ShardLocal;
 use stratum_serving::{Transacted, Transacting};
 use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{GetResponse, PartResult, TransactResponse, Unmet};
@@ -29,13 +30,18 @@ pub(super) async fn answer(
         transacting = Some(match transacting {
             None => {
                 let attachments = writes::attachments(&frontend, &permit, &table, (&id, &fence))?;
-                served.transact(command).with_all(attachments)
+                let first = served.transact(command).with_all(attachments);
+                match &fence {
+                    // A higher token may have been shown only to another part's shard.
+                    Some(lock) => first.guarding_others(ShardLocal(writes::fence(table.id, lock))),
+                    None => first,
+                }
             }
             Some(earlier) => Transacting::and(earlier, command),
         });
     }
     let transacting = transacting.expect("it was checked to have a part");
-    // A fence is checked where the transaction is decided, so its table must stay first.
+    // A fence is of the first part's table, so that must stay first.
     response(transacting.may_reorder(may_reorder && fence.is_none()).await.map_err(translate)?)
 }
 

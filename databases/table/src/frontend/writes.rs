@@ -94,7 +94,7 @@ fn write_id(
 }
 
 /// Each table has locks of its own, so that who may write one table cannot shut another's.
-fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
+pub(super) fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
     Fence::within(table, fence.lock.as_bytes(), fence.token)
 }
 

@@ -145,6 +145,11 @@ impl Ownership {
         self.hashes(place.dataset).contains(&place.hash)
     }
 
+    /// Whether no other shard has more to say of a place: this one owns it, or did until its dataset was dropped.
+    pub fn is_last_owner(&self, place: Place) -> bool {
+        self.hashes_kept(place.dataset).contains(&place.hash)
+    }
+
     /// Whether a split may give these away. One that was planned before a drop still fits after it.
     /// In a recovery, a store may also be older than the dataset, and not have admitted it yet.
     pub fn can_cede(&self, slice: Slice) -> bool {

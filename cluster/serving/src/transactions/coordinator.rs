@@ -195,7 +195,8 @@ impl<D: Database> Coordinating<D> {
         for (part, command) in (1..).zip(&job.others) {
             let (served, place) = (self.served.within(patience), places[part]);
             let is_guarded = place.dataset == places[0].dataset;
-            let mut attachments = if is_guarded { job.guards.clone() } else { Attachments::default() };
+            let mut attachments =
+                if is_guarded { job.guards.clone() } else { Attachments::default() };
             attachments.set_sender(job.first.attachments.sender());
             let prepare = Prepare::<D> {
                 attempt: self.attempt,

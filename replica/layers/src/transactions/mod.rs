@@ -198,7 +198,7 @@ impl Transactions {
         rest: Entry,
     ) -> Applied {
         let (place, commits) = (ending.place(), matches!(ending, Ending::Commit(_)));
-        if !txn.ownership().owns(place) {
+        if !txn.ownership().is_last_owner(place) {
             return Ok(Err(moved()));
         }
         let mut rows = self.rows.lock();
@@ -219,7 +219,8 @@ impl Transactions {
     }
 
     fn resolve(&self, txn: &mut LayerTxn, attempt: Attempt, vote: Vote) -> Result<Ending, Failure> {
-        if !txn.ownership().owns(attempt.decider) {
+        // A drop waits for the other shards' intents, and those wait for this answer.
+        if !txn.ownership().is_last_owner(attempt.decider) {
             return Err(moved());
         }
         let mut rows = self.rows.lock();

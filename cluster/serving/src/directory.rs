@@ -50,11 +50,20 @@ pub trait Directory<D: Database>: Send + Sync {
     /// This node's replica of a shard, in whatever condition. Cheap.
     fn replica(&self, shard: LogId) -> Option<Handle<D>>;
 
+    /// All of those. Transactions that were cut short are finished only on these.
+    fn replicas(&self) -> Vec<Handle<D>> {
+        Vec::new()
+    }
+
     /// The shard of the default instance of a database that is not sharded, once this node has heard of it.
     fn home_shard(&self) -> Option<LogId>;
 
     /// Only ever a hint.
     fn hosts(&self, shard: LogId) -> Hosts;
+
+    fn is_in_own_zone(&self, _: NodeId) -> bool {
+        true
+    }
 
     /// Where a node has said that clients reach this database.
     fn frontend_of(&self, node: NodeId) -> Option<String>;

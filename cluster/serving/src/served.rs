@@ -17,10 +17,12 @@ use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
 use crate::floors::BeginAbove;
 use crate::forward::{Channels, Outages};
+use crate::gateway::stream::LocalStreams;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
 use crate::run_queue::RunQueue;
+use crate::transactions::Coordination;
 use crate::warming::Warming;
 use crate::watch::Doorbells;
 use crate::{Directory, Frontends, Hosts};
@@ -29,7 +31,7 @@ use crate::{Directory, Frontends, Hosts};
 /// here. Clones are cheap, and any thread may use one.
 ///
 /// No call waits for ever. A [`Failure`] promises that the call changed nothing, unless its kind is
-/// `OutcomeUnknown`. Its kind is never `Moved`.
+/// `OutcomeUnknown`. Its kind is never `Moved`, `Held` or `Aborted`.
 pub struct Served<D: Database> {
     pub(crate) shared: Arc<Shared<D>>,
     /// Pays for what the calls hold.
@@ -59,6 +61,8 @@ pub(crate) struct Shared<D: Database> {
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
+    pub transactions: Coordination,
+    pub local_streams: LocalStreams,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
@@ -88,6 +92,8 @@ impl<D: Database> Served<D> {
             run_queue: RunQueue::default(),
             costly_calls: CostlyCalls::default(),
             counters: Counters::new(&host, D::NAME),
+            transactions: Coordination::default(),
+            local_streams: LocalStreams::default(),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
@@ -172,6 +178,11 @@ impl<D: Database> Served<D> {
     /// protocol ties a connection to one replica: see [`view_of`](Self::view_of).
     pub fn home_replica(&self) -> Option<Handle<D>> {
         self.shared.directory.replica(self.known_shard_of(None)?)
+    }
+
+    /// The shard of the calls that name no place, once this node has heard of it.
+    pub fn instance_shard(&self) -> Option<LogId> {
+        self.known_shard_of(None)
     }
 
     /// Gives up on work that changes nothing, or may be done twice.

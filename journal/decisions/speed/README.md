@@ -20,12 +20,14 @@
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 - [The read round](the-read-round.md)
+- [Read rounds belong to the node](read-rounds-of-the-node.md)
 - [One loop for control, apply and clients](one-loop.md)
 - [One table of rows, and an index of keys](one-table-of-rows.md)
 - [Thrifty rounds](thrifty-rounds.md)
 - [A budget of rounds for the whole node](rounds-of-the-node.md)
 - [One scheduler for writes](one-scheduler-for-writes.md)
 - [One fair queue](one-fair-queue.md)
+- [The write round: one cadence, exact timers, and lazy followers](the-write-round.md)
 - [The second parser of HTTP/2 stays](the-second-parser-stays.md)
 - [Fewer rounds, and one write to a peer in a turn](fewer-rounds.md)
 - [Cheaper writes, flushes and compactions](cheaper-flushes-and-compactions.md)

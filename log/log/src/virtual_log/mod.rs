@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_host::{Host, Task};
+use stratum_host::{Host, Instant, Task};
 use stratum_types::{LogId, Position};
 use tokio::sync::oneshot;
 
@@ -116,6 +116,11 @@ impl VirtualLog {
         let (tell, outcome) = oneshot::channel();
         self.append(payload, |outcome| drop(tell.send(outcome)));
         async { outcome.await.unwrap_or(Err(AppendError::OutcomeUnknown)) }
+    }
+
+    /// See [`Loglet::reserve_round`](crate::Loglet::reserve_round).
+    pub fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
+        self.shared.view().live().1.reserve_round(last_append, overlaps)
     }
 
     /// Whether this node has appended or received an entry that it does not know to be committed.

@@ -13,10 +13,11 @@ use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::{Notify, watch};
 
 use super::Levels;
-use super::barriers::Behind;
+use super::barriers::{Arrivals, Behind};
 use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
+use super::lazy::Laziness;
 use super::load::Counts;
 use super::shortcut::Shortcut;
 use super::status::{Condition, Event, Status};
@@ -46,9 +47,11 @@ pub(crate) struct Shared {
     pub levels: OnceLock<Weak<Levels>>,
     pub status: watch::Sender<Status>,
     pub barriers: Rounds<Result<Position, Failure>>,
+    pub(super) arrivals: Arrivals,
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
+    pub(super) laziness: Laziness,
     pub counts: Counts,
     pub postponed: Counter,
     pub work: Counter,
@@ -94,9 +97,11 @@ impl Shared {
             peers: peers.about(shard),
             status: watch::Sender::default(),
             barriers: Rounds::default(),
+            arrivals: Arrivals::default(),
             behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            laziness: Laziness::default(),
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
@@ -175,7 +180,13 @@ impl Shared {
         Ok(tail)
     }
 
+    /// Ends a [lazy](super::lazy) player's rest.
+    pub(super) fn rouse_player(&self) {
+        self.laziness.rouse(self.peers.host().now());
+    }
+
     pub async fn catch_up_to(&self, tail: Position) -> Result<View, Failure> {
+        self.rouse_player();
         let mut status = self.status.subscribe();
         let is_settled = |now: &Status| !matches!(now.condition(), Condition::Playing(view) if view.position() < tail);
         let catching_up =

@@ -57,7 +57,34 @@ One node with a budget of 512 MiB, after a fill of 3 million rows and 30 s of co
 
 A node that was restarted, and had only gets, took 609 MiB, where it had taken 1,240.
 
-RESULTS
+## In a cluster
+One 32-core machine ran all of these, up to four at a time on separate cores. "Before" is 59003223, with its levels scaled alike. The drivers are in 528778df's `bench/`. No answer was wrong.
+
+Five nodes of a model shard, at 28,125 calls a second for 100 s, once the fill's compactions had ended. With 50,000 rows, three controls took 40.9, 41.4 and 46.8 µs a call.
+
+| | µs a call | over the control of 41.4 | the leader's reading threads | the leader's MiB |
+| --- | --- | --- | --- | --- |
+| before, files in memory | 66.2, 61.4 | 25, 20 | 16.2, 13.9 | 928, 894 |
+| now, files in memory | 59.4, 56.5 | 18, 15 | 10.4, 9.8 | 555, 479 |
+| now, with the leader's files dropped from the page cache each second | 70.8 | 29 | 20.0 | 537 |
+
+**The floor of 16 µs is met in one run of two from memory, and missed from the disk.** Neither build merged into its last level in these runs, which would add about 3 µs now (*estimated* from the single store).
+And the earlier build flushed every 9 s, where a true model would every 2. So these runs show the gain in reads, and not that in writes.
+
+| | before | now |
+| --- | --- | --- |
+| a node with 512 MiB, after the fill and cold gets above; its peak | 1,437 MiB; 1,447 | 711; 843 |
+| `other-mixes.json` with 2,048 MiB: its worst phase's p99 of reads and of writes, one run | 26.2 and 49.7 ms, which fails | 9.2 and 18.6, which passes narrowly |
+| its phases' cores | 7.8, 13.4, 8.3, 4.2 | **9.3**, 12.1, 5.5, 4.6 |
+
+We did not trace why its first phase took more. The fill's compactions may have been under way. It was not run at higher rates.
+
+**The largest shard that the disk allowed** had 11.2 million rows (7.3 GB, a third of Kestrel's), on three nodes with 4,096 MiB each. The leader's files left the page cache each second, and the disk was shared.
+It took 28,125 calls a second for seven minutes, none of them refused. A tenth read the disk. Each minute's p99 of reads was 4.7 to 8.2 ms, so **it missed the limit of 5 in six of seven**.
+Nodes took 4,750 to 4,820 MiB, and 5,200 in the fill. No replica was rebuilt.
+
+That run found a bug. The leader's store kept 10.3 GB, and a follower's 7.4. RocksDB deletes replaced files only as a compaction ends, so those that a get is reading just then stay until the next one ends, which is now many minutes later.
+A test with four readers shows that, and we take it to be the cause. The store now deletes them when it is next measured. That also keeps the paced deleter's hold on a compaction that outlasts the last flush by a minute.
 
 ## What lost, or was not built
 | option | why |
@@ -76,6 +103,8 @@ RESULTS
 - We expected smaller blocks to cost compaction more, as they once did. They did not, perhaps since the cache that it reads back through is smaller.
 
 ## What is left
-- A cold get takes 15 µs in a loop and about 30 in a node. The profile is flat, and nearly all of it is cache misses in RocksDB.
+- A cold get takes 15 µs in a loop and 30 to 40 in a node. The profile is flat, and looks like cache misses in RocksDB.
+  From a virtual disk it took 45 µs on one machine and 80 on another, and 130 where few came together. That needs reads that put no thread to sleep.
+- A model store took a flood of 230,000 uniform puts a second on three busy cores, at 1.7 times its size, with no throttle. The pace by inflow was not timed apart, nor was fetching beside apply.
 - The pace of 40 MB/s does not scale with the budget, and a bulk load leaves compactions that take minutes at that pace.
 - A store's threads for cold reads go by wall time, so on a node that is short of cores they take that for a disk, and grow to 32.

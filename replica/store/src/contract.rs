@@ -127,7 +127,7 @@ pub trait Store: Any + Send + Sync {
     /// About how many bytes it holds. Cheap.
     fn size(&self) -> u64;
 
-    /// *Slow.*
+    /// A node asks every few seconds, so a store may also free the files that it has replaced. *Slow.*
     fn footprint(&self) -> Footprint;
 
     /// How many keys it has been told to delete since it was opened. Cheap.

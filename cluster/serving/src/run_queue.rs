@@ -3,17 +3,21 @@
 //! When overload comes on thousands of streams, or in lone calls, no stream has a backlog. The only
 //! queue is then that of tasks waiting for a thread, so the wait in it is measured.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Instant, Timing};
 use stratum_stack::{Database, Failure};
+use stratum_types::LogId;
 
 use crate::Served;
 use crate::limits::overloaded;
 
 /// So many probes in a row must be late, so that a stall or two prove nothing.
 const LATE_PROBES_MIN: u32 = 8;
+const LATE: Duration = Timing::QUEUE_WAIT_TOLERATED.saturating_add(Timing::QUEUE_WAIT_TARGET);
 
 /// Calls that cost a node's threads about the same. A flood of one kind leaves room for the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +50,9 @@ impl Kind {
     }
 }
 
+/// By instance, since the tasks of each wait in a queue of their own.
 #[derive(Default)]
-pub(crate) struct RunQueue(Arc<Mutex<Probes>>);
+pub(crate) struct RunQueue(Arc<Mutex<BTreeMap<Option<LogId>, Probes>>>);
 
 #[derive(Default)]
 struct Probes {
@@ -74,24 +79,41 @@ impl<D: Database> Served<D> {
     }
 
     pub(crate) fn sheds(&self, kind: Kind, cost: usize, now: Instant) -> bool {
-        self.is_overloaded(now) && self.shared.run_queue.0.lock().is_heavy(kind, cost)
+        let all = &self.shared.run_queue.0;
+        self.is_overloaded(now)
+            && all.lock().entry(self.instance_shard).or_default().is_heavy(kind, cost)
     }
 
     /// Now and then it queues an empty task, and times it.
     pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
-        let mut probes = self.shared.run_queue.0.lock();
+        let (mut all, instance) = (self.shared.run_queue.0.lock(), self.instance_shard);
+        let probes = all.entry(instance).or_default();
         if !probes.is_one_out && now >= probes.next_due {
             probes.is_one_out = true;
-            let (probes, clock) = (self.shared.run_queue.0.clone(), self.host().clone());
-            self.host().spawn(async move { probes.lock().note_ran(now, clock.now()) }).detach();
+            let (all, clock) = (self.shared.run_queue.0.clone(), self.host().clone());
+            let probe =
+                async move { all.lock().entry(instance).or_default().note_ran(now, clock.now()) };
+            self.host().spawn(probe).detach();
         }
         probes.shed_until.is_some_and(|until| now < until)
     }
 }
 
+impl RunQueue {
+    /// For tasks that are their own probes: says whether this one is late, and those before it were too.
+    pub(crate) fn refuses(&self, queued: Instant, now: Instant) -> bool {
+        let mut all = self.0.lock();
+        let probes = all.entry(None).or_default();
+        if queued >= probes.next_due {
+            probes.note_ran(queued, now);
+        }
+        now - queued > LATE && probes.shed_until.is_some_and(|until| now < until)
+    }
+}
+
 impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
-        let is_late = now - queued > Timing::QUEUE_WAIT_TOLERATED + Timing::QUEUE_WAIT_TARGET;
+        let is_late = now - queued > LATE;
         self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
         let must_shed =
             is_late && (self.late_in_a_row >= LATE_PROBES_MIN || queued < self.overloaded_until);
@@ -113,8 +135,6 @@ impl Probes {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn at(millis: u64) -> Instant {

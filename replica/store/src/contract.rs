@@ -251,6 +251,13 @@ pub trait Snapshot: Send + Sync {
         self.range(from, until, direction)
     }
 
+    /// The last key before `until`, though it may leave recent writes out. Like a sweep of the whole store,
+    /// it is kept out of the caches. *Slow.*
+    fn key_near_before(&self, until: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let last = self.range(&[], until, Direction::Backward).next().transpose()?;
+        Ok(last.map(|(key, _)| key))
+    }
+
     /// Whether to jump from one key to another may read megabytes, as among many long keys. It is
     /// then much quicker to read ranges in order, and to drop each only once the next is open.
     fn is_slow_to_seek(&self) -> bool {
@@ -272,8 +279,8 @@ pub trait Checkpoint: Send + Sync {
     fn read(&self, file: &str, offset: u64, length: usize) -> Result<Bytes, StoreError>;
 
     /// Files with all that the store has flushed since this was made, in the order in which to take
-    /// them. It may be asked once. It fails if the store has had other contents since, or could not
-    /// afford to keep them. *Slow.*
+    /// them, and with other names than these. It may be asked once. It fails if the store has had other
+    /// contents since, or could not afford to keep them. *Slow.*
     fn increment(&self) -> Result<Box<dyn Checkpoint>, StoreError>;
 
     /// Where its files are, if they are real ones that can be linked to.

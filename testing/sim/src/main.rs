@@ -47,6 +47,8 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// Transactions among accounts, while shards split and move.
+    Transactions,
     /// As `stack`, with one disk that hangs or fills, or replica that halts, and no other fault.
     Stalls,
     /// As `stack`, while all of a shard's replicas meet what looks like damage.
@@ -59,10 +61,14 @@ enum Subject {
     Wide,
     /// Whole nodes that relay clients, while instances are made and dropped
     Instances,
+    /// The same through gateways, which change replica.
+    Gateways,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
     /// A backup through faults and losses, and restores of what it offers.
     Backups,
+    /// Restores of points that were taken amid transactions.
+    RestoredTransactions,
     /// Lost majorities, and recoveries that are cut short or repeated.
     Disasters,
     /// The virtual log, its loglets and the MetaStore.
@@ -83,11 +89,16 @@ impl Subject {
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
+            Subject::Transactions => stratum_sim::stack::simulate_transactions,
+            Subject::RestoredTransactions => {
+                stratum_sim::stack::backups::transactions::no_restore_tears_a_transaction
+            }
             Subject::Stalls => stratum_sim::stack::simulate_stalls,
             Subject::Misreads => stratum_sim::stack::simulate_misreads,
             Subject::Growth => stratum_sim::stack::simulate_growth,
             Subject::TroubledGrowth => stratum_sim::stack::simulate_troubled_growth,
             Subject::Instances => stratum_sim::stack::simulate_instances,
+            Subject::Gateways => stratum_sim::stack::simulate_gateways,
             Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Backups => stratum_sim::stack::backups::simulate_backups,
             Subject::Disasters => stratum_sim::stack::simulate_disasters,

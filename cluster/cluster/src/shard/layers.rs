@@ -1,7 +1,7 @@
 //! The stack that every shard runs, below its databases.
 
 use stratum_layers::batching::Batching;
-use stratum_layers::checksum::Checksum;
+use stratum_layers::checksum::{self, Checksum};
 use stratum_layers::fencing::Fencing;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::lease::{self, Lease};
@@ -12,6 +12,7 @@ use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::Split;
 use stratum_layers::time::Time;
+use stratum_layers::transactions::Transactions;
 use stratum_services::backup::Backup;
 use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::{self, Snapshot};
@@ -23,6 +24,7 @@ pub struct LayerSettings {
     pub snapshot: snapshot::Settings,
     pub trim: trim::Settings,
     pub lease: lease::Settings,
+    pub checksum: checksum::Settings,
     /// Whether clients are known by the names in their certificates.
     pub has_tls: bool,
 }
@@ -35,7 +37,7 @@ pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings)
         .layer(Points::new) // these two are lowest, so that they see every entry
         .layer(Observe::new)
         .layer(Lease::with(settings.lease))
-        .layer(Checksum::new)
+        .layer(Checksum::with(settings.checksum))
         .layer(DiskPressure::new)
         .layer(Time::new)
         .layer(Jobs::new)
@@ -45,6 +47,7 @@ pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings)
         .layer(Sessions::with(sessions))
         .layer(Quota::new)
         .layer(Fencing::new)
+        .layer(Transactions::new)
         .service(Snapshot::with(settings.snapshot))
         .service(Trim::with(settings.trim))
         .service(Backup::new)

@@ -34,6 +34,7 @@ macro_rules! cases {
 }
 
 mod archive;
+mod gateway;
 mod growth;
 mod histories;
 mod lease;
@@ -44,3 +45,4 @@ mod losses;
 mod points;
 mod read_rounds;
 mod shrinking;
+mod transactions;

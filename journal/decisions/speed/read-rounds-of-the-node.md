@@ -31,6 +31,41 @@ So a round could be made a quarter cheaper, and the rest had to come from having
 
 The old rounds stay as `legacy` until format 8 is final. Every node answers both.
 
+## Each change
+Five nodes on three to six Xeon cores, with data in memory, 100,000 rows and every answer checked. **The other cores were compiling, and the host withheld up to a quarter of the CPU.**
+One setting's cores varied by a tenth and its p99 severalfold, so believe the counts. def26477 and 33b7b6a8 have the switches.
+
+| change | load | before | after |
+| --- | --- | --- | --- |
+| the state machine alone | `many-clients.json`, 20,000, side by side | 2.39 cores; 25,500 messages a second | 2.41; 24,100 |
+| writers that run last | the same | 2.51 cores | 2.48 |
+| the pace | `kestrel.json`, 200,000, three phases each | 4.69 cores; 27,200 messages; median read 2.86 ms | 4.31; 16,700; 3.20 |
+| the pace | `one-shard.json`, one run each | 1,415 rounds; 7,200 messages; 1.39 ms | 670; 4,600; 1.90 |
+| all three, and exact timers | reads alone, 28,000, side by side | 0.67 cores; 8,500 messages | 0.52; 3,300 |
+| hedging by the round trip | `kestrel.json`, 50,000, 2 ms apart | 7.0 messages for each read round, with the writes' | 4.6 |
+
+The pace's "before" has rounds as close as 0.4 ms, where the last release's were 0.8 ms apart. Against that release, `kestrel.json` sends a fifth fewer messages, and we could measure no gain in its CPU.
+
+## Leases beside the rounds
+In turn, three runs of 4 s each, with [the write round's changes](the-write-round.md) too. `many-clients.json` had 5,000 sessions.
+
+| load | | cores | median read, ms |
+| --- | --- | --- | --- |
+| `one-shard.json` | before | 1.02, 1.03, 1.02 | 3.6, 2.3, 2.7 |
+| | these rounds | 0.81, 0.77, 0.76 | 3.7, 2.3, 2.0 |
+| | leases | 0.70, 0.71, 0.67 | 0.6, 0.7, 0.6 |
+| `kestrel.json`, 150,000 | before | 3.55, 3.36, 3.53 | 7.7, 4.0, 3.2 |
+| | these rounds | 3.56, 3.49, 3.67 | 8.9, 5.4, 3.1 |
+| | leases | 3.37, 3.43, 3.30 | 2.6, 2.0, 2.5 |
+| `many-clients.json`, 30,000 | before | 3.24, 3.46, 3.25 | 3.5, 3.3, 4.9 |
+| | these rounds | 2.57, 2.67, 3.11 | 3.2, 2.3, 4.5 |
+
+**Leases bound what any read round could still save: a tenth of a quiet shard's CPU, and a twentieth of a busy one's.** They do save latency. The default stays without clocks.
+The rest of a quiet shard's cost is its sequencer's turns for clients, and the write rounds.
+
+With 2 ms between nodes the median read took 4.2 ms against 4.3, and the p99 7.4 against 6.1, so **the limit of 5 ms was not met** on that machine. Beside the trip, a read
+waits for the referee's batch, for the gap, and for a loop's nap three times.
+
 ## The model
 `testing/models/src/read_rounds.rs` has a network that loses, delays and repeats, two rounds in flight, seals, and a restart on an old disk. It broke no promise in
 3.2 million states. Each of nine weakenings gave a stale read. Three of them are shortcuts that tempted us:
@@ -51,6 +86,9 @@ Two processes on two cores each nap for 0.4 ms, read, and send 48 bytes. Two run
 Under `many-clients.json` our links now take 16 µs a message to write, read and handle it. **So the kernel is what is left.**
 
 ## What was not kept
+- **A spare server for a busy sequencer** (04470d17, with a test). At 200,000 of `kestrel.json` it took the median read from 3.20 to 2.83 ms, for 11% more messages. Two spares gave 2.80.
+  At 2 ms it gave nothing. It came too late to be tried under faults, and **is the next thing to take**.
+- **Eight rounds in flight**, in place of four, at 2 ms: a median of 4.0 ms against 4.2, and a p99 of 8.1 against 7.4.
 - **One connection for both ways** saves 3 or 4 µs a message, or 2% of `many-clients.json`. Two nodes would have to agree on whose connection to keep,
   [which is where the bugs were](../log/peer-network.md). UDP saves 9 µs, and loses TLS.
 - **Questions and answers in the same write as entries** (def26477, `K_MERGE=1`). It saved 8% of the messages under `many-clients.json` (14,100 a second

@@ -63,8 +63,20 @@ impl ReadPace {
 
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
-        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
-        let limit = DELAY_MAX.saturating_sub(self.round_trip).min(GAP_MAX);
+        let squared = 2.0 * (knob("worth", WAITS_WORTH_A_ROUND.as_millis() as u64) as f64 / 1e3) * self.spacing.as_secs_f64();
+        let limit = DELAY_MAX.saturating_sub(self.round_trip).min(Duration::from_micros(knob("gap", 1500)));
         Duration::from_secs_f64(squared.sqrt()).min(limit)
     }
+}
+
+// KNOB
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::RwLock<Vec<(String, u64)>> = std::sync::RwLock::new(Vec::new());
+    static START: std::sync::Once = std::sync::Once::new();
+    START.call_once(|| drop(std::thread::spawn(|| loop {
+        let text = std::fs::read_to_string("/dev/shm/k").unwrap_or_default();
+        *ALL.write().unwrap() = text.split_whitespace().filter_map(|it| it.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect();
+        std::thread::sleep(Duration::from_millis(100));
+    })));
+    ALL.read().unwrap().iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

@@ -35,7 +35,7 @@ struct RoundTrip {
 
 impl RoundTrip {
     fn patience(&self) -> Duration {
-        (self.mean + (4 * self.deviation).max(self.mean / 4)).max(PATIENCE_MIN)
+        (self.mean + (4 * self.deviation).max(self.mean / 4)).max(PATIENCE_MIN * knob("patience", 1000) as u32 / 1000)
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -81,7 +81,7 @@ impl RoundTrips {
         let Some(least) = means.get(needed.saturating_sub(1)).map(|it| it.mean) else {
             return nodes.iter().map(|node| of(node).patience()).max().unwrap_or_default();
         };
-        let (mut lacking, mut patience) = (needed, Duration::ZERO);
+        let (mut lacking, mut patience) = (needed + knob(if nodes.contains(&sequencer) { "fspare" } else { "spare" }, 0) as usize, Duration::ZERO);
         nodes.retain(|node| {
             let it = of(node);
             let is_quick = !it.is_late(now) && it.mean <= least * 3 / 2 + SLOWER_BY_MAX;
@@ -94,4 +94,16 @@ impl RoundTrips {
         });
         patience
     }
+}
+
+// KNOB
+fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::RwLock<Vec<(String, u64)>> = std::sync::RwLock::new(Vec::new());
+    static START: std::sync::Once = std::sync::Once::new();
+    START.call_once(|| drop(std::thread::spawn(|| loop {
+        let text = std::fs::read_to_string("/dev/shm/k").unwrap_or_default();
+        *ALL.write().unwrap() = text.split_whitespace().filter_map(|it| it.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect();
+        std::thread::sleep(Duration::from_millis(100));
+    })));
+    ALL.read().unwrap().iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }

@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from .machine import BASE_PORT, STRATUM, Json
+from .machine import BASE_PORT, STRATUM, Cluster, Json, cluster
 
 REFEREE = Path(__file__).resolve().parents[2] / "testing/referee"
 
@@ -17,11 +17,13 @@ def workload(name: str) -> Json:
     return dict(json.loads(Path(REFEREE, "workloads", f"{name}.json").read_text()))
 
 
-def referee(verb: str, load: Json, *options: str, nodes: int = 5) -> Json:
+def referee(verb: str, load: Json, *options: str, nodes: int | Cluster = 5) -> Json:
+    """Runs it against a cluster, or against so many new nodes."""
+    target = [f"--cluster={nodes.file}"] if isinstance(nodes, Cluster) else [f"--up={nodes}", f"--base-port={BASE_PORT}"]
     with tempfile.TemporaryDirectory() as folder:
         source, report = Path(folder, "workload.json"), Path(folder, "report.json")
         source.write_text(json.dumps(load))
-        command = [str(Path(REFEREE, "run")), verb, str(source), f"--up={nodes}", f"--base-port={BASE_PORT}"]
+        command = [str(Path(REFEREE, "run")), verb, str(source), *target]
         environment = {**os.environ, "STRATUM": STRATUM}
         command += [f"--json={report}", *options]
         run = subprocess.run(command, capture_output=True, text=True, env=environment)
@@ -70,6 +72,17 @@ def scenario(name: str, nodes: str = "5") -> None:
     sys.exit(report["exit"])
 
 
+def leases(name: str, rate: str) -> None:
+    """One of the referee's workloads at that rate, with read rounds and then with leases."""
+    load = workload(name)
+    load["phases"][0].update(rate=float(rate))
+    for switch in ("disable", "enable"):
+        with cluster() as nodes:
+            subprocess.run(nodes.command("layer", switch, "lease"), check=True, capture_output=True)
+            print(f"leases {switch}d")
+            show(referee("load", load, "--promises-only", nodes=nodes))
+
+
 def fault(kind: str, rate: str) -> None:
     """kestrel.json while the sequencer is struck (kill, pause or cut) from second 3 to second 9."""
     strike = {"at_s": 3, "do": kind, "who": "sequencer", "for_s": 6}
@@ -88,4 +101,4 @@ def namespace(first_rate: str = "40000") -> None:
     show(referee("seek", load, f"--scale={float(first_rate) / 10_000}"))
 
 
-FIGURES: list[Callable[..., None]] = [seek, hold, scenario, fault, namespace]
+FIGURES: list[Callable[..., None]] = [seek, hold, scenario, leases, fault, namespace]

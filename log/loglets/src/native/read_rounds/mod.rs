@@ -133,14 +133,19 @@ impl ReadRounds {
         let mut health = peers.health_changes();
         let mut timer: Option<(Instant, BoxFuture<()>)> = None;
         loop {
+            let mut rang_at = None;
             tokio::select! {
                 biased;
                 () = self.changed.notified() => {}
                 Ok(()) = health.changed(), if timer.is_some() => {}
-                Some(()) = OptionFuture::from(timer.as_mut().map(|it| &mut it.1)) => timer = None,
+                Some(()) = OptionFuture::from(timer.as_mut().map(|it| &mut it.1)) => {
+                    rang_at = timer.take().map(|it| it.0);
+                }
             }
+            // So it hedges and gives up even on a machine whose steady clock stands still.
+            let now = host.now().max(rang_at.unwrap_or_default());
             let is_down = |node| peers.health(node).is_down();
-            let step = self.rounds.lock().step(host.now(), is_down);
+            let step = self.rounds.lock().step(now, is_down);
             for (server, loglets) in step.questions {
                 host.mark("native.questions_sent");
                 peers.send(server, &Questions { round: step.round, loglets });

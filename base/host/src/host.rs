@@ -45,7 +45,15 @@ pub trait Machine: Send + Sync + 'static {
     fn time_on_each_core(&self) -> Duration {
         Duration::ZERO
     }
+    /// See [`Host::idle_time_of_each_core`].
+    fn idle_time_of_each_core(&self) -> Option<Duration> {
+        None
+    }
     fn note_busy(&self) {}
+    /// See [`Host::have_clients_work`].
+    fn have_clients_work(&self) -> bool {
+        false
+    }
     /// See [`Host::work_for`]. Says whether the running task must yield, to take its new place.
     fn assign_task(&self, _: Owner) -> bool {
         false
@@ -130,6 +138,11 @@ impl Host {
             }
             Poll::Ready(())
         })
+    }
+
+    /// Whether some client's task waits for a thread. Work that can be put off may yield until none does.
+    pub fn have_clients_work(&self) -> bool {
+        self.machine.have_clients_work()
     }
 
     /// The steady clock.
@@ -239,6 +252,11 @@ impl Host {
     /// The CPU time that the process has used, divided by the cores that it may use.
     pub fn time_on_each_core(&self) -> Duration {
         self.machine.time_on_each_core()
+    }
+
+    /// For how long nothing at all has run on the cores that the process may use, on average.
+    pub fn idle_time_of_each_core(&self) -> Option<Duration> {
+        self.machine.idle_time_of_each_core()
     }
 
     pub fn network(&self) -> &dyn Network {

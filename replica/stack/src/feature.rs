@@ -129,10 +129,16 @@ features! {
         VersionsOutliveDrops,
         /// An instance's revisions or zxids begin above those of every earlier one with its name or port.
         RevisionsOutliveDrops,
+        /// A follower that lags tells its leader, which paces writes by the lag that a majority has.
+        FollowersReportLag,
         /// A backup's copies of the map say whether the cluster had TLS.
         BackupsNoteTls,
         /// A node asks the only member of the MetaStore whether its cluster may grow.
         GrowthIntent,
+        /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
+        DigestsAreSums,
+        /// A snapshot's receiver may ask for the next round while it still reads the last.
+        RoundsOverlap,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.
@@ -141,8 +147,12 @@ features! {
         SessionPasswordsAreHashed,
         /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
         BackupsSealLogins,
+        /// A node without a replica ends ZooKeeper's protocol itself, and has one stream to a replica.
+        Gateways,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,
+        /// Commands for several partitions may take effect together, by the transactions layer.
+        Transactions,
     }
 }
 

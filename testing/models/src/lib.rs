@@ -15,6 +15,7 @@
 
 pub mod archive;
 mod check;
+pub mod gateway;
 pub mod growth;
 pub mod histories;
 pub mod lease;
@@ -26,6 +27,7 @@ pub mod points;
 mod quorum;
 pub mod read_rounds;
 mod set;
+pub mod transactions;
 
 pub use check::{Counterexample, Outcome, check, check_for};
 

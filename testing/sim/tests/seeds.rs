@@ -172,6 +172,16 @@ fn feeds_and_indexes_agree_with_the_rows() {
 }
 
 #[test]
+fn transactions_are_strictly_serializable() {
+    let report = run(stratum_sim::stack::simulate_transactions, 24);
+    assert_reached(&report, "transaction", "began_again read_waited write_waited");
+    assert_reached(&report, "transaction", "resolved_to_commit resolved_to_abort record_driven");
+    assert_reached(&report, "client", "transaction_rejected transaction_answered_again");
+    assert_reached(&report, "fault", "coordinator_died coordinator_paused");
+    assert_reached(&report, "operator", "split");
+}
+
+#[test]
 fn the_cluster_looks_after_itself() {
     let report = run(stratum_sim::stack::simulate_upkeep, 24);
     assert_reached(&report, "fault", "controller_died controller_paused");
@@ -197,6 +207,13 @@ fn relayed_clients_keep_every_promise_while_instances_come_and_go() {
     assert_reached(&report, "serving", "relayed upstream_abandoned");
     assert_reached(&report, "instances", "made");
     assert_reached(&report, "cluster", "dropped_store_deleted");
+}
+
+#[test]
+fn clients_of_gateways_keep_every_promise_while_those_change_replica() {
+    let report = run(stratum_sim::stack::simulate_gateways, 24);
+    assert_reached(&report, "serving", "stream_broke stream_abandoned stream_parted");
+    assert_reached(&report, "namespace", "write_sent_again read_parked");
 }
 
 #[test]

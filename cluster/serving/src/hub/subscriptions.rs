@@ -11,10 +11,6 @@ use super::{Mailbox, Protocol, Topic};
 /// A mailbox that is closed has so many of its subscriptions freed at once, and the rest in turns.
 const FREED_AT_ONCE: usize = 16;
 const FREED_PER_TURN: usize = 1024;
-/// With so many still to be woken, one that is told is [held](Mailbox::is_held).
-const CROWD_MIN: usize = 256;
-/// To end a hold lets a request in, which is as much work as so many notices.
-const WAKES_PER_RELEASE: usize = 4;
 
 /// Tells one subscriber's subscriptions apart. Under one label it gets each notice once, however
 /// many of its topics have it.
@@ -33,6 +29,8 @@ pub struct Subscriptions<P: Protocol> {
     mailboxes_opened: u64,
     pub(super) notices_published: u64,
     pub(super) lists_made: Serial,
+    /// In a [mirror](super::Hub::mirror), the topics that may have lost their last subscriber.
+    pub(super) given_up: Option<BTreeSet<Topic>>,
 }
 
 pub(super) struct Subscriber<P: Protocol> {
@@ -55,6 +53,7 @@ impl<P: Protocol> Subscriptions<P> {
             mailboxes_opened,
             notices_published,
             lists_made,
+            given_up: None,
         }
     }
 
@@ -104,8 +103,27 @@ impl<P: Protocol> Subscriptions<P> {
         if was_held {
             self.index.remove((mailbox.number, label), &old.1);
             self.count -= 1;
+            self.give_up(old.1);
         }
         was_held
+    }
+
+    /// In a mirror, has the topic be among the [unwanted](Self::take_unwanted), unless it is held.
+    pub fn give_up(&mut self, topic: Topic) {
+        if let Some(given_up) = self.given_up.as_mut().filter(|_| !self.index.has(&topic)) {
+            given_up.insert(topic);
+        }
+    }
+
+    /// Up to `count` topics of which a mirror need no longer be told.
+    pub fn take_unwanted(&mut self, count: usize) -> Vec<Topic> {
+        let given_up = std::iter::from_fn(|| self.given_up.as_mut()?.pop_first());
+        given_up.take(count).filter(|topic| !self.index.has(topic)).collect()
+    }
+
+    /// All of which a mirror must be told.
+    pub fn topics(&self) -> Vec<Topic> {
+        self.index.sorted_topics()
     }
 
     pub fn has(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {
@@ -135,28 +153,19 @@ impl<P: Protocol> Subscriptions<P> {
         }
     }
 
-    pub(super) fn has_chores(&self) -> bool {
-        !self.line.is_empty() || !self.abandoned.is_empty()
+    pub(super) fn has_line(&self) -> bool {
+        !self.line.is_empty()
     }
 
-    /// Frees some abandoned subscriptions, and returns the mailboxes that so many `wakes` are for.
-    pub(super) fn take_turn(&mut self, mut wakes: usize) -> Vec<Arc<Mailbox<P>>> {
+    pub(super) fn has_chores(&self) -> bool {
+        self.has_line() || !self.abandoned.is_empty()
+    }
+
+    /// Frees some abandoned subscriptions, and returns up to so many mailboxes to wake.
+    pub(super) fn take_turn(&mut self, wakes: usize) -> Vec<Arc<Mailbox<P>>> {
         self.free_abandoned(FREED_PER_TURN);
-        let (mut woken, mut held) = (Vec::new(), Vec::new());
-        let is_crowd = P::READS_AFTER_NOTICE && self.line.len() >= wakes + CROWD_MIN;
-        while wakes > 0
-            && let Some(mailbox) = self.line.pop_front()
-        {
-            wakes = wakes.saturating_sub(if mailbox.is_held() { WAKES_PER_RELEASE } else { 1 });
-            if is_crowd && !mailbox.is_held() {
-                mailbox.hold();
-                held.push(mailbox.clone());
-            } else {
-                mailbox.leave_line();
-            }
-            woken.push(mailbox);
-        }
-        self.line.extend(held);
+        let woken = Vec::from_iter(self.line.drain(..wakes.min(self.line.len())));
+        woken.iter().for_each(|mailbox| mailbox.leave_line());
         woken
     }
 
@@ -164,7 +173,10 @@ impl<P: Protocol> Subscriptions<P> {
         for _ in 0..count {
             let Some(Subscriber { mailbox, held, .. }) = self.abandoned.last_mut() else { return };
             match held.pop_last() {
-                Some((label, topic)) => self.index.remove((mailbox.number, label), &topic),
+                Some((label, topic)) => {
+                    self.index.remove((mailbox.number, label), &topic);
+                    self.give_up(topic);
+                }
                 None => drop(self.abandoned.pop()),
             }
         }

@@ -17,6 +17,7 @@ use super::barriers::{Arrivals, Behind};
 use super::format::Format;
 use super::inbox::Inbox;
 use super::lag::Lag;
+use super::lag_reports::LagReports;
 use super::lazy::Laziness;
 use super::load::Counts;
 use super::shortcut::Shortcut;
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
+    pub(super) lag_reports: Mutex<LagReports>,
     pub(super) laziness: Laziness,
     pub counts: Counts,
     pub postponed: Counter,
@@ -101,6 +103,7 @@ impl Shared {
             behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            lag_reports: Mutex::default(),
             laziness: Laziness::default(),
             stuck: Mutex::default(),
             shortcut: Shortcut::default(),

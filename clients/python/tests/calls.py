@@ -53,6 +53,8 @@ class Calls(unittest.TestCase):
         self.assertEqual((raised.exception.mutation, raised.exception.row), (0, written.rows[0]))
         with self.assertRaises(stratum.Invalid):
             self.table.delete("p", "quota", only_if=("left", ">=", 1))  # type: ignore[arg-type]
+        with self.assertRaises(stratum.Invalid):
+            self.table.delete("p", "quota", only_if=iter(debit.only_if))  # type: ignore[arg-type]
 
     def test_a_transaction_is_all_or_nothing_and_happens_once(self) -> None:
         self.table.put("ada", "", {"n": 5})

@@ -80,3 +80,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A new expiry leader did not know whose pings a server could lose](new-expiry-leader-lost-a-ping.md)
 - [A table's versions started over after a drop](versions-started-over-after-a-drop.md)
 - [A cluster that was wiped and founded again kept its etcd ID](refounded-cluster-kept-its-etcd-id.md)
+- [What a tester found in transactions](first-tries-at-transactions.md)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""A table is dropped while a transaction over two of its shards is under way, and the coordinator is killed (not with SPARE=1).
+"""A table is dropped while a transaction over two of its shards is under way, and the coordinator is killed (not with CONTROL=1).
 The decider's shard has no intent, so it drops its part, and answers no Resolve. The other shard's drop waits for the intent.
 
 docs/transactions.md: "A client or a node that dies holds nothing for longer than a failover."
@@ -57,7 +57,7 @@ in_background(lambda: say("the transaction:", cluster.http("POST", "/v1/transact
 time.sleep(0.1)
 in_background(lambda: say("the drop:", cluster.http("DELETE", f"/v1/tables/{doomed}", node=door)))
 time.sleep(0.2)
-if not os.environ.get("SPARE"):
+if not os.environ.get("CONTROL"):
     cluster.kill(*leaders)
     cluster.start(*leaders)
 for node in paused:

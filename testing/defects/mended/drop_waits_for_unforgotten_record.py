@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""A transaction over two shards of a table is answered. Its coordinator is killed (not with SPARE=1), and the table is dropped.
+"""A transaction over two shards of a table is answered. Its coordinator is killed (not with CONTROL=1), and the table is dropped.
 One shard drops its part, and takes no Finish. The other's drop waits for the record, which waits for that Finish.
 
 docs/tables.md: "A change to a table that fails half way is finished by the cluster."
@@ -17,7 +17,7 @@ for table in (f"/v1/tables/t{number}" for number in range(6)):
     parts = [{"table": table.split("/")[-1], "partition": f"p{it}", "mutations": [{"sort": "", "put": {}}]} for it in range(12)]
     cluster.ok("POST", "/v1/transactions", parts, node=door)
     cluster.ok("GET", f"{table}/rows", node=door)
-    if not os.environ.get("SPARE"):
+    if not os.environ.get("CONTROL"):
         cluster.kill(*leaders)
         cluster.start(*leaders)
     cluster.http("DELETE", table, node=door)

@@ -1,6 +1,6 @@
 """Conditions on the values of columns."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import Literal, TypeAlias
 
 from . import table_pb2 as pb
@@ -24,7 +24,10 @@ _TESTS = {
 }
 
 
-def to_conditions(conditions: Iterable[Condition]) -> list[pb.Condition]:
+def to_conditions(conditions: Sequence[Condition]) -> list[pb.Condition]:
+    # An iterator would be empty when its mutation is sent again, and the write then unconditional.
+    if not isinstance(conditions, Sequence):
+        raise Invalid("give `only_if` a list, and not an iterator")
     return [_to_condition(it) for it in conditions]
 
 

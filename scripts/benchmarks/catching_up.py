@@ -59,7 +59,12 @@ def puts(nodes: Cluster, rows: str, rate: str, seconds: float) -> list[str]:
 @contextmanager
 def one_shard(count: str, *tuning: str) -> Iterator[Cluster]:
     with cluster(f"--nodes={count}", "--shards=1", "--tune=store_memory_mib=2048", *(f"--tune={it}" for it in tuning)) as nodes:
-        yield nodes
+        try:
+            yield nodes
+        except BaseException:
+            for node in nodes.nodes:
+                print(node["id"], *log_of(nodes, node).splitlines()[-3:], sep="\n  ")
+            raise
 
 
 def fill(nodes: Cluster, rows: str) -> None:

@@ -24,6 +24,7 @@
 - [One layer for background jobs](background-jobs.md)
 - [Catching up in rounds](catching-up-in-rounds.md)
 - [Catching up as a pipeline](catching-up-as-a-pipeline.md)
+- [Catching up without a throttle](catching-up-without-a-throttle.md)
 - [Keeping the log by bytes](keeping-the-log-by-bytes.md)
 - [Time as the clocks showed it](time-as-the-clocks-showed-it.md)
 - [Lifetimes with no poll before a write](lifetimes.md)

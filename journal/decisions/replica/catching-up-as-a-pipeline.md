@@ -1,6 +1,6 @@
 # Catching up as a pipeline
 
-It goes on from [catching up in rounds](catching-up-in-rounds.md). **Its aim is not met:** a flooded shard is still throttled for a replica that catches up.
+It goes on from [catching up in rounds](catching-up-in-rounds.md). It did not meet its aim, and [a later entry](catching-up-without-a-throttle.md) deletes the throttle.
 
 Code: `replica/services/src/snapshot/transfer.rs`, `replica/store/src/rocks/verify.rs`, `replica/stack/src/replica/read_ahead.rs`, and `wide_fetch.rs` and `backfill.rs` in `log/loglets/src/copies`.
 

@@ -9,8 +9,15 @@ use stratum_client::{Client, Error, Mutation, Row, Table, Transaction, Value};
 
 use super::{Args, notation};
 
-#[derive(clap::Parser)]
+/// What stands between two `--and`s.
+#[derive(Parser)]
 #[command(no_binary_name = true, bin_name = "stratum table transact")]
+struct Clause {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
 pub(super) enum Command {
     /// Write a whole row
     #[command(after_help = "Example: stratum table put hosts rack-7 web-1 owner=ada cores:=8")]
@@ -139,7 +146,8 @@ impl Args {
 
     /// It prints a line for each get and each add, in their order.
     pub(super) async fn transact(&self, client: &Client, words: &[String]) -> anyhow::Result<()> {
-        let commands = Vec::from_iter(words.split(|word| word == "--and").map(Command::parse_from));
+        let clauses = words.split(|word| word == "--and").map(Clause::parse_from);
+        let commands = Vec::from_iter(clauses.map(|it| it.command));
         let (mut transaction, mut writers) = (Transaction::new(), Vec::new());
         for (number, command) in (1..).zip(&commands) {
             let Step { table, key, mutation } = self.step(client, command)?;

@@ -82,13 +82,17 @@ impl Introduction<'_> {
 }
 
 impl Peers {
+    /// Whether a call to it would begin with dialling and pinging it.
+    pub fn is_stranger(&self, node: NodeId) -> bool {
+        self.existing_link(node).is_none_or(|link| link.is_dormant() && !link.is_connected())
+    }
+
     /// Must come before work that can be refused, and that may go to any node.
     pub async fn introduce(&self, node: NodeId) -> Option<Introduction<'_>> {
         if !self.admit_peer(node) {
             return None;
         }
-        let is_connected = || self.existing_link(node).is_some_and(|link| link.is_connected());
-        if !self.is_cluster_large() || self.is_in_touch_with(node) || is_connected() {
+        if !self.is_cluster_large() || !self.is_stranger(node) {
             return Some(Introduction(None));
         }
         let all = self.introductions();

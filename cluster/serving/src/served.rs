@@ -16,7 +16,7 @@ use crate::counters::Counters;
 use crate::dataset_wide::{Delivered, Delivery};
 use crate::fan_out::OnSlice;
 use crate::floors::BeginAbove;
-use crate::forward::{Channels, Outages};
+use crate::forward::{Channels, Outages, Referrals};
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
@@ -53,6 +53,7 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub outages: Outages,
+    pub referrals: Referrals,
     pub delivered: Delivered,
     pub warming: Warming,
     pub doorbells: Doorbells<D>,
@@ -82,6 +83,7 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             outages: Outages::default(),
+            referrals: Referrals::default(),
             delivered: Delivered::default(),
             warming: Warming::default(),
             doorbells: Doorbells::default(),

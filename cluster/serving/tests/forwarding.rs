@@ -365,6 +365,28 @@ fn in_a_large_cluster_a_shard_that_is_down_is_sent_one_call_a_second_until_it_se
 }
 
 #[test]
+fn in_a_large_cluster_a_stream_is_refused_at_once_while_its_shard_is_silent() {
+    with_cluster(&[1], async |Cluster { sim, entry, peers, .. }| {
+        (100..200).for_each(|node| peers.set_address(NodeId(node), String::new()));
+        let (mut calls, mut times) = (entry.calls::<Count>(), Times(sim.clone(), Vec::new()));
+        for tag in 0..600 {
+            match tag {
+                100 => sim.cut("n1", "n4"),
+                300 => sim.heal(),
+                _ => {}
+            }
+            let owed = calls.admit(tag, 0, false).expect("little is owed");
+            calls.read(owed, Count(0));
+            poll_fn(|context| Poll::Ready(calls.advance(context, &mut times))).await;
+            sim.sleep(Duration::from_millis(10)).await;
+        }
+        assert!(sim.marked("serving.referred") > 150);
+        let served = times.1.iter().filter(|(tag, at)| (550..590).contains(tag) && at.is_some());
+        assert_eq!(served.count(), 40);
+    });
+}
+
+#[test]
 fn in_a_large_cluster_a_read_passes_a_paused_replica_by_long_before_that_is_silent() {
     with_cluster(&[1, 2, 3], async |cluster| {
         (100..200).for_each(|node| cluster.peers.set_address(NodeId(node), String::new()));

@@ -102,7 +102,7 @@ impl Path {
     ) -> Result<J::Output, Failure> {
         let outcome = match self {
             Self::Forward(detour, shard) => {
-                Some(served.forward(&detour, Target { shard, place }, job, deadline).await)
+                Some(served.forward_or_refer(&detour, Target { shard, place }, job, deadline).await)
             }
             Self::Follow(shard) => {
                 Box::pin(served.perform_at_child(Target { shard, place }, job, deadline)).await

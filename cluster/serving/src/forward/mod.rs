@@ -7,6 +7,7 @@
 mod messages;
 mod outages;
 mod receiver;
+mod referrals;
 mod sender;
 
 use std::any::{Any, type_name};
@@ -21,6 +22,8 @@ use stratum_stack::{Database, Failure, FailureKind};
 use stratum_types::{LogId, NodeId, wire};
 
 pub(crate) use self::outages::Outages;
+pub(crate) use self::referrals::Referrals;
+use self::referrals::Passage;
 use self::sender::{Delivery, Sender};
 use crate::job::{Job, Target};
 use crate::limits::{SMALL_BYTES_MAX, late, unconfirmed};
@@ -46,6 +49,20 @@ struct Channel {
 pub(crate) struct Detour {
     readers: Vec<NodeId>,
     writers: Vec<NodeId>,
+}
+
+impl Detour {
+    fn nodes<D: Database, J: Job<D>>(&self) -> &[NodeId] {
+        if J::IS_WRITE { &self.writers } else { &self.readers }
+    }
+
+    fn without_further_strangers(&self, peers: &Peers) -> Self {
+        let narrow = |nodes: &[NodeId]| {
+            let known = nodes.iter().skip(1).filter(|&&node| !peers.is_stranger(node));
+            nodes.first().into_iter().chain(known).copied().collect()
+        };
+        Self { readers: narrow(&self.readers), writers: narrow(&self.writers) }
+    }
 }
 
 impl<D: Database> Served<D> {
@@ -92,6 +109,37 @@ impl<D: Database> Served<D> {
         Detour { readers, writers }
     }
 
+    /// For a client that has routes and retries. See [`referrals`].
+    pub(crate) async fn forward_or_refer<J: Job<D>>(
+        &self,
+        detour: &Detour,
+        target: Target,
+        job: &J,
+        deadline: Instant,
+    ) -> Result<J::Output, Failure> {
+        let (peers, referrals, shard) = (&self.shared.peers, &self.shared.referrals, target.shard);
+        if !peers.is_cluster_large() {
+            return self.forward(detour, target, job, deadline).await;
+        }
+        let is_stranger = detour.nodes::<D, J>().first().is_some_and(|&it| peers.is_stranger(it));
+        let narrowed = match referrals.admit(shard, is_stranger, self.host().now()) {
+            Passage::Free => None,
+            Passage::Narrow => Some(detour.without_further_strangers(peers)),
+            Passage::Refused => {
+                self.host().mark("serving.referred");
+                let why = format!("this node passes few calls on just now; call a replica of {shard}");
+                return Err(FailureKind::Unavailable.because(why));
+            }
+        };
+        let detour = narrowed.as_ref().unwrap_or(detour);
+        let outcome = self.forward(detour, target, job, deadline).await;
+        let kind = outcome.as_ref().err().map(|why| &why.kind);
+        if !matches!(kind, Some(FailureKind::Unavailable | FailureKind::OutcomeUnknown)) {
+            referrals.note_answer(shard, self.host().now());
+        }
+        outcome
+    }
+
     /// Tries each node in turn, for as long as it is certain that nothing has changed.
     pub(crate) async fn forward<J: Job<D>>(
         &self,
@@ -107,7 +155,7 @@ impl<D: Database> Served<D> {
         let is_trial = outages.admit(target.shard, self.host().now())?;
         self.shared.counters.forwarded.inc();
         self.host().mark("serving.forwarded");
-        let nodes = if J::IS_WRITE { &detour.writers } else { &detour.readers };
+        let nodes = detour.nodes::<D, J>();
         // There this node may share no shard with the leader, and so not hear that it is lost.
         let may_hedge = !J::IS_WRITE && nodes.len() > 1 && self.shared.peers.is_cluster_large();
         for (place, &node) in nodes.iter().enumerate() {

@@ -16,6 +16,10 @@ const TRIAL_GAP: Duration = Duration::from_secs(1);
 /// A failover is over sooner, so the first trials follow each other by this part of the outage so far.
 const EARLY_GAP_SHARE: u32 = 2;
 
+pub(super) fn trial_gap(outage_so_far: Duration) -> Duration {
+    TRIAL_GAP.min(outage_so_far / EARLY_GAP_SHARE)
+}
+
 #[derive(Default)]
 pub(crate) struct Outages(Mutex<BTreeMap<LogId, Outage>>);
 
@@ -36,7 +40,7 @@ impl Outages {
             outages.remove(&shard);
             return Ok(false);
         }
-        outage.next_trial = now + TRIAL_GAP.min((now - outage.since) / EARLY_GAP_SHARE);
+        outage.next_trial = now + trial_gap(now - outage.since);
         Ok(true)
     }
 

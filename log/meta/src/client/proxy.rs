@@ -19,6 +19,9 @@ use crate::reach::Reach;
 
 /// Further callers go to another relay.
 const OPERATIONS_MAX: usize = 256;
+/// Of those, so many are with the members at once. Each is retried for as long as they have no leader,
+/// and all together would keep them too busy to elect one.
+const PASSING_MAX: usize = 8;
 const LEADER_WAIT: Duration = Duration::from_millis(800);
 /// If so many relays are cut off, it is the members that are in trouble, perhaps from too many callers.
 pub(super) const CUT_OFF_RELAYS_MAX: usize = 2;
@@ -58,16 +61,18 @@ impl Request for AskObstacle {
 impl Client {
     pub fn serve_as_proxy(&self, relay: Arc<Relay>) -> [Handler; 2] {
         let (client, room) = (self.without_proxy(), Arc::new(Semaphore::new(OPERATIONS_MAX)));
+        let turns = Arc::new(Semaphore::new(PASSING_MAX));
         let asking = self.peers.serve(move |_, AskRelay(operation), responder| {
             let place = room.clone().try_acquire_owned().ok();
             let Some(place) = place.filter(|_| client.reaches_members()) else { return };
             let (same, generation) = (client.clone(), client.directory.generation());
+            let turns = turns.clone();
             let passing = async move {
                 let _place = place;
                 tokio::select! {
                     biased;
-                    answer = same.ask(operation) => {
-                        responder.reply(&same.directory.reply(generation, answer.ok()));
+                    answer = same.ask_in_its_turn(operation, &turns) => {
+                        responder.reply(&same.directory.reply(generation, answer));
                     }
                     () = same.until_cut_off() => {}
                 }
@@ -87,6 +92,13 @@ impl Client {
             client.peers.host().spawn(waiting).detach();
         });
         [asking, telling]
+    }
+
+    /// One that has waited for as long as its caller does is not passed on, since that has asked again.
+    async fn ask_in_its_turn(&self, operation: Operation, turns: &Semaphore) -> Option<Answer> {
+        let wait = self.patience.stretch(ATTEMPT_TIME_MAX);
+        let _turn = self.peers.host().timeout(wait, turns.acquire()).await.ok()?;
+        self.ask(operation).await.ok()
     }
 
     pub fn without_proxy(&self) -> Self {

@@ -23,8 +23,16 @@ pub trait Machine: Send + Sync + 'static {
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task;
+    /// See [`Host::spawn_trailing`].
+    fn spawn_trailing(&self, task: BoxFuture<'static, ()>) -> Task {
+        self.spawn(task)
+    }
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// See [`Host::unblock_timed`]. The work must wake no task until it ends.
+    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -42,6 +50,10 @@ pub trait Machine: Send + Sync + 'static {
         None
     }
     fn note_busy(&self) {}
+    /// See [`Host::have_clients_work`].
+    fn have_clients_work(&self) -> bool {
+        false
+    }
     /// See [`Host::work_for`]. Says whether the running task must yield, to take its new place.
     fn assign_task(&self, _: Owner) -> bool {
         false
@@ -128,6 +140,11 @@ impl Host {
         })
     }
 
+    /// Whether some client's task waits for a thread. Work that can be put off may yield until none does.
+    pub fn have_clients_work(&self) -> bool {
+        self.machine.have_clients_work()
+    }
+
     /// The steady clock.
     pub fn now(&self) -> Instant {
         self.machine.now()
@@ -178,6 +195,12 @@ impl Host {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
         self.machine.spawn(Box::pin(self.enter(task)))
+    }
+
+    /// For a task that sends what others have queued. If it is a control task, it runs when no other
+    /// is ready, so that it takes all that one event has caused.
+    pub fn spawn_trailing(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        self.machine.spawn_trailing(Box::pin(self.enter(task)))
     }
 
     /// Runs `work` as a task of this host, from now until it ends or the result is dropped.
@@ -264,7 +287,7 @@ impl Host {
     }
 }
 
-fn with_result<T: Send + 'static>(
+pub(crate) fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_table_api::Stub;
+use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::{self, Code};
 use stratum_tls::Dialer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -32,7 +34,7 @@ pub struct Settings {
     pub silence_max: Duration,
     /// How many calls may be backing off from overload at once. Any more fail with
     /// [`Error::Overloaded`], so that retries cannot swamp a cluster. A caller that has fewer than
-    /// this in flight is only slowed down.
+    /// this in flight is only slowed down. A large write counts as one call for each 32 KiB.
     pub backing_off_max: usize,
 }
 
@@ -125,6 +127,19 @@ impl Client {
         Table::new(self.clone(), routes.clone())
     }
 
+    /// Opens a session for the caller to keep, and to [number transactions](crate::Transaction::once) in. A shard
+    /// keeps its answers for six hours after its last use, 4 MiB of them at most. Open it after creating the tables.
+    pub async fn new_session(&self) -> Result<Bytes, Error> {
+        self.ask_for_session(Retry::within(self.settings().deadline, Effect::Reads)).await
+    }
+
+    async fn ask_for_session(&self, retry: Retry) -> Result<Bytes, Error> {
+        let answer = self.ask(retry, self.settings().patience, |mut stub| async move {
+            stub.open_session(pb::OpenSessionRequest {}).await
+        });
+        Ok(answer.await?.session)
+    }
+
     pub fn settings(&self) -> &Settings {
         &self.0.settings
     }
@@ -133,8 +148,10 @@ impl Client {
         &self.0.nodes
     }
 
-    pub(crate) fn room_to_back_off(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.backing_off.clone().try_acquire_owned().ok()
+    /// For a call of so many `bytes`, which a node must read again at each retry, if only to refuse it.
+    pub(crate) fn room_to_back_off(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let calls = bytes.div_ceil(SMALL_BYTES_MAX).min(self.settings().backing_off_max).max(1);
+        self.0.backing_off.clone().try_acquire_many_owned(calls as u32).ok()
     }
 
     /// Numbers a write, in a new session if there is no live one.
@@ -162,10 +179,7 @@ impl Client {
         }
         let mut retry = Retry::until(deadline, Effect::Reads);
         retry.preferred = self.0.opener.lock().take();
-        let answer = self.ask(retry, self.settings().patience, |mut stub| async move {
-            stub.open_session(pb::OpenSessionRequest {}).await
-        });
-        let session = Arc::new(Session::new(answer.await?.session));
+        let session = Arc::new(Session::new(self.ask_for_session(retry).await?));
         Ok(self.0.session.lock().insert(session).clone())
     }
 

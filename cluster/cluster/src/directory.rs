@@ -91,6 +91,11 @@ impl<D: Database> Directory<D> for Node {
         Node::replica(self, shard)?.database()
     }
 
+    fn replicas(&self) -> Vec<Handle<D>> {
+        let hosted = self.hosted().borrow();
+        hosted.values().filter_map(|it| it.replica.as_ref().ok()?.as_ref()?.database()).collect()
+    }
+
     fn home_shard(&self) -> Option<LogId> {
         self.map().default_shard_of(D::NAME)
     }
@@ -110,6 +115,12 @@ impl<D: Database> Directory<D> for Node {
             _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
         };
         Hosts { readers: replicas[..readers].to_vec(), writers: replicas }
+    }
+
+    fn is_in_own_zone(&self, node: NodeId) -> bool {
+        let map = self.map_for_relays();
+        let zone_of = |node: NodeId| map.nodes.get(&node).map(|it| &it.location.zone);
+        zone_of(node) == zone_of(self.id())
     }
 
     fn frontend_of(&self, node: NodeId) -> Option<String> {

@@ -8,10 +8,11 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! dataset_wide  what every shard must hear before a command, such as a fencing token
+//! transactions  commands for several partitions, which take effect together
 //! read       queries
 //! executor   running them in batches; those whose rows are on the disk wait for `warming`
 //! pinned     the same for a frontend that is tied to one of this node's replicas
-//! gateway    bringing such a frontend the connections of nodes that have no replica
+//! gateway    how nodes that have no replica serve the clients of such a frontend
 //! calls      commands and queries for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
 //! datasets   creating and listing them
@@ -48,6 +49,7 @@ mod read_all;
 mod run_queue;
 mod served;
 pub mod testing;
+mod transactions;
 mod warming;
 mod watch;
 
@@ -56,7 +58,7 @@ pub use calls::{Calls, Owed, Replies};
 pub use datasets::check_revision;
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
-pub use gateway::Gateway;
+pub use gateway::{InstancePort, stream};
 pub use limits::{PATIENCE, over_budget};
 pub use pinned::Pinned;
 pub use propose::Proposing;
@@ -66,4 +68,5 @@ pub use read_all::{
 };
 pub use run_queue::Kind;
 pub use served::Served;
+pub use transactions::{PARTS_MAX, Transacted, Transacting};
 pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

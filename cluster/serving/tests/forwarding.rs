@@ -364,25 +364,47 @@ fn in_a_large_cluster_a_shard_that_is_down_is_sent_one_call_a_second_until_it_se
     });
 }
 
+/// The tags of a stream's reads that were answered. The others must have changed nothing.
+struct Answered(Vec<u64>);
+
+impl Replies for Answered {
+    type Query = Count;
+
+    fn answer(&mut self, tag: u64, _: &Count, _: (u64, Bytes)) {
+        self.0.push(tag);
+    }
+
+    fn written(&mut self, _: u64, _: Answer<Counters>) {}
+
+    fn fail(&mut self, _: u64, failure: &Failure) {
+        assert_eq!(failure.kind, Unavailable);
+    }
+
+    fn shed(&mut self, _: u64) {}
+
+    fn waiting(&self) -> (usize, usize) {
+        (0, 0)
+    }
+}
+
 #[test]
 fn in_a_large_cluster_a_stream_is_refused_at_once_while_its_shard_is_silent() {
     with_cluster(&[1], async |Cluster { sim, entry, peers, .. }| {
         (100..200).for_each(|node| peers.set_address(NodeId(node), String::new()));
-        let (mut calls, mut times) = (entry.calls::<Count>(), Times(sim.clone(), Vec::new()));
-        for tag in 0..600 {
+        let (mut calls, mut answered) = (entry.calls::<Count>(), Answered(Vec::new()));
+        for tag in 0..800 {
             match tag {
                 100 => sim.cut("n1", "n4"),
-                300 => sim.heal(),
+                300 => sim.heal_all(),
                 _ => {}
             }
             let owed = calls.admit(tag, 0, false).expect("little is owed");
             calls.read(owed, Count(0));
-            poll_fn(|context| Poll::Ready(calls.advance(context, &mut times))).await;
+            poll_fn(|context| Poll::Ready(calls.advance(context, &mut answered))).await;
             sim.sleep(Duration::from_millis(10)).await;
         }
         assert!(sim.marked("serving.referred") > 150);
-        let served = times.1.iter().filter(|(tag, at)| (550..590).contains(tag) && at.is_some());
-        assert_eq!(served.count(), 40);
+        assert!((700..790).all(|tag| answered.0.contains(&tag)));
     });
 }
 

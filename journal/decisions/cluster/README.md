@@ -34,3 +34,4 @@
 - [The audit log is lines in each node's own log](audit-log.md)
 - [Rules have names, and code counts on format 7](features-and-one-release.md)
 - [Quotas and `stratum top` are ported, and held back](quotas-held-back.md)
+- [What 400 servers showed of placement, and a restart of all](placement-and-restarts-at-full-size.md)

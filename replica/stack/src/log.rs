@@ -3,15 +3,22 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use stratum_host::Instant;
 use stratum_types::{Entries, Mark, NodeId, Position};
 
-use crate::{Failure, Format, Skip};
+use crate::{Failure, Format, LogSymptoms, Skip};
 
 #[async_trait]
 pub trait Log: Send + Sync {
     /// Adds an entry once, after those appended here before, or calls `failed`. It never waits:
     /// success shows by reading.
     fn append(&self, entry: Bytes, urgency: Urgency, failed: Box<dyn FnOnce(Failure) + Send>);
+
+    /// Says that this node is gathering its next entry, and returns when that should come, to share
+    /// a round with other nodes' entries. `overlaps` says that its last is still under way.
+    fn reserve_round(&self, last_append: Instant, _overlaps: bool) -> Instant {
+        last_append
+    }
 
     /// Waits for committed entries at `from`, and returns at least one. It may be cancelled.
     async fn read_marked(&self, from: Position, bytes_max: usize) -> Result<Entries, Trimmed>;
@@ -63,10 +70,16 @@ pub trait Log: Send + Sync {
     /// Says why an append would be refused just now, if it would.
     fn check(&self) -> Result<(), Failure>;
 
-    /// Waits until most of the log's servers have been silent for a moment. More likely than not they
-    /// are well, and this node's clients would be served there.
-    async fn until_cut_off(&self) {
-        std::future::pending().await
+    fn symptoms(&self) -> LogSymptoms {
+        let (committed, trimmed) = (self.committed(), self.trimmed());
+        let outage = self.check().err().map(|why| why.message);
+        LogSymptoms { outage, committed, trimmed, ..LogSymptoms::default() }
+    }
+
+    /// Whether most of its servers do not answer this node. Servers that are gone are gone for every
+    /// node, so they do not count.
+    fn is_majority_silent(&self) -> bool {
+        false
     }
 
     async fn trim(&self, before: Position) -> Result<(), Failure>;

@@ -87,6 +87,83 @@ fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
     });
 }
 
+/// Has n2 apply many commands in one batch, and then commits one more.
+async fn make_n2_busy<D: Database>(sim: &Sim, shard: &TestShard, command: &D::Command) {
+    let database = shard.database::<D>(1);
+    sim.sleep(Duration::from_secs(1)).await;
+    shard.log.set_cut_off(NodeId(2), true);
+    for _ in 0..20 {
+        assert!(database.propose(command).await.is_ok());
+    }
+    shard.log.set_cut_off(NodeId(2), false);
+    shard.contents(2).await;
+    assert!(database.propose(command).await.is_ok());
+    sim.sleep(Duration::from_millis(5)).await;
+}
+
+#[test]
+fn a_busy_replica_applies_lazily_until_somebody_reads_writes_or_could_be_watching() {
+    with_shard(async |sim, shard| {
+        let (lister, nothing) = (shard.database::<Lister>(2), Vec::new());
+        let is_behind = || lister.read_stale().unwrap().position() < shard.log.tail();
+        make_n2_busy::<Lister>(&sim, &shard, &nothing).await;
+        assert!(is_behind() && shard.replica(2).lag().is_zero());
+        sim.sleep(Duration::from_millis(50)).await;
+        assert!(!is_behind());
+
+        for reads in [true, false] {
+            make_n2_busy::<Lister>(&sim, &shard, &nothing).await;
+            assert!(is_behind());
+            let began = sim.elapsed();
+            match reads {
+                true => drop(lister.read().await.unwrap()),
+                false => drop(lister.propose(&nothing).await.unwrap()),
+            }
+            assert!(!is_behind() && sim.elapsed() - began < Duration::from_millis(5));
+        }
+
+        make_n2_busy::<Counters>(&sim, &shard, &ONE).await;
+        assert!(!is_behind());
+    });
+}
+
+#[test]
+fn a_steady_stream_of_reads_takes_few_barriers_and_none_waits_long() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(2);
+        let read_after = async |pause| {
+            sim.sleep(pause).await;
+            let began = sim.elapsed();
+            counters.read().await.unwrap();
+            sim.elapsed() - began
+        };
+        // They come in threes, 20 in a millisecond.
+        let pause = |read: u64| Duration::from_micros(read / 3 * 150);
+        let waits = join_all((0..6000).map(|read| read_after(pause(read)))).await;
+        assert!(shard.log.barriers() < 250, "{} in 300 ms", shard.log.barriers());
+        assert!(waits.iter().all(|wait| *wait < Duration::from_millis(2)));
+    });
+}
+
+#[test]
+fn readers_who_wait_for_their_answers_are_not_held_back() {
+    for readers in [1, 2, 8, 32] {
+        with_shard(async move |sim, shard| {
+            let (counters, began) = (shard.database::<Counters>(2), sim.elapsed());
+            let pause = Duration::from_micros(300);
+            let keep_reading = async || {
+                for _ in 0..1000 {
+                    counters.read().await.unwrap();
+                    sim.sleep(pause).await;
+                }
+            };
+            join_all((0..readers).map(|_| keep_reading())).await;
+            let took = sim.elapsed() - began;
+            assert!(took < 1100 * pause, "{readers} readers took {took:?}");
+        });
+    }
+}
+
 #[test]
 fn a_rejection_takes_back_only_its_own_writes_and_events() {
     with_shard(async |_, shard| {

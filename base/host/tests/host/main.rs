@@ -1,9 +1,9 @@
 //! The simulator is only worth what its faults are, so each is shown to happen.
 
+mod busy_disk;
 mod disk;
 mod loops;
 mod network;
-mod pace;
 mod tasks;
 
 use std::time::Duration;

@@ -22,8 +22,8 @@ use stratum_stack::{Database, Failure, FailureKind};
 use stratum_types::{LogId, NodeId, wire};
 
 pub(crate) use self::outages::Outages;
-pub(crate) use self::referrals::Referrals;
 use self::referrals::Passage;
+pub(crate) use self::referrals::Referrals;
 use self::sender::{Delivery, Sender};
 use crate::job::{Job, Target};
 use crate::limits::{SMALL_BYTES_MAX, late, unconfirmed};
@@ -127,7 +127,8 @@ impl<D: Database> Served<D> {
             Passage::Narrow => Some(detour.without_further_strangers(peers)),
             Passage::Refused => {
                 self.host().mark("serving.referred");
-                let why = format!("this node passes few calls on just now; call a replica of {shard}");
+                let why =
+                    format!("this node passes few calls on just now; call a replica of {shard}");
                 return Err(FailureKind::Unavailable.because(why));
             }
         };

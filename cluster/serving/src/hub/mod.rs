@@ -17,6 +17,7 @@ mod topic;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use stratum_access::Budget;
 use stratum_host::{Host, Instant};
@@ -29,11 +30,15 @@ pub use self::mailbox::{Mail, Mailbox, Overflow};
 pub use self::subscriptions::{Label, Subscriptions};
 pub use self::topic::Topic;
 
-/// The hub yields after waking this many. Ten thousand tasks that are woken at once would stand
-/// ahead of all other work.
-const WAKES_PER_TURN: usize = 128;
-/// Where turns are far apart it wakes more in each, so as to wake one in this time.
-const WAKE_INTERVAL_MAX: Duration = Duration::from_micros(12);
+/// The hub wakes this many, and then lets the threads run dry. So whoever else calls finds only these
+/// ahead, and the requests that they answer with, and not a whole crowd.
+const WAKES_PER_TURN: usize = 16;
+/// Threads that have not run dry by then are busy with other work.
+const DRY_WAIT_MAX: Duration = Duration::from_millis(2);
+/// It then wakes one for each such time that it has waited, which leaves the crowd about half of a thread.
+const BUSY_WAKE_INTERVAL: Duration = Duration::from_micros(25);
+/// The same where each answers with a request.
+const BUSY_WAKE_AND_READ_INTERVAL: Duration = Duration::from_micros(80);
 /// A fan-out of more steps than this, which are about a millisecond, is followed by a rest.
 const UNRESTED_STEPS_MAX: usize = STEPS_MAX / 16;
 /// Twice what a step takes, so that the lock is free for most of the time.
@@ -53,8 +58,7 @@ pub trait Protocol: Send + Sized + 'static {
     /// [rests](Hub::until_rested) after those.
     const HAS_HISTORY: bool;
 
-    /// Whether clients answer a notice with a request. If so, each of a crowd is [held](Mailbox::is_held)
-    /// once it has been told, so that those requests delay neither the other notices nor bystanders.
+    /// Whether clients answer a notice with a request, so that each costs the node more.
     const READS_AFTER_NOTICE: bool = false;
 
     /// Publishes what one apply batch did.
@@ -74,11 +78,16 @@ pub type PlayedBy<P> = Played<<<P as Protocol>::Database as Database>::Event>;
 
 /// Somebody must [`run`](Self::run) it.
 pub struct Hub<P: Protocol> {
-    handle: Handle<P::Database>,
-    feed: Feed<<P::Database as Database>::Event>,
+    /// A [mirror](Self::mirror) has none.
+    source: Option<Source<P::Database>>,
     state: Mutex<State<P>>,
     /// There are subscribers to wake, or subscriptions to free.
     has_chores: Notify,
+}
+
+struct Source<D: Database> {
+    handle: Handle<D>,
+    feed: Feed<D::Event>,
 }
 
 struct State<P: Protocol> {
@@ -93,14 +102,37 @@ struct State<P: Protocol> {
 impl<P: Protocol> Hub<P> {
     /// `protocol` is made once the feed is open, so no event after a view that it takes is missed.
     pub fn new(handle: Handle<P::Database>, protocol: impl FnOnce() -> P) -> Self {
-        let (feed, subscriptions) = (handle.feed(), Subscriptions::new());
-        let (position, rests_until) = (Position::ZERO, None);
-        let state = State { protocol: protocol(), subscriptions, position, rests_until };
-        Self { handle, feed, state: Mutex::new(state), has_chores: Notify::new() }
+        let source = Source { feed: handle.feed(), handle };
+        Self::of(Some(source), protocol())
     }
 
+    /// A gateway's hub. It has no replica and no views, and [publishes](Self::publish) what another hub
+    /// tells it. To that one it is a single subscriber, of all its [topics](Subscriptions::topics).
+    pub fn mirror(protocol: P) -> Self {
+        Self::of(None, protocol)
+    }
+
+    fn of(source: Option<Source<P::Database>>, protocol: P) -> Self {
+        let mut subscriptions = Subscriptions::new();
+        subscriptions.given_up = source.is_none().then(Default::default);
+        let state = State { protocol, subscriptions, position: Position::ZERO, rests_until: None };
+        Self { source, state: Mutex::new(state), has_chores: Notify::new() }
+    }
+
+    /// # Panics
+    /// In a mirror.
     pub fn handle(&self) -> &Handle<P::Database> {
-        &self.handle
+        &self.source.as_ref().expect("a mirror has no replica").handle
+    }
+
+    /// Posts notices that come from no feed.
+    pub fn publish<T>(&self, work: impl FnOnce(&mut P, &mut FanOut<P>) -> T) -> T {
+        self.with(|protocol, subscriptions| {
+            let mut fan_out = FanOut::new(subscriptions);
+            let result = work(protocol, &mut fan_out);
+            fan_out.finish();
+            result
+        })
     }
 
     /// A hub with [a history](Protocol::HAS_HISTORY) rests after a long fan-out, since threads wait
@@ -109,7 +141,7 @@ impl<P: Protocol> Hub<P> {
     pub async fn until_rested(&self) {
         let rests_until = self.state.lock().rests_until;
         if let Some(end) = rests_until {
-            self.handle.host().sleep_until(end).await;
+            self.handle().host().sleep_until(end).await;
         }
     }
 
@@ -129,7 +161,7 @@ impl<P: Protocol> Hub<P> {
     ) -> Result<T, Failure> {
         let state = &mut *self.state.lock();
         loop {
-            let view = self.handle.read_stale()?;
+            let view = self.handle().read_stale()?;
             self.follow_feed(state);
             // The feed is ahead only if a player on another thread is about to show a newer view.
             if state.position <= view.position() {
@@ -146,21 +178,39 @@ impl<P: Protocol> Hub<P> {
     pub async fn run(&self, host: &Host) {
         let running = async {
             let mut wakes = WAKES_PER_TURN;
+            let fed = || self.source.as_ref().map(|it| it.feed.ready());
             loop {
                 tokio::select! {
                     biased;
-                    () = self.until_rested().then(|()| self.feed.ready()) => {}
+                    Some(()) = self.until_rested().then(|()| OptionFuture::from(fed())) => {}
                     () = self.has_chores.notified() => {}
                 }
-                let woken = self.with(|_, subscriptions| subscriptions.take_turn(wakes));
+                let (woken, has_more) = self.with(|_, all| (all.take_turn(wakes), all.has_line()));
                 woken.iter().for_each(|mailbox| mailbox.announce());
-                let yielded = host.now();
-                stratum_host::yield_now().await;
-                let due = (host.now() - yielded).div_duration_f32(WAKE_INTERVAL_MAX);
-                wakes = WAKES_PER_TURN.max(due as usize);
+                wakes = Self::rest_after_waking(host, has_more).await;
             }
         };
         Budget::default().open_account("hub").schedule(host, running).await
+    }
+
+    /// Returns how many to wake next.
+    async fn rest_after_waking(host: &Host, has_more: bool) -> usize {
+        let began = host.now();
+        loop {
+            stratum_host::yield_now().await;
+            if !has_more || !host.have_clients_work() {
+                return WAKES_PER_TURN;
+            }
+            let waited = host.now() - began;
+            if waited >= DRY_WAIT_MAX {
+                let interval = if P::READS_AFTER_NOTICE {
+                    BUSY_WAKE_AND_READ_INTERVAL
+                } else {
+                    BUSY_WAKE_INTERVAL
+                };
+                return waited.div_duration_f32(interval) as usize;
+            }
+        }
     }
 
     fn lend<T>(
@@ -176,14 +226,15 @@ impl<P: Protocol> Hub<P> {
     }
 
     fn follow_feed(&self, state: &mut State<P>) {
+        let Some(Source { handle, feed }) = &self.source else { return };
         let (State { protocol, subscriptions, position, rests_until }, host) =
-            (state, self.handle.host());
+            (state, handle.host());
         rests_until.take_if(|end| *end <= host.now());
         if rests_until.is_some() {
             return;
         }
         // Taken first, so that a player which keeps ahead cannot keep the lock held.
-        let batches = Vec::from_iter(std::iter::from_fn(|| self.feed.try_next()));
+        let batches = Vec::from_iter(std::iter::from_fn(|| feed.try_next()));
         let Some(last) = batches.last() else { return };
         let mut fan_out = FanOut::new(subscriptions);
         for played in &batches {

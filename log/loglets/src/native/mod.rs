@@ -15,6 +15,7 @@
 //! [sequencer] and [server].
 
 mod blockage;
+mod cadence;
 mod fanout;
 mod follow;
 mod forwarder;
@@ -25,6 +26,7 @@ mod monitor;
 mod packed;
 mod plan;
 mod quorum;
+mod read_rounds;
 mod relays;
 mod seal;
 mod sequencer;
@@ -32,7 +34,6 @@ mod server;
 mod shared_reads;
 mod stream;
 mod survey;
-mod tail;
 mod thrifty;
 mod waits;
 

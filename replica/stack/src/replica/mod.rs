@@ -11,7 +11,9 @@ mod fork;
 mod format;
 mod inbox;
 mod lag;
+mod lag_reports;
 mod lane;
+mod lazy;
 mod leaving;
 mod levels;
 mod load;
@@ -21,6 +23,7 @@ mod player;
 mod progress;
 mod proposer;
 mod read_ahead;
+mod read_pace;
 mod rebuild;
 mod recovery;
 mod salvage;
@@ -33,6 +36,7 @@ mod step_down;
 mod stuck;
 mod sweep;
 mod switches;
+mod symptoms;
 mod trimmed;
 mod unpolled;
 
@@ -89,12 +93,13 @@ impl Replica {
             host.for_clients().spawn(replica.clone().keep_answering()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
+            host.spawn(replica.clone().keep_looking_out()),
         ];
         tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {
             let levels = replica.levels.clone();
             host.spawn(async move { levels.run(index).await })
         }));
-        let serving = replica.serve_layer_checks();
+        let serving = (replica.serve_layer_checks(), replica.hear_lag_reports());
         let shared = replica.shared.clone();
         let running = Task::stopped_by(move || {
             drop((tasks, serving));

@@ -65,7 +65,7 @@ impl Strata {
 
     /// It does not check the row.
     pub fn is_in_table(&self, key: &[u8]) -> bool {
-        self.base.table.read(key, 0..=self.pin.moment.serial, |_, _| ()).is_some()
+        self.base.table.has(key, 0..=self.pin.moment.serial)
     }
 
     /// It passes over cached rows.
@@ -160,6 +160,10 @@ impl Snapshot for Strata {
         cold: ColdRows,
     ) -> Rows<'_> {
         self.rows((from, until), direction, Some(cold))
+    }
+
+    fn key_near_before(&self, until: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.base.below.key_near_before(until)
     }
 
     fn is_slow_to_seek(&self) -> bool {

@@ -96,9 +96,9 @@ mod tests {
     #[test]
     fn a_slow_shard_that_keeps_answering_holds_nothing_back() {
         let referrals = Referrals::default();
-        for call in 0..100 {
-            assert_eq!(referrals.admit(LogId(call), true, at(call * 200)), Free);
-            referrals.note_answer(LogId(call), at(call * 200 + 200));
+        for (shard, millis) in (0..100).map(LogId).zip((0..).step_by(200)) {
+            assert_eq!(referrals.admit(shard, true, at(millis)), Free);
+            referrals.note_answer(shard, at(millis + 200));
         }
     }
 

@@ -7,7 +7,8 @@ use rustix::process::getpid;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 pub(super) fn idle_time_of_each() -> Option<Duration> {
-    let (allowed, stat) = (sched_getaffinity(Some(getpid())), std::fs::read_to_string("/proc/stat"));
+    let (allowed, stat) =
+        (sched_getaffinity(Some(getpid())), std::fs::read_to_string("/proc/stat"));
     let ticks = mean_idle_ticks(&stat.ok()?, &allowed.ok()?)?;
     Some(Duration::from_secs_f64(ticks / clock_ticks_per_second() as f64))
 }

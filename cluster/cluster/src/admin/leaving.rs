@@ -16,6 +16,8 @@ const RELAYING_TIME_MAX: Duration = Duration::from_millis(3500);
 const LEASE_CHECK: Duration = Duration::from_millis(5);
 /// For frontends to see that their replica is leaving, and to send their clients away.
 const NOTICE: Duration = Duration::from_millis(150);
+/// After that, for gateways to find another replica, and to have the answers to what they sent here.
+const PARTING_TIME_MAX: Duration = Duration::from_millis(700);
 /// For the last answers to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(100);
 
@@ -36,6 +38,8 @@ impl Node {
 
         replicas.iter().for_each(Replica::announce_leaving);
         self.host().sleep(NOTICE).await;
+        let gateways = join_all(replicas.iter().map(Replica::until_guests_have_gone));
+        let _ = self.host().timeout(PARTING_TIME_MAX, gateways).await;
         let commands = join_all(replicas.iter().map(Replica::finish_commands));
         self.step("finish its writes", commands).await;
         let _ = self.host().timeout_at(relaying_ends, self.relays_departure().closed()).await;

@@ -50,6 +50,9 @@ pub(super) mod down {
     pub const PROGRESS: u8 = 8;
     /// The replica has forgotten some of what came after the gateway's last zxid.
     pub const GAP: u8 = 9;
+    /// What later notices of the batch [refer to](crate::frontend::hub::NoticeWriter).
+    pub const ACL: u8 = 10;
+    pub const ANCESTOR: u8 = 11;
 }
 
 pub(super) fn put(batch: &mut Vec<u8>, kind: u8, channel: u64, body: &impl Serialize) {

@@ -30,6 +30,15 @@ impl Replica {
         }
     }
 
+    /// For a caller that needs time to go elsewhere. It has gone when it drops this.
+    pub fn admit_guest(&self) -> impl Send + use<> {
+        self.shared.guests.subscribe()
+    }
+
+    pub async fn until_guests_have_gone(&self) {
+        self.shared.guests.closed().await;
+    }
+
     /// Refuses new commands for good, and waits until those that it has taken are answered.
     pub async fn finish_commands(&self) {
         self.shared.inbox.stop_admitting();

@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub(super) shortcut: Shortcut,
     pub pins: Mutex<Vec<Position>>,
     pub left: Notify,
+    /// Each receiver is a [guest](super::Replica::admit_guest).
+    pub guests: watch::Sender<()>,
     pub(super) lookout: Lookout,
     /// Whether it has read entries from below the log's trim point since it started.
     pub(super) has_played_trimmed: AtomicBool,
@@ -109,6 +111,7 @@ impl Shared {
             shortcut: Shortcut::default(),
             pins: Mutex::default(),
             left: Notify::new(),
+            guests: watch::Sender::new(()),
             lookout: Lookout::default(),
             has_played_trimmed: AtomicBool::new(false),
             disk_failed: Notify::new(),

@@ -127,6 +127,7 @@ impl<D: Database, U: Upstream> Downlinks<D, U> {
     }
 
     async fn serve(self: Arc<Self>, mut stream: Box<dyn Connection>) -> Result<(), Broken> {
+        let _guest = self.replica.replica().admit_guest();
         stream.write_u8(ACCEPTED).await?;
         let mut pipe = Pipe::new(stream);
         let opening = self.host.timeout(SILENCE_MAX, poll_fn(|context| pipe.poll_frame(context)));

@@ -28,7 +28,7 @@ use super::backend::{Backend, Condition, Freshness, Standing};
 use super::claimant::Claimant;
 use super::connection::RemoteCalls;
 use super::hangup::Hangup;
-use super::hub::{Client, Hub};
+use super::hub::{Client, Hub, NoticeReader};
 use super::mailbox::Mailbox;
 use super::records::{Payer, Question, Remark, Renewal, down, put, up};
 use crate::Namespace;
@@ -295,13 +295,15 @@ impl Downstream for Frontend<Remote> {
 
 impl Frontend<Remote> {
     fn tell_hub(&self, batch: &[u8], channels: &mut Channels) -> Result<(), Broken> {
-        let mut notices = Vec::new();
+        let (mut notices, mut reader) = (Vec::new(), NoticeReader::new());
         for Record { kind, channel, body } in records(batch).filter(|it| it.kind > down::ANSWER) {
-            if kind != down::NOTICE && !notices.is_empty() {
+            if !matches!(kind, down::NOTICE | down::ACL | down::ANCESTOR) && !notices.is_empty() {
                 self.hub.hear_notices(notices.drain(..));
             }
             match kind {
-                down::NOTICE => notices.push(wire::decode_message(body)?),
+                down::NOTICE => notices.push(reader.notice(body)?),
+                down::ACL => reader.take_acl(body)?,
+                down::ANCESTOR => reader.take_ancestor(body)?,
                 down::WATCHED => {
                     let inbox = channels.inboxes.get(&channel);
                     inbox.inspect(|it| it.arrivals.lock().has_new_watch = true);

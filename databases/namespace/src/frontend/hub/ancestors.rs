@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 use stratum_stack::{Played, View};
 
+use super::clients::acl_bytes;
 use crate::machine::Event;
 use crate::model::acl::{Acl, Credentials, permission::READ};
 use crate::model::{Change, path};
@@ -23,7 +23,7 @@ const WORK_MAX: usize = 16 << 20;
 const LOOK_UP_WORK: usize = 224;
 
 /// The ancestors of a node that not everyone may list.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(in crate::frontend) enum Restrictions {
     None,
     /// The nearest of them.
@@ -32,14 +32,25 @@ pub(in crate::frontend) enum Restrictions {
     Unknown,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(in crate::frontend) struct Restricted {
     pub path_length: usize,
     pub acl: Arc<Acl>,
-    above: Restrictions,
+    pub(super) above: Restrictions,
+    /// Of its ACL and all those above.
+    bytes: usize,
 }
 
 impl Restrictions {
+    /// With one more, below the others.
+    pub(super) fn and(self, path_length: usize, acl: Arc<Acl>) -> Self {
+        let bytes = self.bytes() + acl_bytes(&acl);
+        Self::Some(Arc::new(Restricted { path_length, acl, above: self, bytes }))
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.nearest().map_or(0, |it| it.bytes)
+    }
+
     /// Nearest first.
     pub fn iter(&self) -> impl Iterator<Item = &Restricted> {
         std::iter::successors(self.nearest(), |it| it.above.nearest())
@@ -97,8 +108,7 @@ impl<'a> Ancestors<'a> {
         for ancestor in unknown.into_iter().rev() {
             let Some(acl) = self.acl_of(ancestor) else { return Restrictions::Unknown };
             if acl.check(&Credentials::default(), READ).is_err() {
-                let restricted = Restricted { path_length: ancestor.len(), acl, above: found };
-                found = Restrictions::Some(Arc::new(restricted));
+                found = found.and(ancestor.len(), acl);
             }
             self.known.insert(ancestor, found.clone());
         }
@@ -114,7 +124,7 @@ impl<'a> Ancestors<'a> {
             return Some(acl.clone());
         }
         let acl = Node::load(self.view, path).ok()??.acl;
-        self.work += acl.work(0) as usize;
+        self.work += acl_bytes(&acl).max(acl.work(0) as usize);
         Some(Arc::new(acl))
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_serving::hub::{self, FanOut, Overflow, Protocol, Subscriptions};
 use stratum_stack::{Played, View};
@@ -25,7 +24,7 @@ use crate::model::{Change, ConnectionEpoch, SessionId, Zxid, path};
 
 /// What a notification takes on the wire besides its path.
 const NOTIFICATION_BYTES: usize = 32;
-/// What an entry of a notice's ACL takes, beyond the usual few.
+/// What an entry of a notice's ACL takes at least. The usual few are not counted.
 const ACL_ENTRY_BYTES: usize = 128;
 const ACL_ENTRIES_USUAL: usize = 4;
 
@@ -38,7 +37,7 @@ pub(in crate::frontend) struct Client {
 }
 
 /// A notice, as the mailboxes hold it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(in crate::frontend) struct Posted {
     pub notice: Arc<Notice>,
     /// They are looked up only if some recursive watch covers the node.
@@ -119,8 +118,7 @@ impl Protocol for Rules {
     }
 
     fn weight(posted: &Posted) -> usize {
-        let above = posted.restrictions.iter().map(|it| acl_bytes(&it.acl));
-        notice_bytes(&posted.notice) + above.sum::<usize>()
+        notice_bytes(&posted.notice) + posted.restrictions.bytes()
     }
 }
 
@@ -129,7 +127,9 @@ pub(super) fn notice_bytes(notice: &Notice) -> usize {
 }
 
 pub(super) fn acl_bytes(acl: &Acl) -> usize {
-    acl.entries().saturating_sub(ACL_ENTRIES_USUAL) * ACL_ENTRY_BYTES
+    let Acl::Listed(grants) = acl else { return 0 };
+    let bytes: usize = grants.iter().map(|it| it.id.len().max(ACL_ENTRY_BYTES)).sum();
+    bytes.saturating_sub(ACL_ENTRIES_USUAL * ACL_ENTRY_BYTES)
 }
 
 impl Rules {

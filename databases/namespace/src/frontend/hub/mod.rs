@@ -7,6 +7,7 @@
 mod ancestors;
 mod clients;
 mod deletions;
+mod encoding;
 mod gateways;
 mod history;
 mod modes;
@@ -22,6 +23,7 @@ use stratum_stack::{Handle, View};
 pub(super) use self::ancestors::Restrictions;
 pub(super) use self::clients::{Client, Clients, Posted, Rules};
 use self::deletions::Deletions;
+pub(super) use self::encoding::{NoticeReader, NoticeWriter};
 pub(super) use self::gateways::{GATEWAY_LABEL, Subscribed};
 pub(super) use self::history::History;
 pub(super) use self::modes::Mode;

@@ -11,7 +11,7 @@ use stratum_serving::hub::{self, Subscriptions, Topic};
 use stratum_serving::stream::Broken;
 
 use super::channel::Channel;
-use crate::frontend::hub::{GATEWAY_LABEL, Hub, Rules, Subscribed};
+use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed};
 use crate::frontend::records::{down, put};
 use crate::model::Zxid;
 
@@ -27,6 +27,7 @@ pub(in crate::frontend) struct Outbox {
 #[derive(Default)]
 pub(super) struct Contents {
     pub batch: Vec<u8>,
+    writer: NoticeWriter,
     /// The gateway has been sent all up to here.
     told_until: Zxid,
     /// How many `WATCHED` it has been sent, and the last for each topic, until it has heard that.
@@ -48,7 +49,7 @@ impl Outbox {
         let mut contents = Contents { told_until: zxid, ..Contents::default() };
         match missed {
             Some(missed) => {
-                missed.iter().for_each(|it| put(&mut contents.batch, down::NOTICE, 0, it));
+                missed.iter().for_each(|it| contents.writer.put(&mut contents.batch, it));
                 contents.told_until = since.unwrap_or(zxid);
             }
             None => put(&mut contents.batch, down::GAP, 0, &()),
@@ -65,7 +66,7 @@ impl Outbox {
     pub fn watch(&self, subscriptions: &mut Subscriptions<Rules>, channel: u64, topic: Topic) {
         let contents = &mut *self.lock();
         // A lapse lasts, and so the batch will never be sealed.
-        let _ = self.move_notices(&mut contents.batch);
+        let _ = self.move_notices(contents);
         put(&mut contents.batch, down::WATCHED, channel, &topic);
         contents.watches_told += 1;
         contents.unheard_watches.insert(topic.clone(), contents.watches_told);
@@ -83,9 +84,9 @@ impl Outbox {
         });
     }
 
-    fn move_notices(&self, batch: &mut Vec<u8>) -> Result<(), Broken> {
+    fn move_notices(&self, contents: &mut Contents) -> Result<(), Broken> {
         while let Some((_, posted)) = self.notices.take_one(|_| true, |_| false).or(Err(Broken))? {
-            put(batch, down::NOTICE, 0, &posted);
+            contents.writer.put(&mut contents.batch, &posted);
         }
         Ok(())
     }
@@ -93,8 +94,10 @@ impl Outbox {
     /// Completes the batch with all that its output may show, and swaps it for the `empty` one.
     pub(super) fn seal(&self, hub: &Hub, empty: &mut Vec<u8>) -> Result<(), Broken> {
         let admitted = hub.with_gateways(|zxid, history, _| {
-            let Contents { batch, told_until, waiting, .. } = &mut *self.lock();
-            self.move_notices(batch)?;
+            let contents = &mut *self.lock();
+            self.move_notices(contents)?;
+            contents.writer = NoticeWriter::default();
+            let Contents { batch, told_until, waiting, .. } = contents;
             for dismissal in history.dismissals_after(*told_until).ok_or(Broken)? {
                 put(batch, down::DISMISSAL, 0, dismissal);
             }

@@ -11,3 +11,12 @@ From format 8 a node without a replica ends ZooKeeper's protocol itself. These c
 The last is a little weaker, since a process that merely exits may close in good order too. Both scripts still ask that no write took effect unanswered, which is what the drain is for.
 
 The namespace's own tests now run through gateways as well. Eight run only directly, as before, since they are about a replica's own clients: its snapshots, its being cut off, its barriers, its four-letter words and the spreading of sessions.
+
+## An independent reader's verdict
+
+The reader is a model that wrote none of this. **The first two rows are as strict, and the third is not in every way, but will do.**
+It no longer shows that a drain chose to hang up. The old check did not quite either, since any rise of any replica's count passed it.
+With SIGKILL in place of SIGTERM, `stopping_relay_refuses_calls` failed by the new clause in 3 of 3 runs, so that does tell a drain from an abrupt end.
+The eight tests are those named, and the direct route keeps all its seeds.
+
+What is lost: these two scripts no longer stop a *relay* of ZooKeeper's clients, which every cluster has until format 8 is final.

@@ -21,3 +21,12 @@ A finding such as a lagging replica is true for a moment then, and is not what t
 
 `old_data_opens`, `rolling.py` and `refused_recover_wedges_restore` waited until the cluster had no ailment, and then judged by a second look. On crowded cores `old_data_opens` once passed the first,
 and at the second status said "s1 is waiting for something", as it does while a peer is late. They now judge by the look that ended the wait, with the same deadlines. A cluster that stays unwell still fails.
+
+## An independent reader's verdict on the last two sections
+
+The reader is a model that wrote none of this, and only read the changes.
+
+- **The first look at status: as strict.** Only the scene waits. It still needs a lock and no finding in one look, and the verdict is untouched.
+- **Looking again: a little weaker.** The old checks needed two good looks in a row, and the new need one. So a cluster that keeps falling ill and recovering now passes
+  whenever one look finds it well, where the second look might have caught it. One that stays ill, has lost a node or has diverged still fails.
+  To wait for two good looks in a row, within the same deadline, would mend the race and lose nothing.

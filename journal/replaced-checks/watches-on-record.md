@@ -11,4 +11,12 @@ The first two's old scene cannot be kept beside `a_watch_past_the_horizon_hears_
 
 `past_the_horizon_a_watch_from_before_format_8_hears_of_each_deletion_that_it_may_have_missed` demanded the guess "deleted" in format 8. Its scene and verdict stay for format 7, as
 `until_format_8_a_watch_past_the_horizon_hears_of_each_deletion_that_it_may_have_missed`. In format 8, `past_the_horizon_a_watch_from_before_format_8_is_told_no_guess_and_ends_its_session`
-demands that the client is told of its expiry instead, so the deletion still does not go by in silence. Nobody else has checked that yet.
+demands that the client is told of its expiry instead, so the deletion still does not go by in silence.
+
+## An independent reader's verdict on the last paragraph
+
+The reader is a model that wrote none of this, and only read the tests. **They are as strict, but for one case.** The test of format 7 has the old paths and the old verdict.
+That of format 8 forbids the guess, and demands the hang-up, the expiry, and a lock that outlasts them and then goes.
+
+The old test also demanded, in format 8, that a watch with no record on `/quiet/never` is told nothing, and stays connected, since its parent lost no child.
+This file of tests now demands that only in format 7. Add that path to a test of format 8, which must keep its session.

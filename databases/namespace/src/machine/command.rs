@@ -155,7 +155,7 @@ pub enum Event {
 }
 
 /// A change to one node. All of its watchers share one of these.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Notice {
     pub zxid: Zxid,
     pub change: Change,

@@ -32,6 +32,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// agrees. If it does not, the stream alone may be blocked, which takes longer to be sure of.
 const TICKS_TO_LEAVE: u32 = 2;
 const TICKS_TO_LEAVE_BLOCKED: u32 = 10;
+/// A new stream has a tick more for each so many bytes of its opening. The replica may have many to
+/// take in at once, and the next would be no quicker.
+const OPENING_BYTES_PER_TICK: usize = 64 << 10;
 /// For a replica to answer what it was sent before the gateway said that it is going.
 const TICKS_TO_PART: u32 = 10;
 /// How often a gateway asks the replicas that it would prefer.
@@ -274,6 +277,8 @@ struct Stream<'a, D: Database, P> {
     batch: Vec<u8>,
     ticks: u32,
     silent_ticks: u32,
+    /// It is zero once the replica has been heard.
+    opening_ticks: u32,
     is_asked_to_go: bool,
     search: Option<BoxFuture<'a, Option<(NodeId, Pipe)>>>,
     /// Where it is going, once this replica has answered the rest.
@@ -285,6 +290,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
     fn open(uplink: &'a Uplink<D>, downstream: &'a P, replica: NodeId, mut pipe: Pipe) -> Self {
         let mut batch = Vec::new();
         downstream.write_opening(&mut batch);
+        let opening_ticks = (batch.len() / OPENING_BYTES_PER_TICK) as u32;
         pipe.push(Header::default(), &mut batch);
         {
             let confirmed = &mut *uplink.confirmed.lock();
@@ -309,6 +315,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             batch,
             ticks: 0,
             silent_ticks: 0,
+            opening_ticks,
             is_asked_to_go: false,
             search: None,
             successor: None,
@@ -350,7 +357,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             while let Some((_, sent)) = self.beats.pop_front_if(|(it, _)| *it <= header.beat) {
                 self.uplink.confirmed.lock().latest = sent;
             }
-            self.silent_ticks = 0;
+            (self.silent_ticks, self.opening_ticks) = (0, 0);
             if header.is_parting {
                 self.is_asked_to_go = true;
             }
@@ -381,7 +388,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
     fn is_lost(&self) -> bool {
         let peers = &self.uplink.peers;
         let is_missed = || peers.is_late(self.replica) || peers.health(self.replica).is_down();
-        self.silent_ticks > TICKS_TO_LEAVE_BLOCKED * peers.slowdown()
+        self.silent_ticks > TICKS_TO_LEAVE_BLOCKED * peers.slowdown() + self.opening_ticks
             || (self.silent_ticks > TICKS_TO_LEAVE * peers.slowdown() && is_missed())
     }
 

@@ -36,6 +36,7 @@ use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::{HandshakeQueue, serve_tcp};
 use stratum_host::{Gauge, Host, Metrics};
 use stratum_serving::Served;
+use stratum_serving::stream::Payers;
 use stratum_stack::{Database, Handle};
 use stratum_types::LogId;
 use tokio::sync::watch;
@@ -107,7 +108,7 @@ pub async fn serve(
         pinned,
     };
     let frontend = Frontend::new(&served, backend, hub, traffic, &entrance, settings);
-    let gateways = Arc::new(Gateways::new(frontend.clone(), entrance.budget.clone()));
+    let gateways = Arc::new(Gateways::new(frontend.clone(), Payers::at(&entrance)));
     let (host, same) = (frontend.host(), frontend.clone());
     // In one task, so that a node without clients starts one thread for it.
     let _keeping_up = host.spawn(async move {

@@ -125,20 +125,24 @@ impl History {
 
     async fn cause_faults(&self, cluster: &Cluster) {
         let (log, mut dice) = (&cluster.shard.log, Workload::new(cluster.sim.host().random()));
+        // At every node, since all gateways may send their calls to one.
+        let overload_every = |nth| {
+            (1..=NODES).for_each(|it| cluster.saboteur(it).fail_every(nth, FailureKind::Overloaded))
+        };
         for fault in 0..FAULTS {
             let node = 1 + dice.below(NODES as usize) as u32;
             match fault % 5 {
                 0 => cluster.shard.isolate(node),
                 1 => log.delay_appends(NodeId(node)),
                 2 => log.hold_barriers(true),
-                3 => cluster.saboteur(node).fail_every(7, FailureKind::Overloaded),
+                3 => overload_every(7),
                 _ => cluster.saboteur(node).fail_every(11, FailureKind::OutcomeUnknown),
             }
             cluster.sim.sleep(Duration::from_millis(dice.pick(&[20, 200, 700]))).await;
             cluster.shard.heal();
             log.land_appends(NodeId(node));
             log.hold_barriers(false);
-            cluster.saboteur(node).fail_every(u32::MAX, FailureKind::Overloaded);
+            overload_every(u32::MAX);
             cluster.sim.sleep(Duration::from_millis(100)).await;
         }
         self.is_over.set(true);

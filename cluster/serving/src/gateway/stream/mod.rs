@@ -8,6 +8,7 @@
 //! uplink    the gateway's end: keeps a stream open, and moves it from replica to replica
 //! downlink  the replica's end
 //! offers    which replica a gateway takes
+//! payers    whom the replica charges
 //! pipe      the bytes
 //! ```
 //!
@@ -16,10 +17,12 @@
 
 mod downlink;
 mod offers;
+mod payers;
 mod pipe;
 mod uplink;
 
 pub(crate) use self::downlink::LocalStreams;
 pub use self::downlink::{Responder, Upstream};
+pub use self::payers::Payers;
 pub use self::pipe::{Broken, Record, put_record, records};
 pub use self::uplink::{Downstream, StreamNumber, Uplink};

@@ -18,10 +18,9 @@ use std::task::Context;
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use stratum_access::{Account, Budget};
 use stratum_frontend::FramedSocket;
 use stratum_host::{Instant, Metrics};
-use stratum_serving::stream::{Broken, Record, Responder, Upstream, records};
+use stratum_serving::stream::{Broken, Payers, Record, Responder, Upstream, records};
 use stratum_types::wire;
 
 pub(super) use self::channel::Channel;
@@ -44,14 +43,14 @@ const PREFETCHED_MAX: usize = 16;
 
 pub(super) struct Gateways {
     frontend: Arc<Frontend>,
-    budget: Budget,
+    payers: Payers,
     /// For the delegates. Their requests are counted at the gateways.
     uncounted: Arc<Traffic>,
 }
 
 impl Gateways {
-    pub fn new(frontend: Arc<Frontend>, budget: Budget) -> Self {
-        Self { frontend, budget, uncounted: Arc::new(Traffic::new(Metrics::default())) }
+    pub fn new(frontend: Arc<Frontend>, payers: Payers) -> Self {
+        Self { frontend, payers, uncounted: Arc::new(Traffic::new(Metrics::default())) }
     }
 }
 
@@ -216,7 +215,7 @@ impl Stream {
 
     fn delegate(&self, number: u64, call: &Call) -> Result<(), Broken> {
         let caller = Caller::decode(call.caller)?;
-        let account = self.open_account(caller.client, caller.has_certificate);
+        let account = self.all.payers.open_account(caller.client, caller.has_certificate);
         let channel = Arc::new(Channel::new(number, self.outbox.clone(), call.caller, &account));
         channel.push(call.frame);
         let delegation = Delegation {
@@ -250,13 +249,6 @@ impl Stream {
         let stopped = (contents.delegates.remove(&channel), contents.questions.remove(&channel));
         drop(contents);
         drop(stopped);
-    }
-
-    fn open_account(&self, client: &str, has_certificate: bool) -> Account {
-        match has_certificate {
-            true => self.all.budget.open_account(client),
-            false => self.all.budget.open_anonymous_account(client),
-        }
     }
 }
 

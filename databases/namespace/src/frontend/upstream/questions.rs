@@ -16,7 +16,7 @@ use crate::tree::Session;
 impl Stream {
     pub(super) fn ask(&self, channel: u64, (payer, question): (Payer, Question)) {
         let (frontend, outbox) = (self.frontend.clone(), self.outbox.clone());
-        let account = self.open_account(&payer.name, payer.has_certificate);
+        let account = self.all.payers.open_account(&payer.name, payer.has_certificate);
         let same = account.clone();
         let answering = async move {
             let answer = frontend.answer(question, &same).await;

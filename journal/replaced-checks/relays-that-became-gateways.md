@@ -20,3 +20,8 @@ With SIGKILL in place of SIGTERM, `stopping_relay_refuses_calls` failed by the n
 The eight tests are those named, and the direct route keeps all its seeds.
 
 What is lost: these two scripts no longer stop a *relay* of ZooKeeper's clients, which every cluster has until format 8 is final.
+
+## Changed after that verdict
+
+`pipelined_sessions_see_one_history_in_order_through_faults` overloaded one node at random, and asks that some write meet that. By gateway on seed 0 none did, most likely since gateways
+gather at one replica. It now overloads every node at those times. Its seeds, timing and assertions are the same. No independent reader has seen this yet.

@@ -40,6 +40,15 @@ wrong node. Two found one real gap: a gateway holds notices while calls are unde
 - **A busy session is renewed ten times in a timeout**, and its timeout in the log is a tenth longer. Each renewal took 0.44 µs of the expiry leader's control task. At 225,000 calls a second
   from 60,000 sessions that would hold it for about 14 ms in every 200, and now for 4 (both extrapolated).
 
+## What a tester found
+- **One multi ran replica after replica out of memory.** Each notice had its own copy of every restricted ancestor's ACL. A batch now has each once, and `zk_long_acl_swells_gateways_notices` takes 0.1 GB, where it took over 1.
+- **A stopping node refused writes before its gateways had parted**, in 4 stops of 10. It now waits up to 0.7 s for their streams to end: none in 10.
+- **Gateways with 200,000 watches each gave up one replica after another**, since each was silent while it took in their openings. They now wait longer for a large one, and the stall fell from 3.5 s or more to 1.3.
+  `zk_many_watches_stall_gateways_failover` still fails, since sessions of 4 s are disconnected. The cure is to subscribe in slices.
+- Seen once each, and not mended: a change of replica dropped a client whose watch had been answered, and that had only plain reads left. And a watch that was added just after a change let through one older deletion, which its ancestors' ACLs had hidden until then.
+
+kazoo's suite passes through a gateway. With 11 kills and pauses of its replica, one of the 297 tests lost its connection. With 15 kills of the gateway, its only address, four failed, as tests that expect no disconnection must.
+
 ## What is not done
 - **A client of a node with a replica is still served directly**, so it moves when that replica loads a snapshot, and every such replica runs read rounds. A stream to the node's own replica works, and the simulation uses it.
   To make it the only route changes what many scripts observe, and was not measured.

@@ -10,7 +10,7 @@ use stratum_log::SegmentNumber;
 use stratum_loglets::Holding;
 use stratum_net::{CallError, Handler, Message, Request};
 use stratum_stack::{Fault, StoredState};
-use stratum_types::{LogId, NodeId};
+use stratum_types::{LogId, NodeId, Position};
 
 use super::{SERVE_WAIT, list_nodes};
 use crate::admin::{AreYouThere, unavailable};
@@ -130,6 +130,16 @@ impl Node {
                 shard,
                 state.map_err(|why| format!("it cannot open stores/{shard}: {why}"))?,
             );
+        }
+        // A replica that has played its log from the start may have no files yet.
+        for &shard in down.iter().filter(|it| is_wanted(it)) {
+            if !disk.stores.contains_key(&shard)
+                && let Some(replica) = self.replica(shard)
+                && let Ok(state) = replica.stored_state().await
+                && state.position > Position::ZERO
+            {
+                disk.stores.insert(shard, Some(state));
+            }
         }
         let mut holdings = self.loglets().holdings();
         down.iter().for_each(|&log| _ = holdings.entry(log).or_default());

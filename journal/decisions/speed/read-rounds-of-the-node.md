@@ -102,3 +102,17 @@ Under `many-clients.json` our links now take 16 µs a message to write, read and
 ## Wrong guesses
 - That the old rounds' futures and timers were the cost. The state machine by itself changed nothing that we could measure with one shard.
 - That half the messages would be much less CPU. On one shard the sequencer still wakes 4,000 times a second, mostly for its clients, and runs with cold caches.
+
+## The idle machine gave no figures
+On 32 idle EPYC cores, 2332d771 stopped serving within seconds of `kestrel.json`'s preload, in three runs of three, with no fault, panic or warning. That build has these rounds, the write round's loops
+and much else, and **the cause was not found in that session**. Its `scripts/trial-hang` shows it, and its `scripts/trial` has the runs that were meant to follow. One run of 97c10ed1 there:
+
+| | cores | reads' p50; p99, ms | writes' |
+| --- | --- | --- | --- |
+| `kestrel.json`, 200,000 | 5.06 | 2.21; 3.4 | 6.9; 15.4 |
+| `kestrel.json`, 450,000 | 7.70 | 2.48; 5.7 | 7.2; 18.0 |
+| `many-clients.json`, 50,000 | 6.20 | 1.85; 5.1 | 5.6; 14.8 |
+| `one-shard.json` | 1.41 | 1.07; 1.9 | 4.4; 6.9 |
+| `kestrel.json`, 50,000, 2 ms apart | 2.65 | 4.19; 6.6 | 10.3; 25.0 |
+
+At 340,000 a killed sequencer stalled writes for 110 ms, and a paused one for 268.

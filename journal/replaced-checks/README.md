@@ -59,3 +59,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that changed when backups went from moments to points](points-for-moments.md)
 - [The keys that a dropped table leaves](dropped-tables-last-version.md)
 - [Checks that looked for a relay, where there is now a gateway](relays-that-became-gateways.md)
+- [A second reading of checks that changed after 59003223](checks-since-59003223.md)

@@ -62,6 +62,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Tokens fell after a recovery that missed two others](tokens-fell-after-two-missed-recoveries.md)
 - [Tokens fell if most survivors' clocks were behind](tokens-fall-beside-slow-clocks.md)
 - [A replica went past a fork, and swept out the last rows of a lost grandchild](fork-swept-a-lost-grandchild.md)
+- [`recover` never ended beside a store that had no files yet](survey-missed-an-unflushed-store.md)
 - [`recover` waited for a seed that was drained](recover-awaited-a-drained-seed.md)
 - [A `recover` that woke from a pause recovered a shard that served again](woken-recover-recovered-a-serving-shard.md)
 - [An unsalted store of a lost history played on while the checksum layer was off](unsalted-store-of-a-lost-history.md)

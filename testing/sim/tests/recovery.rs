@@ -150,6 +150,7 @@ stories!(
     recover_takes_a_lost_childs_rows_from_a_former_replica_of_a_serving_parent,
     recover_takes_a_lost_childs_rows_from_a_serving_parents_replica_at_the_fork,
     recover_takes_a_lost_grandchilds_rows_from_a_replica_at_the_fork,
+    recover_takes_a_lost_childs_rows_from_a_store_that_has_no_files_yet,
     tokens_rise_after_a_recovery_that_missed_two_recent_ones,
     recover_ends_though_no_members_disk_is_left,
     a_paused_recovery_does_not_make_the_map_forget_a_later_ones_era,

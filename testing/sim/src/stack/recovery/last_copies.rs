@@ -101,6 +101,37 @@ pub fn recover_takes_a_lost_grandchilds_rows_from_a_replica_at_the_fork(
     Scene::play_with(sim, 15, |it| it.trim.flush_every = ms(3_600_000), story)
 }
 
+/// The replica that waits at the fork has played the parent's log from its start, and flushed nothing.
+pub fn recover_takes_a_lost_childs_rows_from_a_store_that_has_no_files_yet(
+    sim: &Sim,
+) -> Result<(), String> {
+    let story = async |scene: Scene| {
+        // The parent stays where it was founded, since a move would have its log trimmed.
+        let (admin, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        let is_idle = |it: &&NodeId| ![MEMBERS[0], SECOND_FIVE[0]].contains(it);
+        let survivor = *scene.servers.iter().rfind(is_idle).expect("there are five");
+        let others = stage.ids.iter().rev().filter(|it| !scene.servers.contains(it));
+        let lost = Vec::from_iter(others.copied().take(5));
+        for &shard in stage.shards.iter().filter(|&&it| it != SHARD) {
+            admin.move_shard(shard, MEMBERS.into()).await.expect("all is well");
+        }
+        for name in partitions() {
+            scene.write_ballast(name).await;
+        }
+        scene.kill(survivor);
+        let child = admin.split_shard(SHARD).await.expect("a majority runs");
+        admin.move_shard(child, lost.clone()).await.expect("a majority runs");
+        // Until its former replicas have deleted their stores.
+        sim.sleep(ms(15_000)).await;
+        lost.iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.replace_file(survivor, &file_of(SHARD), &DiskCopy::default());
+        scene.cluster.release_all();
+        scene.recover().await;
+        scene.assert_rows().await;
+    };
+    Scene::play_with(sim, 15, |it| it.trim.flush_every = ms(3_600_000), story)
+}
+
 fn after_losing_a_child(sim: &Sim, meanwhile: impl AsyncFnOnce(&Scene)) -> Result<(), String> {
     let story = async |scene: Scene| {
         let child = scene.split_without_the_survivor().await;

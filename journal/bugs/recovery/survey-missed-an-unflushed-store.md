@@ -22,4 +22,4 @@ A replica that is still empty at the survey may come to such a fork just after i
 With the fix, seed 27 seems to show this: n7 waits through the first attempt, and passes the fork in the second.
 
 ## Tests
-`recover_takes_a_lost_childs_rows_from_a_store_that_has_no_files_yet`.
+`recover_takes_a_lost_childs_rows_from_a_store_that_has_no_files_yet`. There the parent serves. Without the fix `recover` succeeds, and the child lacks rows that the unlisted store has.

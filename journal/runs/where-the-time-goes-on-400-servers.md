@@ -92,3 +92,10 @@ A profile of 16 machines, just after the loading, divides the servers' CPU:
 4. **The namespace is bound by packets**, with a connection for each session. Its five replicas used only 11 cores. The small cluster showed the tunnels' threads full at that load.
    Three replicas may hold 53,157 connections, so without a zone about 7,000 sessions had no place.
 5. **At twice the load the tables did 1.6 times as much on 1.1 times the cores.** So most of their cost is fixed. The hottest shards shed the rest, and the namespace did not shed: its calls waited for seconds.
+
+## A second run, at efc66ce0, did not get past the loading
+It was to show the gateways, the new rounds and stores, and [the changes to placement](../decisions/cluster/placement-and-restarts-at-full-size.md). Twelve servers had machines of their own, as gateways.
+Founding now gave every table server one shard.
+
+**Within a minute of the first write, 219 servers had fallen silent**, and 63 shards were down. No fault had been made. In the one whose stacks we read, no thread was blocked or at work,
+and its HTTP port still answered. The same hang had just been seen on one machine. So there are no figures for that build.

@@ -4,7 +4,7 @@
 This follows [the run at full size](../../runs/where-the-time-goes-on-400-servers.md), and [A zone is lost](a-zone-is-lost.md).
 
 ## Placement
-The first three changes were made after the earlier run on 400 servers, and had stayed in ec261224. **None of the four has been measured on many machines since.**
+The first three changes were made after the earlier run on 400 servers, and had stayed in ec261224. **On many machines, only the even founding has been seen since.**
 
 | the run showed | the change |
 | --- | --- |

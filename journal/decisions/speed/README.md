@@ -45,3 +45,4 @@
 - [Stores beyond memory](stores-beyond-memory.md): cold gets, flushes by bytes, and one budget
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
+- [A profile-guided build, unfinished](a-profile-guided-build.md)

@@ -63,6 +63,11 @@ impl Timers {
         Sleep { timers: self, due, registered: None }
     }
 
+    pub fn show(&self) -> String {
+        let (state, now) = (self.state.lock(), now() as i64);
+        format!("timers={} first={:?} fd={:?} passed={} w={}", state.waiting.len(), state.first().map(|it| it as i64 - now), state.timerfd_due.map(|it| it as i64 - now), self.passed.load(SeqCst) as i64 - now, state.is_loop_waiting)
+    }
+
     /// How long it is until the first ends.
     pub fn first_in(&self) -> Option<Duration> {
         self.state.lock().first().map(time_until)

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 
-use crate::host::with_result;
 use crate::{Disk, Host, Instant};
 
 /// A small write that has taken this long is taken to hang.
@@ -78,7 +77,7 @@ impl Host {
             writes.unfinished.push(began);
             writes.last_began = began;
         });
-        let (work, outcome) = with_result(move || {
+        self.unblock(move || {
             let (outcome, now) = (write(), host.now());
             host.disk_health.writes.send_modify(|writes| {
                 let Writes { unfinished, slow_until, crawls_until, .. } = writes;
@@ -92,9 +91,7 @@ impl Host {
                 }
             });
             outcome
-        });
-        self.machine.spawn_sync(work);
-        outcome
+        })
     }
 
     pub fn disk_pace(&self) -> DiskPace {

@@ -29,10 +29,6 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
-    /// See [`Host::unblock_timed`]. The work must wake no task until it ends.
-    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
-        self.spawn_blocking(work);
-    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -287,7 +283,7 @@ impl Host {
     }
 }
 
-pub(crate) fn with_result<T: Send + 'static>(
+fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();

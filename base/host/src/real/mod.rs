@@ -89,11 +89,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
-        isolated::APPLY_THREADS.spawn(self.runtime.clone(), work);
-    }
-
-    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
-        isolated::SYNC_THREADS.spawn(self.runtime.clone(), work);
+        isolated::spawn(self.runtime.clone(), work);
     }
 
     fn network(&self) -> &dyn Network {

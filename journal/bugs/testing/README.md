@@ -10,3 +10,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A model's test failed one run in fifty](shrinking-took-steps-never-offered.md)
 - [A seed did not replay, one time in two](pre-votes-in-a-random-order.md)
 - [The store's tests passed, and then crashed as they exited](crash-at-exit.md)
+- [A miscompiled flag silenced nodes](miscompiled-flag-silenced-nodes.md)

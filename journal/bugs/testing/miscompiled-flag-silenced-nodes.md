@@ -1,0 +1,1 @@
+# A miscompiled flag silenced nodes

@@ -25,3 +25,6 @@ What is lost: these two scripts no longer stop a *relay* of ZooKeeper's clients,
 
 `pipelined_sessions_see_one_history_in_order_through_faults` overloaded one node at random, and asks that some write meet that. By gateway on seed 0 none did, most likely since gateways
 gather at one replica. It now overloads every node at those times. Its seeds, timing and assertions are the same. No independent reader has seen this yet.
+
+`pipelined_sessions_see_one_history_in_order_through_faults` demands that an overload was met, and through gateways its first seed met none. It now overloads every node, and not one at random, since gateways gather at one replica.
+Its seeds and assertions are unchanged. The cause was inferred and not traced.

@@ -30,3 +30,5 @@ The reader is a model that wrote none of this, and only read the changes.
 - **Looking again: a little weaker.** The old checks needed two good looks in a row, and the new need one. So a cluster that keeps falling ill and recovering now passes
   whenever one look finds it well, where the second look might have caught it. One that stays ill, has lost a node or has diverged still fails.
   To wait for two good looks in a row, within the same deadline, would mend the race and lose nothing.
+
+After that reading, `wait_out` asks for two good looks in a row.

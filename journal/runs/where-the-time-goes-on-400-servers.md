@@ -99,3 +99,4 @@ Founding now gave every table server one shard.
 
 **Within a minute of the first write, 219 servers had fallen silent**, and 63 shards were down. No fault had been made. In the one whose stacks we read, no thread was blocked or at work,
 and its HTTP port still answered. The same hang had just been seen on one machine. So there are no figures for that build.
+Its cause was [a miscompiled flag](../bugs/testing/miscompiled-flag-silenced-nodes.md), which is mended.

@@ -44,7 +44,7 @@ Before any change, two million rows were not healthy in 45 s, in a run that fill
 ## The idle machine
 A release build of 73cbc103 ran on 32 idle cores, and **every cluster stopped serving or failed its load under a flood of puts**. One had no fault at all, and failed while it was filled.
 `catch_up_at_saturation` had 73 s without a commit, and no majority of the MetaStore. No node's log was kept, which was the driver's mistake.
-[The write round's session](../speed/the-write-round.md) on that machine failed in its preload too, on a build that had none of these changes. It did not repeat on the shared machine.
+[The write round's benchmark](../speed/the-write-round.md) on that machine failed in its preload too, on a build that had none of these changes. The cause was [a miscompiled flag](../../bugs/testing/miscompiled-flag-silenced-nodes.md).
 
 ## Options not taken
 - *Divide the digest at the store's files, and keep one hash in order.* It needs no new format, but each reader would hold its rows until its turn.

@@ -11,7 +11,7 @@
 ## The design
 - **The index packs its keys**, each without the start that it shares with the last. In partitions of 15 rows that is about 11 bytes a key, not 50.
 - **A scan gets the rows that it lacks by their keys**, up to 17 at once, so filters spare it most files. It learns that it is cold without asking RocksDB. Past 32 rows it uses an iterator.
-  Many gets now end a store's wait for more files, as one range does.
+  Many gets now end a store's wait for more files, as one range does. (No longer, since [filters are pinned](../speed/stores-beyond-memory.md).)
 - **The player fetches an entry's cold rows before it applies it**, on up to 16 threads. It passes each layer's header, and a database names the keys that a command will get.
   That decodes commands twice, so it is done only for 30 s after a cold row. The batch that meets the first one thus still waits, as does any row that no database named.
 - **A drain adds a page to the index for each run of tombstones** that it leaves where the index has a gap. A range goes from RocksDB back to the index at such a page.

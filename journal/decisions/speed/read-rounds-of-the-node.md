@@ -105,7 +105,7 @@ Under `many-clients.json` our links now take 16 µs a message to write, read and
 
 ## The idle machine gave no figures
 On 32 idle EPYC cores, 2332d771 stopped serving within seconds of `kestrel.json`'s preload, in three runs of three, with no fault, panic or warning. That build has these rounds, the write round's loops
-and much else, and **the cause was not found in that session**. Its `scripts/trial-hang` shows it, and its `scripts/trial` has the runs that were meant to follow. One run of 97c10ed1 there:
+and much else, and the cause was [a miscompiled flag](../../bugs/testing/miscompiled-flag-silenced-nodes.md). Its `scripts/trial-hang` shows it, and its `scripts/trial` has the runs that were meant to follow. One run of 97c10ed1 there:
 
 | | cores | reads' p50; p99, ms | writes' |
 | --- | --- | --- | --- |

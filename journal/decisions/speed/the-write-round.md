@@ -99,3 +99,6 @@ So neither wins everywhere, and the gap follows the rate: a busy shard gets quic
 ## Checks that moved
 `base/host/tests/host/pace.rs` tested the stretch of `Pace`, which the cadence has replaced. Its three tests are now in `cadence.rs`, with the same senders and the same bounds on rounds and on lost requests.
 A heavy stream's batch is bounded in bytes, where it was 128 requests.
+
+## Taken out since
+The sync thread no longer acknowledges. In a plain release build that part met [a bug of the compiler](../../bugs/testing/miscompiled-flag-silenced-nodes.md), and nodes fell silent. Figures above that include it are of incremental builds. Its code is in efc66ce0.

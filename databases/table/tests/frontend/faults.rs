@@ -76,8 +76,11 @@ async fn a_client_that_reads_no_replies_stops_only_its_own_stream() {
     let mut other = cluster.stub(1).await;
     other.write(write([put("p", "large", blob(1_000_000))])).await.unwrap();
     let mut deaf = Pipeline::open(cluster.stub(1).await).await;
-    deaf.send((0..GETS).map(|tag| (tag, Request::Get(get("p", "large")))));
+    let large_get = |tag| (tag, Request::Get(get("p", "large")));
+    // Until the first barrier has passed, no reply waits for the client, and any number may be taken.
+    deaf.send((0..GETS / 10).map(large_get));
     deaf.next().await;
+    deaf.send((GETS / 10..GETS).map(large_get));
 
     for _ in 0..200 {
         other.get(get("p", "s")).await.unwrap();

@@ -38,3 +38,5 @@ After that reading, `wait_out` asks for two good looks in a row.
 `a_client_that_reads_no_replies_stops_only_its_own_stream` sent 10,000 gets of a large row at once, and demanded that under half be taken. A stream takes 1,024 a turn until replies wait for its client,
 and none does before the first barrier has passed. By reading, reads are now paced, so that can take over five turns. In a plain build it failed 21 times in 30.
 It now sends a tenth, waits for one reply, and sends the rest. The number of calls and the limit are unchanged.
+An independent reader (a model) agreed that the old test was wrong, and found the new one weaker, since flow control might stop the stream first. On its advice the client reads ten more replies.
+Nobody has yet seen the new test fail with `wants_more` forced true.

@@ -81,6 +81,10 @@ async fn a_client_that_reads_no_replies_stops_only_its_own_stream() {
     deaf.send((0..GETS / 10).map(large_get));
     deaf.next().await;
     deaf.send((GETS / 10..GETS).map(large_get));
+    // So that the stream has turns in which it could take them.
+    for _ in 0..10 {
+        deaf.next().await;
+    }
 
     for _ in 0..200 {
         other.get(get("p", "s")).await.unwrap();

@@ -40,3 +40,8 @@ and none does before the first barrier has passed. By reading, reads are now pac
 It now sends a tenth, waits for one reply, and sends the rest. The number of calls and the limit are unchanged.
 An independent reader (a model) agreed that the old test was wrong, and found the new one weaker, since flow control might stop the stream first. On its advice the client reads ten more replies.
 Nobody has yet seen the new test fail with `wants_more` forced true.
+
+## A write that 97c10ed1 left in doubt
+
+On a crowded machine `old_data_opens` twice could not set its scene, since the old program answered a write with 504. The likely cause, a disk that other work held up, was not traced.
+While the old program runs, a put or a delete is now sent again after that. What is asked of the new program is unchanged. Nobody else has checked this.

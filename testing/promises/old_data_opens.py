@@ -73,10 +73,12 @@ class Client:
         self.zk(wire.AUTH, i32(0) + string("digest") + string("ada:word"))
 
     def ask(self, method, path, body=None, who="root"):
-        """(status, answer). It tries again only after the failures that change nothing."""
+        """(status, answer). It tries again after the failures that change nothing, and a put or a delete that the old program left in doubt."""
+        is_scene = clusters.STRATUM == OLD and method in ("PUT", "DELETE")
+
         def once():
             self.last = self.cluster.http(method, path, body, node=self.node, who=who, timeout=30)
-            return self.last[0] not in (429, 503)
+            return self.last[0] not in (429, 503) and not (is_scene and self.last[0] == 504)
         wait_for(once, 20)
         return self.last
 

@@ -32,3 +32,7 @@ We should have tried the plain build on our own machine first. It hung there at 
 The flag is set in a branch. The sync's thread also no longer runs control tasks: that was taken out before the cause was known. It saved about 7% of a quiet shard's CPU, and may come back.
 
 **Test what ships.** An incremental build cannot show this. CI builds the plain one.
+
+## Other places
+We emitted the optimised MIR of the program's 24 crates, and looked for a `bool` that is read and never set. That finds the example above, and nothing in the program.
+The libraries were not searched, and no test guards against a new such place.

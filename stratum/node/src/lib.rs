@@ -27,6 +27,8 @@ mod members_file;
 mod needs;
 pub mod network;
 mod privacy;
+#[cfg(profile_generate)]
+mod profile;
 mod reserve;
 mod shared_pages;
 pub mod store_memory;
@@ -92,6 +94,8 @@ impl Args {
             }
         }
         log.finish();
+        #[cfg(profile_generate)]
+        profile::write_counts();
         signal_hook::low_level::exit(served.is_err().into())
     }
 }

@@ -39,6 +39,7 @@ func main() {
 	only := flag.String("only", "", "run the trials whose name and number of callers match this")
 	length := flag.Duration("for", 3*time.Second, "how long each trial lasts")
 	basePort := flag.Int("base-port", 0, "the cluster's first port")
+	running := flag.String("cluster", "", "the cluster.json of a running cluster, to use in place of a new one")
 	flag.Parse()
 	nodes := &cluster.Cluster{System: *target}
 	interrupted := make(chan os.Signal, 1)
@@ -48,16 +49,21 @@ func main() {
 		nodes.Close()
 		os.Exit(2)
 	}()
-	err := runAll(nodes, *basePort, regexp.MustCompile(*only), *length)
+	var err error
+	if *running != "" {
+		err = nodes.Read(*running)
+	} else {
+		err = nodes.Up(5, *basePort)
+	}
+	if err == nil {
+		err = runAll(nodes, regexp.MustCompile(*only), *length)
+	}
 	if nodes.Close(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runAll(nodes *cluster.Cluster, basePort int, only *regexp.Regexp, length time.Duration) error {
-	if err := nodes.Up(5, basePort); err != nil {
-		return err
-	}
+func runAll(nodes *cluster.Cluster, only *regexp.Regexp, length time.Duration) error {
 	trials, err := etcdTrials(nodes)
 	if err == nil && nodes.System == cluster.Stratum {
 		var more []trial

@@ -53,3 +53,25 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: k, severity: critical}
             exp_annotations: {summary: 2 shards are served by no node, description: "`stratum status` says why. See docs/runbook.md#a-shard-that-has-stalled."}
+  - interval: 1m
+    input_series:
+      - {series: 'stratum_backup_running{cluster="k", instance="a"}', values: 1x9 0x70}
+      - {series: 'stratum_call_seconds_bucket{cluster="k", database="table", table="t", kind="read", le="0.02"}', values: 0+600x20 12000x20}
+      - {series: 'stratum_call_seconds_bucket{cluster="k", database="table", table="t", kind="read", le="0.16"}', values: 0+600x40}
+      - {series: 'stratum_call_seconds_bucket{cluster="k", database="table", table="t", kind="read", le="+Inf"}', values: 0+600x40}
+      - {series: 'stratum_call_seconds_count{cluster="k", database="table", table="t", kind="read"}', values: 0+600x40}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: StratumNoBackup}
+      - eval_time: 75m
+        alertname: StratumNoBackup
+        exp_alerts:
+          - exp_labels: {cluster: k, severity: warning}
+            exp_annotations: {summary: The cluster is not being backed up, description: "Run `stratum backup start`."}
+      - {eval_time: 20m, alertname: StratumCallsSlow}
+      - eval_time: 35m
+        alertname: StratumCallsSlow
+        exp_alerts:
+          - exp_labels: {cluster: k, database: table, table: t, kind: read, severity: warning}
+            exp_annotations:
+              summary: The p99 of each read of table t is over 80 ms
+              description: "Look for a busy client or key with `stratum top`."

@@ -101,6 +101,22 @@ groups:
         annotations:
           summary: "The backup is {{ $value }} s behind its schedule"
           description: "The log is kept for it for five to ten minutes. Run `stratum backup status`."
+      - alert: StratumNoBackup
+        expr: max by (cluster) (stratum_backup_running) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is not being backed up"
+          description: "Run `stratum backup start`."
+      - alert: StratumCallsSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (le, cluster, database, table, kind) (rate(stratum_call_seconds_bucket[5m]))) > 0.08
+          and sum by (cluster, database, table, kind) (rate(stratum_call_seconds_count[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of each {{ $labels.kind }} of {{ $labels.database }} {{ $labels.table }} is over 80 ms"
+          description: "Look for a busy client or key with `stratum top`."
       - alert: StratumOverloaded
         expr: sum by (cluster) (rate(stratum_table_shed_total[5m])) > 1
         for: 5m

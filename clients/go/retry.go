@@ -125,8 +125,12 @@ func (r *retry) after(node *node, failure *pb.Failure) error {
 		}
 		r.tried = append(r.tried, node)
 	}
+	pause := r.pause(failure.Code)
+	if failure.RetryAfterMs > 0 && !r.mayHaveChanged() {
+		pause = time.Duration(failure.RetryAfterMs) * time.Millisecond
+	}
 	select {
-	case <-time.After(min(r.pause(failure.Code), time.Until(r.deadline))):
+	case <-time.After(min(pause, time.Until(r.deadline))):
 	case <-r.ctx.Done():
 	case <-r.client.life.Done():
 	}

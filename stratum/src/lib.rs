@@ -43,6 +43,10 @@ enum Command {
     Access(commands::access::Args),
     /// Say what is wrong with the cluster, and what to do about it
     Status(commands::status::Args),
+    /// Show the busiest keys, tables and clients
+    Top(commands::top::Args),
+    /// Limit the calls or the space of a client, a table or an instance
+    Quota(commands::quota::Args),
     /// Create a table, and put, get, scan or delete its rows
     Table(commands::table::Args),
     /// Make, list, restore or drop further namespaces and key-value stores
@@ -85,6 +89,8 @@ impl Command {
             Self::Certs(args) => args.run()?,
             Self::Access(args) => args.run()?,
             Self::Status(args) => return args.run(),
+            Self::Top(args) => args.run()?,
+            Self::Quota(args) => args.run()?,
             Self::Table(args) => args.run()?,
             Self::Instance(args) => args.run()?,
             Self::Log(args) => args.run()?,

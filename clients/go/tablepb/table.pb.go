@@ -2242,9 +2242,12 @@ func (*Reply_Failure) isReply_Response() {}
 func (*Reply_Transact) isReply_Response() {}
 
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=stratum.table.v1.Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=stratum.table.v1.Code" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// With CODE_OVERLOADED from a quota: do not send the call again sooner. A unary call has it in the
+	// trailer `grpc-retry-pushback-ms`.
+	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2291,6 +2294,13 @@ func (x *Failure) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Failure) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type ListTablesRequest struct {
@@ -3870,10 +3880,11 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x19.stratum.table.v1.FailureH\x00R\afailure\x12@\n" +
 	"\btransact\x18\x06 \x01(\v2\".stratum.table.v1.TransactResponseH\x00R\btransactB\n" +
 	"\n" +
-	"\bresponse\"O\n" +
+	"\bresponse\"u\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.stratum.table.v1.CodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x13\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x13\n" +
 	"\x11ListTablesRequest\",\n" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\",\n" +

@@ -106,7 +106,12 @@ impl Retry {
         if code == Code::Overloaded && self.backing_off.is_none() && !self.may_have_changed() {
             return Err(Error::Overloaded);
         }
-        let resume = Instant::now() + self.pause(code);
+        let mut resume = Instant::now() + self.pause(code);
+        if failure.retry_after_ms > 0 && !self.may_have_changed() {
+            resume = Instant::now() + Duration::from_millis(failure.retry_after_ms.into());
+            // To fail at once would let a caller that loops flood the node faster than before.
+            sleep_until(resume.min(self.deadline)).await;
+        }
         if resume >= self.deadline || (code == Code::SessionExpired && self.may_have_changed()) {
             let why = format!("{}: {}", node.address, failure.message);
             return Err(self.give_up(Error::Refused, why));

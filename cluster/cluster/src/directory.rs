@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use stratum_host::Host;
 use stratum_log::MetaError;
-use stratum_serving::{Directory, Hosts, Served, check_revision};
+use stratum_serving::{Directory, Hosts, Meters, Served, check_revision};
 use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
@@ -129,6 +129,10 @@ impl<D: Database> Directory<D> for Node {
 
     fn common_format(&self) -> Format {
         self.format()
+    }
+
+    fn meters(&self) -> Meters {
+        self.usage().meters.clone()
     }
 
     fn last_recovery(&self) -> u64 {

@@ -13,6 +13,7 @@
 //! stamps     whose data folder and stores these are
 //! access     clients' grants
 //! users      passwords and roles
+//! usage      the busiest keys, tables and clients, and their quotas
 //! admin      founding, status, and what an operator can do to a shard
 //! recovery   going on without disks that will never return
 //! backup     copies of it all outside the cluster, and founding a cluster on one
@@ -38,6 +39,7 @@ mod shard;
 mod split;
 mod stalls;
 mod stamps;
+mod usage;
 mod users;
 
 pub use admin::{
@@ -53,3 +55,6 @@ pub use node::{Node, Settings};
 pub use placement::{Location, Placement};
 pub use recovery::{Consent, Recovered};
 pub use shard::{LayerSettings, ShardLoad, Stores, standard_layers};
+pub use usage::{
+    Gathered, HotKey, Quota, QuotaSubject, TOP_WINDOW, TRAFFIC_STEP, Tally, Top, TrafficPoint, Used,
+};

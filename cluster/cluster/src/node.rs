@@ -24,6 +24,7 @@ use crate::instances::Ports;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 use crate::stalls::Stalls;
+use crate::usage::Usage;
 use crate::{ControllerSettings, FrontendHealth, Stores};
 
 pub struct Settings {
@@ -66,6 +67,7 @@ struct Inner {
     stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
+    usage: Usage,
     frontend_health: Mutex<FrontendHealth>,
     ports: Ports,
     loglets: Arc<Loglets>,
@@ -138,6 +140,7 @@ impl Node {
             relays_departure: watch::Sender::new(false),
             refusal: watch::Sender::default(),
             gate: Gate::default(),
+            usage: Usage::default(),
             frontend_health: Mutex::default(),
             ports: Ports::default(),
             storage,
@@ -167,6 +170,7 @@ impl Node {
             self.stamp_folder(),
             self.register(),
             self.measure_loads(),
+            self.track_usage(),
             self.disk_budget().run(self.peers()),
             self.share_logical_time(),
             self.host_shards(),
@@ -226,6 +230,10 @@ impl Node {
         if map.format.has(Feature::SharedReadRounds) {
             self.loglets().start_sharing_read_rounds();
         }
+        match map.cluster {
+            Some(_) => self.0.usage.follow(&map, self.host().now()),
+            None => self.0.usage.follow(&self.borrowed_map().read(), self.host().now()),
+        }
         drop(map);
         self.0.map_changes.send_replace(());
     }
@@ -250,6 +258,10 @@ impl Node {
     /// What status says of this node's ports. Whoever serves them keeps it up to date.
     pub fn frontend_health(&self) -> MutexGuard<'_, FrontendHealth> {
         self.0.frontend_health.lock()
+    }
+
+    pub(crate) fn usage(&self) -> &Usage {
+        &self.0.usage
     }
 
     pub(crate) fn ports(&self) -> &Ports {

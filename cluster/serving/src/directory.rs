@@ -6,6 +6,8 @@ use async_trait::async_trait;
 use stratum_stack::{Database, Dataset, DatasetId, Failure, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
+use crate::Meters;
+
 /// Says where a database's datasets (tables, say) are, as one node sees it.
 #[async_trait]
 pub trait Directory<D: Database>: Send + Sync {
@@ -71,6 +73,11 @@ pub trait Directory<D: Database>: Send + Sync {
     /// The cluster's format, as far as this node has heard. It only rises.
     fn common_format(&self) -> Format {
         Format::NEWEST
+    }
+
+    /// Where the node counts its clients' calls.
+    fn meters(&self) -> Meters {
+        Meters::default()
     }
 
     /// A number that changes with each recovery, in which shards may lose what they had applied.

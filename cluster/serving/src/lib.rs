@@ -15,6 +15,7 @@
 //! gateway    how nodes that have no replica serve the clients of such a frontend
 //! calls      commands and queries for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
+//! metering   sampling clients' calls, and holding them to their quotas
 //! datasets   creating and listing them
 //! configure  a dataset's settings on every shard, and dropping it
 //! read_all   a whole dataset in pages
@@ -42,6 +43,7 @@ pub mod hub;
 mod job;
 mod limits;
 mod lookup;
+mod metering;
 mod pinned;
 mod propose;
 mod read;
@@ -60,6 +62,10 @@ pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
 pub use gateway::{InstancePort, stream};
 pub use limits::{PATIENCE, over_budget};
+pub use metering::{
+    Allowance, CALL_UNIT_BYTES, Call, Collection, Demand, Effect, Limiter, Limits, Meter, Meters,
+    Outcome, OverLimit, Rate, SAMPLED_KEY_BYTES_MAX, Sample, Ticket, Tickets,
+};
 pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;

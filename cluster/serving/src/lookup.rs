@@ -95,6 +95,11 @@ impl<D: Database> Served<D> {
         Some(found)
     }
 
+    pub(crate) fn name_of(&self, id: DatasetId) -> Option<String> {
+        let name = || self.shared.lookup.names.read().get(&id).cloned();
+        name().or_else(|| self.known_by_id(id).and_then(|_| name()))
+    }
+
     /// What names no place is for the instance's shard.
     pub(crate) fn known_shard_of(&self, place: Option<Place>) -> Option<LogId> {
         match place {

@@ -40,6 +40,31 @@ impl<D: Database> Served<D> {
         attachments.set_sender(self.account().client_name());
         Write { command, attachments }
     }
+
+    /// For a write that a quota has refused.
+    pub(crate) async fn recall(
+        &self,
+        mut write: Write<D>,
+        refusal: Failure,
+    ) -> Result<Answer<D>, Failure> {
+        let explain = write.refuse(refusal)?;
+        self.perform(D::SHARDING.place_of(&write.command), &write).await.map_err(explain)
+    }
+
+    async fn send(&self, write: Write<D>) -> Result<Answer<D>, Failure> {
+        self.admit(Kind::Write)?;
+        self.shared.counters.calls.inc();
+        if self.awaits_delivery(&write) {
+            return Box::pin(self.write_after_delivery(write)).await;
+        }
+        let place = D::SHARDING.place_of(&write.command);
+        let home = place.is_none().then(|| self.fit_replica(self.known_shard_of(None)?));
+        let Some(replica) = home.flatten() else { return self.perform(place, &write).await };
+        // No split can send it elsewhere, so the proposal is the only copy that need be kept.
+        let answering = write.send(self, &replica);
+        drop(write);
+        self.host().timeout(self.patience, answering).await.map_err(|_| unconfirmed())?
+    }
 }
 
 impl<D: Database> Proposing<'_, D> {
@@ -57,23 +82,28 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
     fn into_future(self) -> Self::IntoFuture {
         let Self { served, write } = self;
         Box::pin(async move {
-            served.admit(Kind::Write)?;
-            served.shared.counters.calls.inc();
-            if served.awaits_delivery(&write) {
-                return Box::pin(served.write_after_delivery(write)).await;
+            match served.meter_writes([&write.command]) {
+                Ok(tickets) => tickets.end_with(served.send(write).await),
+                Err(over) => Box::pin(served.recall(write, over.failure)).await,
             }
-            let place = D::SHARDING.place_of(&write.command);
-            let home = place.is_none().then(|| served.fit_replica(served.known_shard_of(None)?));
-            let Some(replica) = home.flatten() else { return served.perform(place, &write).await };
-            // No split can send it elsewhere, so the proposal is the only copy that need be kept.
-            let answering = write.send(served, &replica);
-            drop(write);
-            served.host().timeout(served.patience, answering).await.map_err(|_| unconfirmed())?
         })
     }
 }
 
 impl<D: Database> Write<D> {
+    /// A used-up quota is final, so a write that may be a retry still asks its shard for its first answer.
+    /// Any other fails here. The result explains the failure that it may then meet.
+    pub fn refuse(
+        &mut self,
+        refusal: Failure,
+    ) -> Result<impl FnOnce(Failure) -> Failure + use<D>, Failure> {
+        if refusal.kind != FailureKind::OverQuota || !self.attachments.has_headers() {
+            return Err(refusal);
+        }
+        self.attachments.refuse();
+        Ok(move |why| if Attachments::is_refusal(&why) { refusal } else { why })
+    }
+
     /// For a call that was `made` then.
     pub fn prepare<'a>(
         &self,

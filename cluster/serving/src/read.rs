@@ -57,9 +57,10 @@ impl<D: Database> Served<D> {
     pub async fn read<Q: Query<Database = D>>(&self, query: Q) -> Result<Q::Answer, Failure> {
         // Even where the replica is here, or the mistake would show only in a large cluster.
         self.channel::<Reading<Q>>()?;
+        let ticket = self.meter_read(query.place())?;
         self.admit(Kind::of_read(query.is_large()))?;
         self.shared.counters.calls.inc();
-        self.perform(query.place(), &Reading(query)).await
+        ticket.end_with(self.perform(query.place(), &Reading(query)).await)
     }
 
     /// A linearizable view of one of this node's replicas, for a frontend that is tied to it. One

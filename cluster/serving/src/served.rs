@@ -20,6 +20,7 @@ use crate::forward::{Channels, Outages, Referrals};
 use crate::gateway::stream::LocalStreams;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
+use crate::metering::{DatabaseMeters, Labels};
 use crate::propose::Write;
 use crate::run_queue::RunQueue;
 use crate::transactions::Coordination;
@@ -39,6 +40,7 @@ pub struct Served<D: Database> {
     /// Whose turn the calls take at a replica.
     pub(crate) client: ClientId,
     pub(crate) patience: Duration,
+    pub(crate) labels: Labels,
     /// For the calls that name no place, if that is not the home shard.
     pub(crate) instance_shard: Option<LogId>,
     /// See [`Self::if_revision`].
@@ -64,13 +66,15 @@ pub(crate) struct Shared<D: Database> {
     pub counters: Counters,
     pub transactions: Coordination,
     pub local_streams: LocalStreams,
+    pub meters: DatabaseMeters,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), account: self.account.clone(), ..*self }
+        let (shared, labels) = (self.shared.clone(), self.labels.clone());
+        Self { shared, account: self.account.clone(), labels, ..*self }
     }
 }
 
@@ -96,6 +100,7 @@ impl<D: Database> Served<D> {
             counters: Counters::new(&host, D::NAME),
             transactions: Coordination::default(),
             local_streams: LocalStreams::default(),
+            meters: directory.meters().of(D::NAME, &host),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
@@ -108,6 +113,7 @@ impl<D: Database> Served<D> {
             account,
             client,
             patience: PATIENCE,
+            labels: Labels::default(),
             instance_shard: None,
             if_revision: None,
         };
@@ -121,7 +127,7 @@ impl<D: Database> Served<D> {
     /// Calls that name no client count as one client's, and have no limit on their memory.
     pub fn by(&self, account: &Account) -> Self {
         let (shared, client) = (self.shared.clone(), account.client());
-        Self { shared, account: account.clone(), client, ..*self }
+        Self { shared, account: account.clone(), client, labels: self.labels.clone(), ..*self }
     }
 
     /// The same, with calls that give up after `patience`, in place of [`PATIENCE`].

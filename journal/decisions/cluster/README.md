@@ -32,6 +32,8 @@
 - [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
 - [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)
 - [The audit log is lines in each node's own log](audit-log.md)
+- [Finding hot keys from a sample](finding-hot-keys.md)
+- [Quotas at the frontends, shared once a second](quotas.md)
 - [Rules have names, and code counts on format 7](features-and-one-release.md)
-- [Quotas and `stratum top` are ported, and held back](quotas-held-back.md)
+- [Quotas and `stratum top` were held back once](quotas-held-back.md) (replaced)
 - [What 400 servers showed of placement, and a restart of all](placement-and-restarts-at-full-size.md)

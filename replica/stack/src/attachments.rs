@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use stratum_types::wire;
 
-use crate::{Layer, Tag};
+use crate::{Failure, Layer, Tag};
 
 /// Something for one layer that goes along with a command, such as a request's ID. It is kept as
 /// the header that the layer will [detach](crate::Proposal::detach), so that it can travel.
@@ -91,6 +91,11 @@ impl Attachments {
         self.bytes.extend_from_slice(&0u32.to_le_bytes());
     }
 
+    /// Whether this is how a command fails that was [refused](Self::refuse), and had no first answer.
+    pub fn is_refusal(failure: &Failure) -> bool {
+        *failure == crate::proposal::lacks_layer()
+    }
+
     pub fn dataset_wide(&self) -> &[DatasetWide] {
         &self.dataset_wide
     }
@@ -117,7 +122,8 @@ impl Attachments {
         }
     }
 
-    pub(crate) fn has_headers(&self) -> bool {
+    /// Whether anything is attached.
+    pub fn has_headers(&self) -> bool {
         self.bytes.len() > self.sender_bytes
     }
 

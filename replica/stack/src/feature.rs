@@ -135,6 +135,8 @@ features! {
         BackupsNoteTls,
         /// A node asks the only member of the MetaStore whether its cluster may grow.
         GrowthIntent,
+        /// Nodes ask each other what their clients use, and the map has quotas.
+        Usage,
         /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
         DigestsAreSums,
         /// A snapshot's receiver may ask for the next round while it still reads the last.

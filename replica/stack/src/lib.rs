@@ -65,8 +65,8 @@ pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
 pub use readiness::{Ability, LogSymptoms, Readiness, ReplicaSymptoms, Symptoms};
 pub use replica::{
-    Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState, SnapshotCause,
-    Status, StoredState, StuckEntry, Sweep,
+    ByteCount, Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState,
+    SnapshotCause, Status, StoredState, StuckEntry, Sweep,
 };
 pub use review::Effect;
 pub use roles::{Roles, TimeNeed};

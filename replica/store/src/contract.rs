@@ -127,6 +127,13 @@ pub trait Store: Any + Send + Sync {
     /// About how many bytes it holds. Cheap.
     fn size(&self) -> u64;
 
+    /// The same for a range of keys. It may leave out what has not been flushed. *Slow.*
+    fn size_between(&self, from: &[u8], until: &[u8]) -> u64 {
+        let snapshot = self.snapshot();
+        let rows = snapshot.range(from, until, Direction::Forward).flatten();
+        rows.map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
     /// A node asks every few seconds, so a store may also free the files that it has replaced. *Slow.*
     fn footprint(&self) -> Footprint;
 

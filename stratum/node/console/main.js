@@ -12,12 +12,14 @@ import { overview, remember, verdict } from "./overview.js";
 import { shard } from "./shard.js";
 import { shards } from "./shards.js";
 import { tables } from "./tables.js";
+import { top } from "./top.js";
 import { tree } from "./tree.js";
 
 const PAUSE_MS = 2000;
 
 const VIEWS = new Map([
   ["", { tab: "Overview", draw: overview, isLive: true }],
+  ["top", { tab: "Top", draw: top, isLive: true }],
   ["nodes", { tab: "Nodes", draw: nodes, isLive: true }],
   ["shards", { tab: "Shards", draw: shards, isLive: true }],
   ["shard", { under: "shards", draw: shard, isLive: true }],

@@ -28,6 +28,8 @@ pub(super) fn routes() -> Router<Node> {
         "dom.js",
         "words.js",
         "overview.js",
+        "top.js",
+        "chart.js",
         "nodes.js",
         "shards.js",
         "shard.js",

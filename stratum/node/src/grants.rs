@@ -84,7 +84,7 @@ async fn delete_user(node: &Node, client: &str) -> Result<(), ChangeError> {
     Ok(())
 }
 
-fn refusal(error: ChangeError) -> Refusal {
+pub(super) fn refusal(error: ChangeError) -> Refusal {
     Refusal(match error {
         ChangeError::Rejected(why) => AdminError::Invalid(why.to_string()),
         ChangeError::Unavailable(why) => AdminError::Unavailable(why),

@@ -33,6 +33,7 @@ pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
         .route("/v1/shards/{id}/chain", shared(threads, get(chain)))
         .route("/v1/shards/{id}/figures", shared(threads, get(figures)))
         .route("/v1/instances", get(super::instances::list))
+        .merge(super::top::routes(&node, threads))
         .merge(super::tree::routes(&node))
         .merge(super::imports::routes(&node))
         .merge(super::console::routes())
@@ -61,6 +62,7 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .route("/v1/layers/{layer}", post(switch_layer_everywhere))
         .merge(super::grants::routes())
+        .merge(super::quotas::routes())
         .merge(super::instances::routes())
         .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
@@ -180,7 +182,8 @@ async fn health(State(node): State<Node>) -> Result<&'static str, Refusal> {
 async fn metrics(State(node): State<Node>) -> impl IntoResponse {
     node.set_gauges();
     let metrics = node.host().metrics().clone();
-    ([(header::CONTENT_TYPE, PROMETHEUS_TEXT)], node.host().unblock(move || metrics.render()).await)
+    let page = node.host().unblock(move || metrics.render() + &super::process_metrics::render());
+    ([(header::CONTENT_TYPE, PROMETHEUS_TEXT)], page.await + &node.usage_metrics().await)
 }
 
 async fn status(State(node): State<Node>) -> Json<Status> {

@@ -22,6 +22,7 @@ fn http(path: &str) -> Option<Need> {
         ["healthz"] | [""] | ["console", _] => Some(Need::Certificate),
         ["v1", "sessions" | "tree" | "instances"] => Some(Need::Certificate),
         ["v1", "tables", ..] | ["v1", "transactions"] => Some(Need::Database(Table::NAME)),
+        ["v1", "top" | "traffic"] | ["v1", "traffic", _] => Some(Need::Cluster(Right::Read)),
         ["metrics"] | ["v1", "status" | "history"] | ["v1", "shards", _, "chain" | "figures"] => {
             Some(Need::Cluster(Right::Read))
         }

@@ -53,3 +53,38 @@ fn resume_waits_for_a_node_that_is_starting() {
     let report = runner::run(story, 0..6, 2, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
 }
+
+mod usage {
+    use stratum_sim::runner;
+    use stratum_sim::stack::usage;
+
+    #[test]
+    fn top_names_the_hot_key_and_its_client_within_two_seconds_across_groups() {
+        let report = runner::run(usage::find_a_hot_key, 0..1, 1, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    }
+
+    #[test]
+    fn a_rate_holds_across_nodes_and_failures_and_spares_a_client_within_it() {
+        let report = runner::run(usage::flood_past_a_rate, 0..6, 2, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    }
+
+    #[test]
+    fn a_rate_counts_the_bytes_of_requests_and_answers() {
+        let report = runner::run(usage::flood_with_large_calls, 0..2, 2, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    }
+
+    #[test]
+    fn fast_writers_pass_a_quota_of_space_by_under_a_fifth() {
+        let report = runner::run(usage::outrun_the_count, 0..2, 2, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    }
+
+    #[test]
+    fn a_full_table_takes_only_deletes_through_a_failover_and_a_split_until_it_has_room() {
+        let report = runner::run(usage::fill_a_table, 0..6, 2, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    }
+}

@@ -41,6 +41,14 @@ class SessionExpired(Exception):
         self.address = address
 
 
+def _retry_after(failure: grpc.RpcError) -> float:
+    """The seconds that a quota asks the call to wait, or 0."""
+    for name, value in failure.trailing_metadata() or ():
+        if name == "grpc-retry-pushback-ms" and value.isdigit():
+            return int(value) / 1000
+    return 0.0
+
+
 class Retry:
     def __init__(
         self,
@@ -89,16 +97,17 @@ class Retry:
                 return reply.FromString(send(encoded, timeout=self.attempt_timeout()))
             except grpc.RpcError as failure:
                 code, why = failure.code(), failure.details() or ""
+                retry_after = _retry_after(failure)
             except ValueError as closed:
                 # Another thread closed the channel just as this attempt began.
-                code, why = StatusCode.CANCELLED, str(closed)
+                code, why, retry_after = StatusCode.CANCELLED, str(closed), 0.0
             # A cluster that was restored from a backup does not know the old one's sessions.
             is_foreign = code == StatusCode.INVALID_ARGUMENT and "issue that session" in why
             if code == StatusCode.FAILED_PRECONDITION or is_foreign:
                 raise SessionExpired(why, node.address)
-            self.after(node, code, why)
+            self.after(node, code, why, retry_after)
 
-    def after(self, node: Node, code: StatusCode, why: str) -> None:
+    def after(self, node: Node, code: StatusCode, why: str, retry_after: float = 0.0) -> None:
         """Waits until it is time for another attempt, or raises why there will be none."""
         if code == StatusCode.UNIMPLEMENTED:
             why = why or f"{node.address} is too old for this call; upgrade it"
@@ -114,12 +123,17 @@ class Retry:
         if not (is_overloaded and self._changes):
             self.tried.append(node.address)
         why = (node.tunnel and node.tunnel.failure) or why
-        self.pause(f"{node.address}: {why}", is_overloaded=is_overloaded)
+        self.pause(f"{node.address}: {why}", is_overloaded=is_overloaded, asked=retry_after)
 
-    def pause(self, why: str, *, is_overloaded: bool = False) -> None:
+    def pause(self, why: str, *, is_overloaded: bool = False, asked: float = 0.0) -> None:
         first = _OVERLOADED_PAUSE_MIN if is_overloaded else _PAUSE_MIN
         pause = min(_PAUSE_MAX, first * 2 ** min(self._failures, 10)) * random.uniform(0.5, 1)
         self._failures += 1
+        if asked and not self.is_in_doubt:
+            pause = asked
+            if pause >= self.left():
+                # To fail at once would let a caller that loops flood the node faster than before.
+                time.sleep(max(0.0, self.left()))
         if pause >= self.left():
             why = f"the time is up, and the last attempt failed: {why}"
             raise self._give_up(errors.Unavailable, why)

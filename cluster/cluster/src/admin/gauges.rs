@@ -33,6 +33,12 @@ impl Node {
         set("shards_impaired", "Of those, the ones for which it awaits something", impaired as u64);
         set("replica_lag_seconds", "How long entries wait for its slowest replica", lag);
         set("backup_delay_seconds", "How far behind their schedule its backups are", delay);
+        let is_backed_up = self.map().has_backup_plan();
+        set(
+            "backup_running",
+            "1 if a backup has been started, and not stopped",
+            is_backed_up.into(),
+        );
         set("store_bytes", "Size of its replicas' stores", bytes);
         set("storage_failed", "1 if it cannot write its log", own.disk.failure.is_some().into());
         let lost = own.disk.lost_entries.len() as u64;

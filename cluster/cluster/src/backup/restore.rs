@@ -132,6 +132,10 @@ impl Backups {
         self.node.make_default_instances().await?;
         self.node.await_lease_default().await;
 
+        let quotas = |now: Option<Vec<crate::Quota>>| {
+            (now.unwrap_or_default() != map.quotas).then(|| map.quotas.clone())
+        };
+        self.node.update(Key::Quotas, quotas).await.map_err(unavailable)?;
         // An earlier attempt may have given rights that the backup has lost since.
         let mut grants = self.node.grants().await?;
         grants.values_mut().for_each(Vec::clear);

@@ -12,7 +12,7 @@ use stratum_types::LogId;
 
 use super::{Backups, unless_lost};
 use crate::map::{ClusterRecord, Dropped, Key, Lineage, Map, SplitPlan, from_json};
-use crate::{Instance, Purpose};
+use crate::{Instance, Purpose, Quota};
 
 const FOLDER: &str = "maps";
 
@@ -27,6 +27,8 @@ pub(super) struct SavedMap {
     /// Only a legacy backup lists these.
     pub dropped: Dropped,
     pub last_dataset_id: u32,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub quotas: Vec<Quota>,
     /// By client.
     pub grants: BTreeMap<String, Vec<Grant>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -65,6 +67,7 @@ pub(super) struct Layout {
 #[derive(Clone)]
 pub(super) struct Rights {
     last_dataset_id: u32,
+    quotas: Vec<Quota>,
     grants: BTreeMap<String, Vec<Grant>>,
     users: Option<Users>,
     token_floor: Option<TokenFloor>,
@@ -138,13 +141,14 @@ impl Layout {
                 by_name.iter().map(|(name, it)| (name.clone(), rerouted(it))).collect(),
             );
         }
-        let Rights { last_dataset_id, grants, users, token_floor, has_tls } = rights;
+        let Rights { last_dataset_id, quotas, grants, users, token_floor, has_tls } = rights;
         SavedMap {
             cluster: self.cluster.clone(),
             shards,
             datasets,
             dropped: Dropped::default(),
             last_dataset_id,
+            quotas,
             grants,
             users,
             token_floor,
@@ -220,6 +224,7 @@ impl SavedMap {
             held.retain(|it| it.on.split_once('/').is_none_or(|(_, name)| is_same_instance(name)));
         }
         (self.grants, self.users, self.has_tls) = (grants, newest.users.clone(), newest.has_tls);
+        self.quotas.clone_from(&newest.quotas);
         self.last_dataset_id = self.last_dataset_id.max(newest.last_dataset_id);
         self.token_floor = self.token_floor.max(newest.token_floor);
     }
@@ -230,6 +235,8 @@ impl Backups {
         let unavailable = |why: &dyn std::fmt::Display| BackupError::Unavailable(why.to_string());
         let last_id =
             self.node.read_record(Key::LastDatasetId).await.map_err(|why| unavailable(&why))?;
+        let quotas = self.node.read_record(Key::Quotas).await.map_err(|why| unavailable(&why))?;
+        let quotas = quotas.unwrap_or_default();
         let grants = self.node.grants().await.map_err(|why| unavailable(&why))?;
         let users = self.node.users_for_backup().await.map_err(|why| unavailable(&why))?;
         let token_floor =
@@ -237,6 +244,13 @@ impl Backups {
         let users = Some(users).filter(|it| !it.is_unused());
         let has_tls =
             self.node.settings().has_tls && self.node.format().has(Feature::BackupsNoteTls);
-        Ok(Rights { last_dataset_id: last_id.unwrap_or(0), grants, users, token_floor, has_tls })
+        Ok(Rights {
+            last_dataset_id: last_id.unwrap_or(0),
+            quotas,
+            grants,
+            users,
+            token_floor,
+            has_tls,
+        })
     }
 }

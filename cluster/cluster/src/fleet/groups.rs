@@ -14,7 +14,7 @@ const NODES_PER_GROUP: u32 = 32;
 const RELAYS_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Group(u32);
+pub(crate) struct Group(u32);
 
 impl Group {
     pub fn of(node: NodeId) -> Self {

@@ -9,6 +9,6 @@ mod groups;
 mod report;
 
 pub(crate) use self::census::Census;
-pub(crate) use self::groups::{relays_for, relays_in};
+pub(crate) use self::groups::{Group, relays_for, relays_in};
 pub use self::report::{DiskHealth, FrontendHealth};
 pub(crate) use self::report::{Playing, Report};

@@ -58,6 +58,12 @@ pub struct InstanceChange {
 }
 
 impl Node {
+    /// By its [qualified name](Instance::qualified_name), as far as this node has heard.
+    pub fn shard_of_instance(&self, name: &str) -> Option<LogId> {
+        let mut open = self.map().open_instances_of(name.split('/').next()?).into_iter();
+        open.find(|(_, instance)| instance.qualified_name() == name).map(|(shard, _)| shard)
+    }
+
     /// Those that are `wanted`, as far as this node has heard, with the defaults first.
     pub fn instances(&self, wanted: impl Fn(&Instance) -> bool) -> Vec<InstanceStatus> {
         let Some(map) = self.own_map() else { return Vec::new() };

@@ -113,7 +113,7 @@ impl<F: InstanceFrontend> Instances<F> {
         shard: LogId,
         instance: Instance,
     ) -> (InstancePort<F::Database>, Vec<Task>) {
-        let served = self.node.serve(&self.host, None).on_shard(shard);
+        let served = self.node.serve(&self.host, None).on_shard(shard).named(name_of(&instance));
         let departure = self.node.relays_departure().clone();
         let (entry, relaying) = InstancePort::start(served.clone(), shard, departure, |listener| {
             self.entrance(&instance, listener)
@@ -186,7 +186,7 @@ impl<F: InstanceFrontend> Instances<F> {
 
     fn entrance(&self, instance: &Instance, listener: Box<dyn Listener>) -> Entrance {
         let mut entrance = self.frontend.entrance(listener);
-        entrance.instance = (!instance.is_default()).then(|| instance.qualified_name().into());
+        entrance.instance = name_of(instance);
         entrance
     }
 
@@ -204,4 +204,8 @@ impl<F: InstanceFrontend> Instances<F> {
         }
         entry
     }
+}
+
+fn name_of(instance: &Instance) -> Option<Arc<str>> {
+    (!instance.is_default()).then(|| instance.qualified_name().into())
 }

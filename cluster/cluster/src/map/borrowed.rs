@@ -1,6 +1,6 @@
 //! The part of another node's map that a node relays by, until it has heard from the MetaStore.
 //!
-//! It may be old, so nothing else goes by it. A relay that is led to the wrong node finds no frontend
+//! It may be old, so nothing else goes by it but the quotas. A relay that is led to the wrong node finds no frontend
 //! there, and the frontend that it finds checks all else.
 
 use std::collections::BTreeMap;
@@ -35,8 +35,8 @@ impl Map {
         let shards =
             self.instances().map(|(shard, ..)| shard).chain(self.find_shard(&Purpose::HOME));
         let nodes = self.nodes.keys().copied().map(Key::Node);
-        let keys =
-            shards.map(Key::Shard).chain(nodes).chain([Key::Cluster, Key::Format, Key::Restore]);
+        let others = [Key::Cluster, Key::Format, Key::Restore, Key::Quotas, Key::QuotaCounts];
+        let keys = shards.map(Key::Shard).chain(nodes).chain(others);
         let found = keys.filter_map(|key| self.registers.get_key_value(&key.to_string()));
         found.map(|(key, register)| (key.clone(), register.clone())).collect()
     }

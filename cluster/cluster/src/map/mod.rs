@@ -39,8 +39,10 @@ pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord,
 pub use self::records::{NodeRecord, Purpose};
 pub(crate) use self::restore::{RestoreRecord, RestoreRequest};
 pub(crate) use self::saved::{Gist, load_saved_map};
+use crate::Quota;
 use crate::access::GRANTS;
 use crate::backup::BACKUP;
+use crate::usage::StoredCounts;
 
 /// After a restore or a recovery, the next dataset's ID is this much further on. Datasets that the
 /// map has lost may still have rows in shards, and clients may still hold their IDs.
@@ -69,12 +71,15 @@ pub(crate) struct Map {
     /// That of the last recovery or restore.
     pub token_floor: TokenFloor,
     pub restore: Option<RestoreRecord>,
+    /// In the order of their subjects.
+    pub quotas: Arc<[Quota]>,
+    pub quota_counts: StoredCounts,
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset, a grant, the backup, the format or the restore, and every instance that is dropped.
+    /// Grows with every change to a dataset, a grant, a quota, the backup, the format or the restore, and every instance that is dropped.
     catalog_changes: u64,
-    /// What all of the above was read from, and the grants and the backup's registers, which are here only to be saved.
+    /// What all of the above was read from, and the grants and the backup's registers.
     registers: BTreeMap<String, Versioned>,
 }
 
@@ -155,11 +160,29 @@ impl Map {
                 self.restore = Some(from_json(value)?);
                 self.catalog_changes += 1;
             }
+            Some(Key::Quotas) => {
+                self.quotas = from_json::<Vec<Quota>>(value)?.into();
+                self.catalog_changes += 1;
+            }
+            Some(Key::QuotaCounts) => self.quota_counts = from_json(value)?,
             Some(Key::Switches) => self.switches = from_json(value)?,
             Some(Key::TokenFloor) => self.token_floor = from_json(value)?,
             Some(Key::LastDatasetId | Key::Dropped | Key::RecoveryAttempt) | None => {}
         }
         Ok(())
+    }
+
+    /// As far as this node has heard. No right may rest on it.
+    pub fn grants_of(&self, client: &str) -> Vec<stratum_access::Grant> {
+        let register = self.registers.get(&format!("{GRANTS}{client}"));
+        register.and_then(|it| from_json(&it.value).ok()).unwrap_or_default()
+    }
+
+    /// As far as this node has heard.
+    pub fn has_backup_plan(&self) -> bool {
+        let register = self.registers.get(&format!("{BACKUP}plan"));
+        let record = register.and_then(|it| from_json::<serde_json::Value>(&it.value).ok());
+        record.is_some_and(|it| !it["plan"].is_null())
     }
 
     /// Whether leases have been switched on or off everywhere, by an operator or by default.

@@ -212,6 +212,9 @@ pub(crate) enum Key<'a> {
     /// Of the last recovery or restore.
     TokenFloor,
     Restore,
+    Quotas,
+    /// About what each quota of space has used.
+    QuotaCounts,
     /// A random number that the latest `stratum recover` drew.
     RecoveryAttempt,
     /// Of the layers, for new shards.
@@ -237,6 +240,8 @@ impl<'a> Key<'a> {
             ["last-skipped-shard-id"] => Some(Self::LastSkippedShardId),
             ["logical-time"] => Some(Self::LogicalTime),
             ["recovery-attempt"] => Some(Self::RecoveryAttempt),
+            ["quota-counts"] => Some(Self::QuotaCounts),
+            ["quotas"] => Some(Self::Quotas),
             ["token-floor"] => Some(Self::TokenFloor),
             ["restore"] => Some(Self::Restore),
             ["switches"] => Some(Self::Switches),
@@ -261,6 +266,8 @@ impl fmt::Display for Key<'_> {
             Self::Dropped => f.write_str("dropped-datasets"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
             Self::RecoveryAttempt => write!(f, "{RECORDS}recovery-attempt"),
+            Self::QuotaCounts => write!(f, "{RECORDS}quota-counts"),
+            Self::Quotas => write!(f, "{RECORDS}quotas"),
             Self::TokenFloor => write!(f, "{RECORDS}token-floor"),
             Self::Restore => write!(f, "{RECORDS}restore"),
             Self::Switches => write!(f, "{RECORDS}switches"),

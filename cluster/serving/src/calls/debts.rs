@@ -5,9 +5,9 @@ use stratum_host::Instant;
 use stratum_stack::{Answer, Failure, FailureKind, View};
 
 use super::Replies;
-use crate::Query;
 use crate::executor::{Outlet, Read};
 use crate::limits::{CALL_OVERHEAD, is_turn_full};
+use crate::{Query, Ticket};
 
 /// For reads, and again for writes, so that neither crowds out the other.
 const OWED_BYTES_MAX: usize = 32 << 20;
@@ -20,15 +20,19 @@ pub struct Owed {
     bytes: usize,
     is_write: bool,
     pub(crate) arrived: Option<Instant>,
+    /// It is ended with the reply. Have the client's [`Meter`](crate::Meter) check it.
+    pub ticket: Ticket,
 }
 
 impl Owed {
     /// For a lone call, which its caller pays for.
-    pub(crate) const NOTHING: Self = Self { tag: 0, bytes: 0, is_write: false, arrived: None };
+    pub(crate) const NOTHING: Self =
+        Self { tag: 0, bytes: 0, is_write: false, arrived: None, ticket: Ticket::NONE };
 
     /// Says when the call's message came, if one message may take many turns to begin. Its calls
     /// are then known for one burst, which is served however long that takes.
-    pub fn arrived_at(self, arrived: Instant) -> Self {
+    pub fn arrived_at(mut self, arrived: Instant) -> Self {
+        self.ticket.backdate(arrived);
         Self { arrived: Some(arrived), ..self }
     }
 }
@@ -49,7 +53,7 @@ impl Debts {
         Self { reads: 0, writes: 0, waits: 0, room: 0, charge: account.hold(0) }
     }
 
-    pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
+    pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool, ticket: Ticket) -> Option<Owed> {
         let bytes = bytes + CALL_OVERHEAD;
         let debt = *self.of(is_write) + bytes;
         // The other kind's debt must not make a small one large.
@@ -58,7 +62,7 @@ impl Debts {
             return None;
         }
         *self.of(is_write) = debt;
-        Some(Owed { tag, bytes, is_write, arrived: None })
+        Some(Owed { tag, bytes, is_write, arrived: None, ticket })
     }
 
     /// It asks the account for many calls at a time.
@@ -71,6 +75,13 @@ impl Debts {
         true
     }
 
+    /// For a call that the database has answered.
+    pub fn pay(&mut self, mut owed: Owed) -> u64 {
+        owed.ticket.succeed();
+        self.settle(owed)
+    }
+
+    /// For a call that has failed.
     pub fn settle(&mut self, Owed { tag, bytes, is_write, .. }: Owed) -> u64 {
         *self.of(is_write) -= bytes;
         tag
@@ -108,10 +119,24 @@ impl<Q: Query, R: Replies<Query = Q>> Payer<'_, R> {
 
     pub fn written(&mut self, owed: Owed, answer: Result<Answer<Q::Database>, Failure>) {
         match answer {
-            Ok(answer) => self.replies.written(self.debts.settle(owed), answer),
+            Ok(answer) => self.replies.written(self.debts.pay(owed), answer),
             Err(failure) if failure.kind == FailureKind::Overloaded => self.shed(owed),
             Err(failure) => self.fail(owed, &failure),
         }
+    }
+
+    /// If the size of this call's answer matters.
+    #[inline]
+    fn bytes_waiting(&self, owed: &Owed) -> Option<usize> {
+        owed.ticket.counts_answer().then(|| self.replies.waiting().1)
+    }
+
+    #[inline]
+    fn pay_read(&mut self, mut owed: Owed, bytes_before: Option<usize>) {
+        if let Some(before) = bytes_before {
+            owed.ticket.count_answer(self.replies.waiting().1.saturating_sub(before));
+        }
+        self.debts.pay(owed);
     }
 
     pub fn fail(&mut self, owed: Owed, failure: &Failure) {
@@ -122,16 +147,21 @@ impl<Q: Query, R: Replies<Query = Q>> Payer<'_, R> {
 impl<Q: Query, R: Replies<Query = Q>> Outlet<Q> for Payer<'_, R> {
     fn answer(&mut self, Read { owed, work }: Read<Q>, answer: Result<Q::Answer, Failure>) {
         match answer {
-            Ok(answer) => self.replies.answer(self.debts.settle(owed), &work, answer),
+            Ok(answer) => {
+                let before = self.bytes_waiting(&owed);
+                self.replies.answer(owed.tag, &work, answer);
+                self.pay_read(owed, before);
+            }
             Err(failure) => self.fail(owed, &failure),
         }
     }
 
     fn answer_in_place(&mut self, read: Read<Q>, view: &View) -> Option<Read<Q>> {
+        let before = self.bytes_waiting(&read.owed);
         if !self.replies.answer_in_place(read.owed.tag, &read.work, view) {
             return Some(read);
         }
-        self.debts.settle(read.owed);
+        self.pay_read(read.owed, before);
         None
     }
 

@@ -132,7 +132,7 @@ impl<Q: Query> Calls<Q> {
     /// Lets in a call that takes about `bytes` of memory, unless the stream or its client holds too
     /// much already. Then shed it. Give the result to `read`, `propose` or `withdraw`.
     pub fn admit(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
-        self.debts.owe(tag, bytes, is_write)
+        self.debts.owe(tag, bytes, is_write, self.served.meter().ticket())
     }
 
     /// For a call that the frontend answers itself after all. It gives back the tag.
@@ -164,6 +164,18 @@ impl<Q: Query> Calls<Q> {
             Ok(local) => self.writes.propose(&self.served, &local.replica, owed, write, made),
             Err(path) => self.write_elsewhere(owed, write, path, deadline),
         }
+    }
+
+    /// In place of `propose`, for a write that a quota has refused. A retry still gets its first answer.
+    pub fn recall(
+        &mut self,
+        owed: Owed,
+        command: Command<Q>,
+        attachments: Attachments,
+        why: Failure,
+    ) {
+        let (served, write) = (self.served.clone(), self.served.write(command, attachments));
+        self.waits.push(async move { Resumed::Written(owed, served.recall(write, why).await) });
     }
 
     /// Does a turn's work, and says whether that was all that can be done now. If so, the task is

@@ -20,9 +20,9 @@ use stratum_types::wire::Wire;
 pub use self::cursor::CURSOR_EXTRA_BYTES_MAX;
 use self::cursor::Stamp;
 use self::share::{Room, Share, ShareQuery};
-use crate::Served;
 use crate::fan_out::{Asking, OnSlice};
 use crate::limits::over_budget;
+use crate::{Call, Effect, Served};
 
 pub const PAGE_ITEMS_MAX: usize = 1000;
 /// A page ends with the item that takes it to this size.
@@ -96,6 +96,8 @@ impl<D: Database> Served<D> {
         limit: usize,
     ) -> Result<Page<L::Item>, Failure> {
         self.channel::<OnSlice<ShareJob<L>>>()?;
+        let (mut ticket, table) = (self.meter().ticket(), self.known(name).map_or("", |_| name));
+        self.meter().check(&mut ticket, Call { effect: Effect::Read, table, ..Call::default() })?;
         let _turn = self.take_turn(&self.shared.costly_calls.listings).await?;
         // As a part of the query, of its job, and of the first key that a shard looks for.
         let _charge = self.account.try_hold(3 * cursor.len()).map_err(over_budget)?;
@@ -129,7 +131,7 @@ impl<D: Database> Served<D> {
             let next = next.map(|next| stamp_of(&dataset).cursor(&next));
             Ok(Page { items: items.into_iter().map(|(_, item)| item).collect(), next })
         };
-        self.with_dataset(name, read).await
+        ticket.end_with(self.with_dataset(name, read).await)
     }
 
     /// That of the first shard, from the cursor's on, that has anything.

@@ -65,6 +65,7 @@ pub struct Transacting<'a, D: Database> {
     served: &'a Served<D>,
     job: Transact<D>,
     may_reorder: bool,
+    refusal: Option<Failure>,
 }
 
 /// What all of a node's transactions in one database share.
@@ -109,6 +110,7 @@ impl<D: Database> Served<D> {
             served: self,
             job: Transact { first, others: Vec::new(), guards: Attachments::default() },
             may_reorder: false,
+            refusal: None,
         }
     }
 
@@ -184,8 +186,22 @@ impl<D: Database> Transacting<'_, D> {
         Self { may_reorder, ..self }
     }
 
+    /// For one that its frontend has metered. If a quota has refused it, it changes nothing, but a retry
+    /// still gets its first answer.
+    pub fn unless_refused(self, refusal: Option<Failure>) -> Self {
+        Self { refusal, ..self }
+    }
+
+    async fn meter_and_send(self) -> Result<Transacted<D>, Failure> {
+        let others = self.job.others.iter().map(|it| &**it);
+        match self.served.meter_writes([&self.job.first.command].into_iter().chain(others)) {
+            Ok(tickets) => tickets.end_with(self.send().await),
+            Err(over) => Box::pin(self.unless_refused(Some(over.failure)).send()).await,
+        }
+    }
+
     async fn send(self) -> Result<Transacted<D>, Failure> {
-        let Self { served, mut job, may_reorder } = self;
+        let Self { served, mut job, may_reorder, refusal } = self;
         served.channel::<Transact<D>>().map_err(|_| {
             FailureKind::Invalid.because("call `Served::transacting` as the node starts")
         })?;
@@ -196,6 +212,10 @@ impl<D: Database> Transacting<'_, D> {
         let places = job.places()?;
         served.admit(Kind::Transaction)?;
         served.shared.counters.calls.inc();
+        if let Some(refusal) = refusal {
+            let explain = job.first.refuse(refusal)?;
+            return Box::pin(served.perform_aside(places[0], job)).await.map_err(explain);
+        }
         if may_reorder && let Some(part) = served.hotter_part(&places) {
             served.host().mark("transaction.reordered");
             return Ok(Transacted::Reorder { part });
@@ -213,7 +233,7 @@ impl<'a, D: Database> IntoFuture for Transacting<'a, D> {
     type IntoFuture = BoxFuture<'a, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        Box::pin(self.send())
+        Box::pin(self.meter_and_send())
     }
 }
 

@@ -13,6 +13,7 @@ use stratum_frontend::{
     Health, Lasting, admit_lasting, count_fields, encode_protobuf, permit_of, requests_of,
     send_replies, send_reply,
 };
+use stratum_serving::{self as serving, Meter, Ticket};
 use tonic::service::Routes;
 use tonic::{Code, Status};
 
@@ -22,7 +23,7 @@ use super::checks::{REQUEST_BYTES_MAX, leases_in, operations, writes};
 use super::rights::{DENIED, Guarded};
 use super::source::Source;
 use super::watch::resumable;
-use super::{Frontend, Streaming, overloaded};
+use super::{Frontend, Streaming, metering, overloaded};
 use crate::Refusal::TooManyOps;
 use crate::pb;
 
@@ -75,7 +76,8 @@ pub(super) async fn answer(
     requests: Source,
 ) -> Answer {
     frontend.calls.inc();
-    let login = frontend.login_for(path, connection, token).await?;
+    let login = frontend.login_for(path, connection, token).await;
+    let login = login.inspect_err(|_| frontend.served().meter().count_refusal())?;
     let login = login.as_deref();
     let permit = login.map_or(connection, |it| &it.permit);
     if login.is_some() || permit.holder_name().is_some() {
@@ -84,12 +86,19 @@ pub(super) async fn answer(
     if let (Some(_), Source::Grpc(requests)) = (login, &requests) {
         requests.set_permit(permit.clone());
     }
-    let call = Call { frontend, path, permit, login, requests };
+    let served = frontend.served();
+    let meter = login.map_or_else(|| served.meter(), |it| served.meter_for(&it.user));
+    let (ticket, request_bytes) = (meter.ticket(), 0);
+    let call = Call { frontend, path, permit, login, requests, meter, ticket, request_bytes };
     match path {
-        "/etcdserverpb.KV/Range" => call.unary(Reads, |it| frontend.range(it)).await,
+        "/etcdserverpb.KV/Range" => {
+            call.metered(Reads, metering::range, |it| frontend.range(it)).await
+        }
         "/etcdserverpb.KV/RangeStream" => Box::pin(call.range_stream()).await,
         "/etcdserverpb.KV/Put" => call.put().await,
-        "/etcdserverpb.KV/DeleteRange" => call.unary(Writes, |it| frontend.delete(it)).await,
+        "/etcdserverpb.KV/DeleteRange" => {
+            call.metered(Writes, metering::delete, |it| frontend.delete(it)).await
+        }
         "/etcdserverpb.KV/Txn" => call.txn().await,
         "/etcdserverpb.KV/Compact" => call.unary(Writes, |it| frontend.compact(it)).await,
         "/etcdserverpb.Watch/Watch" => {
@@ -99,7 +108,7 @@ pub(super) async fn answer(
             })
         }
         "/etcdserverpb.Lease/LeaseGrant" => {
-            call.unary(Writes, |it| frontend.grant_to(permit, it)).await
+            call.metered(Writes, metering::grant, |it| frontend.grant_to(permit, it)).await
         }
         "/etcdserverpb.Lease/LeaseRevoke" => {
             call.unary(Writes, |it| frontend.revoke_within(permit, it)).await
@@ -118,7 +127,9 @@ pub(super) async fn answer(
         "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(permit, it)).await,
         "/v3electionpb.Election/Proclaim" => call.proclaim().await,
         "/v3electionpb.Election/Resign" => call.unary(Writes, |it| frontend.resign(it)).await,
-        "/v3electionpb.Election/Leader" => call.unary(Reads, |it| frontend.leader(it)).await,
+        "/v3electionpb.Election/Leader" => {
+            call.metered(Reads, metering::leader, |it| frontend.leader(it)).await
+        }
         "/v3electionpb.Election/Observe" => call.observe().await,
         "/etcdserverpb.Cluster/MemberList" => call.unary(Reads, |it| frontend.members(it)).await,
         "/etcdserverpb.Maintenance/Status" => call.unary(Reads, |it| frontend.status(it)).await,
@@ -154,6 +165,9 @@ pub(super) struct Call<'a> {
     pub permit: &'a Permit,
     pub login: Option<&'a Login>,
     requests: Source,
+    meter: Meter<'a>,
+    ticket: Ticket,
+    request_bytes: usize,
 }
 
 /// Only a read's answer can be refused for want of room, since a refusal says that nothing changed.
@@ -170,26 +184,42 @@ pub(super) trait Payload: Message + Default + Guarded + 'static {}
 impl<M: Message + Default + Guarded + 'static> Payload for M {}
 
 impl Call<'_> {
-    pub async fn unary<In: Payload, Out: Message + 'static, F>(
+    /// For a method that no quota refuses.
+    pub fn unary<In: Payload, Out: Message + 'static, F>(
+        self,
+        effect: Effect,
+        method: impl Fn(In) -> F,
+    ) -> impl Future<Output = Answer>
+    where
+        F: Future<Output = Result<Out, Status>>,
+    {
+        self.metered(effect, |_| serving::Call::default(), method)
+    }
+
+    async fn metered<In: Payload, Out: Message + 'static, F>(
         mut self,
         effect: Effect,
+        describe: fn(&In) -> serving::Call,
         method: impl Fn(In) -> F,
     ) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
         let request = self.request(&[]).await?;
+        self.meter(describe(&request))?;
         self.reply(method(request).await?, effect)
     }
 
     async fn put(mut self) -> Answer {
         let put: pb::PutRequest = self.request(&[]).await?;
+        self.meter(metering::put(&put))?;
         self.frontend.check_leases(self.permit, &[put.lease]).await?;
         self.reply(self.frontend.put(put).await?, Writes)
     }
 
     async fn proclaim(mut self) -> Answer {
         let request: pb::ProclaimRequest = self.request(&[]).await?;
+        self.meter(metering::proclaim(&request))?;
         let lease = request.leader.as_ref().map_or(0, |it| it.lease);
         self.frontend.check_leases(self.permit, &[lease]).await?;
         self.reply(self.frontend.proclaim(request).await?, Writes)
@@ -197,6 +227,7 @@ impl Call<'_> {
 
     async fn txn(mut self) -> Answer {
         let txn = self.request(TXN_FIELDS).await?;
+        self.meter(metering::txn(&txn))?;
         self.frontend.check_leases(self.permit, &leases_in(&txn)).await?;
         let effect = if operations(&txn).any(writes) { Writes } else { Reads };
         self.reply(self.frontend.txn(txn).await?, effect)
@@ -211,6 +242,7 @@ impl Call<'_> {
     {
         let request: pb::CampaignRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.meter_lasting(serving::Effect::Write.on(&request.name))?;
         self.frontend.check_leases(self.permit, &[request.lease]).await?;
         tokio::select! {
             biased;
@@ -221,21 +253,26 @@ impl Call<'_> {
 
     async fn range_stream(mut self) -> Answer {
         let request = self.request(&[]).await?;
+        self.meter_lasting(metering::range(&request))?;
+        let mut ticket = std::mem::take(&mut self.ticket);
         let answers = self.frontend.clone().range_stream(request).await?;
+        let answers = answers.inspect_ok(move |it| ticket.count_answer(it.encoded_len())).boxed();
         Ok(replies(self.frontend, self.permit, self.login, answers))
     }
 
     async fn observe(mut self) -> Answer {
         let request: pb::LeaderRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.meter_lasting(metering::leader(&request))?;
         let answers = self.frontend.clone().observe(request).await?;
         Ok(replies(self.frontend, self.permit, self.login, answers))
     }
 
     fn stream<In: Payload, Out: Message + 'static>(
-        self,
+        mut self,
         method: impl Fn(Streaming<In>) -> Streaming<Out>,
     ) -> Answer {
+        self.ticket.succeed_untimed();
         let permit = self.permit.clone();
         let requests = self.requests.map(move |it| decode(&permit, it.map_err(as_etcd)?));
         Ok(replies(self.frontend, self.permit, self.login, method(requests.boxed())))
@@ -246,6 +283,7 @@ impl Call<'_> {
         let message = self.requests.try_next().await.map_err(as_etcd)?;
         let message = message.ok_or_else(|| Status::internal("the call has no request"))?;
         self.requests.close();
+        self.request_bytes = message.len();
         self.frontend.check_still_admitted(self.path, self.permit, self.login)?;
         let fields = count_fields(&message, nested, FIELDS_MAX).map_err(malformed)?;
         if fields > FIELDS_MAX {
@@ -255,11 +293,25 @@ impl Call<'_> {
         decode(self.permit, message)
     }
 
-    fn reply(&self, answer: impl Message + 'static, effect: Effect) -> Answer {
+    fn meter(&mut self, call: serving::Call) -> Result<(), Status> {
+        let call = serving::Call { bytes: self.request_bytes, ..call };
+        let metered = self.meter.check(&mut self.ticket, call);
+        metered.map_err(|over| Status::resource_exhausted(over.failure.message))
+    }
+
+    fn meter_lasting(&mut self, call: serving::Call) -> Result<(), Status> {
+        self.meter(call).map(|()| self.ticket.succeed_untimed())
+    }
+
+    fn reply(&mut self, answer: impl Message + 'static, effect: Effect) -> Answer {
         if effect == Reads {
             let bytes = answer.encoded_len() * self.requests.answer_copies();
             self.permit.account().check_room_for(bytes).map_err(|_| overloaded())?;
         }
+        if self.ticket.counts_answer() {
+            self.ticket.count_answer(answer.encoded_len());
+        }
+        self.ticket.succeed();
         Ok(send_reply(answer))
     }
 }

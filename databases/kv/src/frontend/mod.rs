@@ -20,6 +20,7 @@ mod lease_rights;
 mod leases;
 mod listings;
 mod locks;
+mod metering;
 mod pages;
 mod probes;
 mod queries;
@@ -109,7 +110,7 @@ impl Frontend {
     /// # Panics
     /// If the stack has no liveness layer.
     pub fn open(served: Served<Kv>, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
-        let served = queries::answering_all(served).within(PATIENCE);
+        let served = queries::answering_all(served).within(PATIENCE).metered_by_frontend();
         let (host, (pinned, pinning)) = (served.host().clone(), served.pin(handle.clone()));
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),

@@ -19,7 +19,9 @@ use prost::Message;
 use stratum_layers::jobs::Jobs;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, DatasetId, Description, Fault, Layer, Priority, Txn, Upcoming};
+use stratum_stack::{
+    Database, DatasetId, Description, Fault, Layer, Priority, Sharding, Txn, Upcoming, View,
+};
 use stratum_types::wire;
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
@@ -35,8 +37,23 @@ use crate::{Refusal, pb};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kv;
 
+/// What the compacted revision replaced is left out. Only a later revision could free that, and a
+/// store that is over its quota may get none.
+fn bytes_held(view: &View) -> Result<u64, Fault> {
+    let Totals { mut bytes, compacted, .. } = Totals::load(view)?;
+    for change in Change::since(view, Stamp::first_of(compacted.max(0))) {
+        let Change { stamp, key, before, .. } = change?;
+        if stamp.revision > compacted {
+            break;
+        }
+        bytes = bytes.saturating_sub(before.map_or(0, |it| key.len() + it.value_bytes) as u64);
+    }
+    Ok(bytes)
+}
+
 impl Database for Kv {
     const NAME: &'static str = "kv";
+    const SHARDING: Sharding<Command> = Sharding::none_with_size(bytes_held);
     const NEEDS: &'static [&'static str] = &[Time::NAME, Jobs::NAME, Liveness::NAME];
 
     type Command = Command;

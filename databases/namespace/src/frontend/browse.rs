@@ -75,3 +75,27 @@ fn look(view: &View, path: &str, from: u32) -> Checked<Sight> {
     let next = (end < node.child_count()).then_some(end);
     Ok(Sight { data: node.data(view, path)?, stat: node.stat(), children, next })
 }
+
+/// Whether a client with no credentials may list each node above a path, and so learn its name.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IsListed {
+    pub path: String,
+}
+
+impl Query for IsListed {
+    type Database = Namespace;
+    const NAME: &'static str = "is_listed";
+    type Answer = bool;
+
+    fn read(&self, view: &View) -> Result<bool, Fault> {
+        if path::validate(&self.path).is_err() {
+            return Ok(false);
+        }
+        let anyone = Credentials::of(None);
+        let mut ancestors = path::lineage(&self.path).skip(1);
+        match ancestors.try_for_each(|it| Node::open(view, it, &anyone, READ).map(drop)) {
+            Err(Abort::Fault(fault)) => Err(fault),
+            opened => Ok(opened.is_ok()),
+        }
+    }
+}

@@ -41,7 +41,7 @@ use stratum_stack::{Database, Handle};
 use stratum_types::LogId;
 use tokio::sync::watch;
 
-pub use self::browse::{Look, Sight};
+pub use self::browse::{IsListed, Look, Sight};
 use self::gateway::Remote;
 use self::hub::Hub;
 use self::local::Local;
@@ -97,6 +97,7 @@ pub async fn serve(
     entrance: impl Into<Entrance>,
     settings: Settings,
 ) {
+    let served = served.metered_by_frontend();
     let (pinned, _pinning) = served.pin(handle.clone());
     let (entrance, hub) = (entrance.into(), Hub::new(handle.clone(), settings));
     let traffic = Traffic::new(metrics_of(&handle));
@@ -134,6 +135,7 @@ pub async fn serve_as_gateway(
     settings: Settings,
     departure: watch::Receiver<bool>,
 ) {
+    let served = served.metered_by_frontend();
     let (entrance, shard) = (entrance.into(), served.instance_shard().expect("a known instance"));
     let (backend, hub) = (Remote::new(served.clone(), shard), Hub::mirror(settings));
     let traffic = Traffic::new(gateway_metrics(served.host(), shard));
@@ -165,8 +167,8 @@ fn gateway_metrics(host: &Host, shard: LogId) -> Metrics {
 /// What all of one listener's connections share.
 struct Frontend<B = Local> {
     backend: B,
-    /// For clients' work.
-    host: Host,
+    /// Its host is for clients' work.
+    served: Served<Namespace>,
     /// Without one, nobody has a password.
     gate: Option<Gate>,
     hub: Hub,
@@ -184,12 +186,12 @@ impl<B> Frontend<B> {
         entrance: &Entrance,
         settings: Settings,
     ) -> Arc<Self> {
-        let (host, gate) = (served.host().clone(), entrance.gate().cloned());
+        let (served, gate) = (served.clone(), entrance.gate().cloned());
         let joining = HandshakeQueue::default();
-        Arc::new(Self { backend, host, gate, hub, joining, traffic, settings })
+        Arc::new(Self { backend, served, gate, hub, joining, traffic, settings })
     }
 
     fn host(&self) -> &Host {
-        &self.host
+        self.served.host()
     }
 }

@@ -26,7 +26,8 @@ use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Database, DatasetId, Description, Fault, Feature, Layer, Priority, Txn, Upcoming,
+    Abort, Database, DatasetId, Description, Fault, Feature, Layer, Priority, Sharding, Txn,
+    Upcoming,
 };
 
 use crate::model::acl::Acl;
@@ -40,6 +41,7 @@ pub struct Namespace;
 
 impl Database for Namespace {
     const NAME: &'static str = "namespace";
+    const SHARDING: Sharding<Command> = Sharding::none_with_data_under(crate::tree::DATA_PREFIXES);
     const NEEDS: &'static [&'static str] =
         &[Time::NAME, Jobs::NAME, Liveness::NAME, Sessions::NAME];
 

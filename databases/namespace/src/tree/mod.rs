@@ -42,6 +42,9 @@ use stratum_types::wire;
 
 use crate::model::Zxid;
 
+/// The rows that go when their nodes are deleted.
+pub(crate) const DATA_PREFIXES: &[&[u8]] = &[b"c", b"d", b"n"];
+
 type Key = smallvec::SmallVec<[u8; 64]>;
 
 fn key(parts: &[&[u8]]) -> Key {

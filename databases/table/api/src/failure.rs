@@ -7,6 +7,9 @@ use tonic::{ConnectError, Status};
 use crate::limits::WRITE_BYTES_MAX;
 use crate::pb::{Code, Failure};
 
+/// gRPC's own trailer for when to try again.
+const RETRY_AFTER: &str = "grpc-retry-pushback-ms";
+
 const STATUSES: &[(Code, tonic::Code)] = &[
     (Code::OutcomeUnknown, tonic::Code::DeadlineExceeded),
     (Code::Invalid, tonic::Code::InvalidArgument),
@@ -21,7 +24,7 @@ const STATUSES: &[(Code, tonic::Code)] = &[
 
 impl Code {
     pub fn because(self, message: impl Into<String>) -> Failure {
-        Failure { code: self.into(), message: message.into() }
+        Failure { code: self.into(), message: message.into(), retry_after_ms: 0 }
     }
 
     pub fn standing_for(status: tonic::Code) -> Option<Self> {
@@ -36,6 +39,15 @@ impl Failure {
         ))
     }
 
+    /// It is 0 if the status does not say.
+    pub fn retry_after_ms_in(status: &Status) -> u32 {
+        status
+            .metadata()
+            .get(RETRY_AFTER)
+            .and_then(|it| it.to_str().ok()?.parse().ok())
+            .unwrap_or(0)
+    }
+
     pub fn malformed(error: &prost::DecodeError) -> Self {
         Code::Invalid.because(format!("{error}; check the client against table.proto"))
     }
@@ -44,7 +56,12 @@ impl Failure {
 impl From<Failure> for Status {
     fn from(failure: Failure) -> Self {
         let found = STATUSES.iter().find(|(code, _)| *code == failure.code());
-        Self::new(found.map_or(tonic::Code::Unknown, |&(_, status)| status), failure.message)
+        let code = found.map_or(tonic::Code::Unknown, |&(_, status)| status);
+        let mut status = Self::new(code, failure.message);
+        if failure.retry_after_ms > 0 {
+            status.metadata_mut().insert(RETRY_AFTER, failure.retry_after_ms.into());
+        }
+        status
     }
 }
 
@@ -56,7 +73,10 @@ impl From<Status> for Failure {
             Some(Code::Refused) | None => Code::OutcomeUnknown,
             Some(code) => code,
         };
-        code.because(root_cause(&status))
+        Self {
+            retry_after_ms: Self::retry_after_ms_in(&status),
+            ..code.because(root_cause(&status))
+        }
     }
 }
 

@@ -7,14 +7,16 @@ use std::task::{Context, Poll};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use prost::Message;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
-use stratum_serving::{Calls, Owed, Replies, Served};
+use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
 use stratum_stack::Dataset;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{Failure, Mutation};
 use stratum_table_api::shallow::{TransactResponse, reply::Response};
 
+use super::metering::{self, Admission};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
@@ -41,7 +43,7 @@ pub(super) struct Exchange {
     pub arrived: Instant,
 }
 
-type Stranger = (Owed, Request, Result<Arc<Dataset>, Failure>);
+type Stranger = (Owed, Request, usize, Result<Arc<Dataset>, Failure>);
 
 impl Exchange {
     pub fn new(frontend: Arc<Frontend>, permit: Permit) -> Self {
@@ -75,10 +77,10 @@ impl Exchange {
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
         let checked = checks::request(&request).and_then(|()| rights::call(&self.permit, &request));
         if let Err(failure) = checked {
-            return self.outbox.refuse(tag, failure);
+            return self.refuse(tag, failure);
         }
-        let bytes = bytes + decoded_bytes(&request);
-        let Some(owed) = self.calls.admit(tag, bytes, request.is_write()) else {
+        let held = bytes + decoded_bytes(&request);
+        let Some(owed) = self.calls.admit(tag, held, request.is_write()) else {
             return self.outbox.shed(tag);
         };
         let owed = owed.arrived_at(self.arrived);
@@ -86,10 +88,10 @@ impl Exchange {
             let served = self.served().clone();
             return self.strangers.push(Box::pin(async move {
                 let table = find(&served, request.table()).await;
-                (owed, request, table)
+                (owed, request, bytes, table)
             }));
         };
-        self.begin(owed, request, &table);
+        self.begin(owed, request, bytes, &table);
     }
 
     /// The same, if the get is sound and its table is known. Says whether it took the call.
@@ -100,11 +102,30 @@ impl Exchange {
         if !may_read || checks::key_parts(partition, sort).is_err() {
             return false;
         }
-        match self.calls.admit(tag, bytes, false).map(|owed| owed.arrived_at(self.arrived)) {
-            Some(owed) => self.calls.read(owed, Read::get(table, partition, sort)),
-            None => self.outbox.shed(tag),
+        let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
+            self.outbox.shed(tag);
+            return true;
+        };
+        let call = Call { table: &self.last_name, row: sort, bytes, ..Effect::Read.on(partition) };
+        match self.served().meter().check(&mut owed.ticket, call) {
+            Ok(()) => {
+                self.calls.read(owed.arrived_at(self.arrived), Read::get(table, partition, sort))
+            }
+            Err(over) => self.outbox.refuse(self.calls.withdraw(owed), metering::refusal(over)),
         }
         true
+    }
+
+    /// For a call that has not been admitted.
+    pub fn refuse(&mut self, tag: u64, failure: Failure) {
+        self.served().meter().count_refusal();
+        self.outbox.refuse(tag, failure);
+    }
+
+    /// The same, as overloaded.
+    pub fn shed(&mut self, tag: u64) {
+        self.served().meter().count_refusal();
+        self.outbox.shed(tag);
     }
 
     fn known(&mut self, name: &[u8]) -> Option<&Arc<Dataset>> {
@@ -120,11 +141,11 @@ impl Exchange {
     /// woken when there is more.
     pub fn advance(&mut self, context: &mut Context) -> bool {
         self.last_table = None;
-        while let Poll::Ready(Some((owed, request, table))) =
+        while let Poll::Ready(Some((owed, request, bytes, table))) =
             self.strangers.poll_next_unpin(context)
         {
             match table {
-                Ok(table) => self.begin(owed, request, &table),
+                Ok(table) => self.begin(owed, request, bytes, &table),
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             }
         }
@@ -146,7 +167,15 @@ impl Exchange {
         }
     }
 
-    fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
+    fn begin(&mut self, mut owed: Owed, request: Request, bytes: usize, table: &Dataset) {
+        let (mut tickets, refusal) =
+            match metering::admit(self.served(), &mut owed.ticket, &request, bytes) {
+                Admission::Granted(tickets) => (tickets, None),
+                Admission::OnlyIfRetry(refusal) => (Default::default(), Some(refusal)),
+                Admission::Refused(why) => {
+                    return self.outbox.refuse(self.calls.withdraw(owed), why);
+                }
+            };
         let permit = &self.permit;
         let prepared = match request {
             Request::Get(get) => {
@@ -155,8 +184,13 @@ impl Exchange {
             }
             Request::Transact(request) => {
                 let answering =
-                    transactions::answer(self.frontend.clone(), permit.clone(), request);
-                return self.transactions.push(Box::pin(async move { (owed, answering.await) }));
+                    transactions::answer(self.frontend.clone(), permit.clone(), request, refusal);
+                return self.transactions.push(Box::pin(async move {
+                    let answer = answering.await;
+                    let results = answer.iter().flat_map(|it| &it.results);
+                    tickets.count_answers(results.map(Message::encoded_len));
+                    (owed, tickets.end_with(answer))
+                }));
             }
             Request::Scan(scan) => return self.calls.read(owed, Read::scan(table.id, scan)),
             Request::Write(write) => writes::prepare(&self.frontend, permit, table, write),
@@ -164,9 +198,12 @@ impl Exchange {
                 writes::prepare_conditional(&self.frontend, permit, table, write)
             }
         };
-        match prepared {
-            Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
-            Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
+        match (prepared, refusal) {
+            (Ok((command, attachments)), None) => self.calls.propose(owed, command, attachments),
+            (Ok((command, attachments)), Some(why)) => {
+                self.calls.recall(owed, command, attachments, why)
+            }
+            (Err(failure), _) => self.outbox.refuse(self.calls.withdraw(owed), failure),
         }
     }
 }

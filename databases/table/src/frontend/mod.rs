@@ -11,6 +11,7 @@ mod checks;
 mod exchange;
 mod json;
 mod kinds;
+mod metering;
 mod outbox;
 mod pipeline;
 mod plain_get;
@@ -58,7 +59,7 @@ impl Frontend {
             tables: Tables::new(served.clone()),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
-            served: served.answering::<Read>().transacting(),
+            served: served.answering::<Read>().transacting().metered_by_frontend(),
             host,
             secret,
         }

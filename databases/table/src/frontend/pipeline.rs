@@ -10,7 +10,7 @@ use futures::{FutureExt, Stream};
 use prost::{DecodeError, Message};
 use stratum_frontend::{Requests, permit_of, requests_of};
 use stratum_host::Instant;
-use stratum_serving::{Backlog, Kind, Replies};
+use stratum_serving::{Backlog, Kind};
 use stratum_table_api::Batch;
 use stratum_table_api::limits::{MESSAGE_BYTES_MAX, WRITE_BYTES_MAX};
 use stratum_table_api::pb::{Call, Code, Failure};
@@ -140,7 +140,7 @@ impl Pipeline {
                     shed += 1;
                 } else if message.is_shed {
                     shed += 1;
-                    exchange.outbox.shed(TagOnly::decode(call)?.tag);
+                    exchange.shed(TagOnly::decode(call)?.tag);
                 } else {
                     (served, bytes) = (served + 1, bytes + call.len());
                     if !PlainGet::parse(call)
@@ -193,14 +193,19 @@ fn decode(exchange: &mut Exchange, call: Bytes) -> Result<(), DecodeError> {
             exchange.admit(tag, call.len(), request);
             return Ok(());
         }
-        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan, write or transact"),
+        // Clients ping so, and it counts as no error.
+        Ok(Call { tag, request: None }) => {
+            let why = "the call is empty; set its get, scan, write or transact";
+            exchange.outbox.refuse(tag, Code::Invalid.because(why));
+            return Ok(());
+        }
         Err(error) => Failure::malformed(&error),
     };
     turn_away(exchange, failure, &call)
 }
 
 fn turn_away(exchange: &mut Exchange, failure: Failure, call: &[u8]) -> Result<(), DecodeError> {
-    exchange.outbox.refuse(TagOnly::decode(call)?.tag, failure);
+    exchange.refuse(TagOnly::decode(call)?.tag, failure);
     Ok(())
 }
 

@@ -12,8 +12,7 @@ use stratum_frontend::{
     Lasting, admit_lasting, adopt_framed, encode_protobuf, permit_of, stream_replies,
 };
 use stratum_layers::sessions::SessionId;
-use stratum_serving::Kind;
-use stratum_serving::{Frontends, Replies};
+use stratum_serving::{Frontends, Kind};
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, call};
@@ -287,7 +286,7 @@ impl Service {
         let is_scan = matches!(request, call::Request::Scan(_));
         let kind = if is_read { Kind::of_read(is_scan) } else { Kind::Write };
         if self.0.served.admit(kind).is_err() {
-            exchange.outbox.shed(0);
+            exchange.shed(0);
         } else {
             exchange.admit(0, request.encoded_len(), request);
         }

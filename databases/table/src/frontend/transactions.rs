@@ -20,6 +20,7 @@ pub(super) async fn answer(
     frontend: Arc<Frontend>,
     permit: Permit,
     request: pb::TransactRequest,
+    refusal: Option<stratum_stack::Failure>,
 ) -> Result<TransactResponse, Failure> {
     let (pb::TransactRequest { id, parts, may_reorder, fence }, served) =
         (request, frontend.served.by(permit.account()));
@@ -40,7 +41,7 @@ pub(super) async fn answer(
             Some(earlier) => Transacting::and(earlier, command),
         });
     }
-    let transacting = transacting.expect("it was checked to have a part");
+    let transacting = transacting.expect("it was checked to have a part").unless_refused(refusal);
     // A fence is of the first part's table, so that must stay first.
     response(transacting.may_reorder(may_reorder && fence.is_none()).await.map_err(translate)?)
 }

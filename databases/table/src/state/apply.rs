@@ -138,6 +138,11 @@ impl Sharded for Table {
         super::keys::hash_in_key(key)
     }
 
+    fn data_prefixes(table: DatasetId) -> Vec<Vec<u8>> {
+        use super::keys::Space::{Index, Rows};
+        [Rows, Index].map(|space| space.of(table).to_vec()).into()
+    }
+
     fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
         Ok(Head::read(view, table)?.is_unwritten())
     }

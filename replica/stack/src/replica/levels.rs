@@ -185,6 +185,12 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
     }
+    fn data_prefixes(&self, dataset: Option<DatasetId>) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+    fn bytes_held(&self, view: &View) -> Result<Option<u64>, Fault> {
+        Ok(None)
+    }
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
         Ok(false)
     }

@@ -194,6 +194,14 @@ impl<D: Database> Machine for Served<D> {
         Finding::of::<D>(ownership, key)
     }
 
+    fn data_prefixes(&self, dataset: Option<DatasetId>) -> Vec<Vec<u8>> {
+        D::SHARDING.data_prefixes(dataset)
+    }
+
+    fn bytes_held(&self, view: &View) -> Result<Option<u64>, Fault> {
+        D::SHARDING.bytes_held(view)
+    }
+
     fn job_filter(&self, step: &[u8]) -> Result<JobFilter, Fault> {
         let step = wire::decode_as::<D::Command, D::Command>(step).map_err(unreadable)?;
         Ok(Box::new(move |key, value| D::job_wants(&step, key, value)))

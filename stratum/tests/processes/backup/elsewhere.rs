@@ -71,6 +71,7 @@ fn a_restore_that_has_ended_is_not_given_again_and_revives_no_rights() {
     let (folder, old, new) = (TempDir::new().unwrap(), start(1, &[]), empty_node());
     let (place, node) = (folder.path().display(), &new.file.nodes[0].http);
     printed(&old, &words("access grant mallory admin cluster"));
+    printed(&old, &words("quota set client 192.0.2.7 --rate 5"));
     enable_users(&endpoints(&old));
     let as_root = |cluster, line: &str| {
         let mut command = stratum(cluster, &words(line));
@@ -82,6 +83,7 @@ fn a_restore_that_has_ended_is_not_given_again_and_revives_no_rights() {
     let restoring = format!("restore {place} --at {} --nodes 1 --node {node}", time.trim());
     printed(&new, &words(&restoring));
     assert!(printed_by(as_root(&new, "access list")).contains("mallory"));
+    assert!(printed_by(as_root(&new, "quota list")).contains("192.0.2.7"));
     assert!(outcome(&endpoints(&new), "get a").unwrap_err().contains("user name is empty"));
     outcome(&endpoints(&new), "--user app:one get a").unwrap();
     printed_by(as_root(&new, "access remove mallory"));

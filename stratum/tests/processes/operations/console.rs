@@ -1,8 +1,11 @@
 //! The console, in a real browser.
 
 use std::process::Command;
+use std::time::Duration;
 
+use futures::future::join_all;
 use stratum::node::http::Seal;
+use stratum_client::{Client, Settings};
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
 use stratum_types::NodeId;
 
@@ -58,6 +61,36 @@ fn it_shows_the_cluster_and_its_data_as_text_and_then_a_lost_node() {
         let said = String::from_utf8_lossy(&output.stdout);
         output.status.code() == Some(3) && said.contains("WARNING  n5 does not answer")
     }));
+}
+
+#[test]
+fn it_names_the_hot_key_and_its_client_as_text_and_draws_the_traffic() {
+    let cluster = start(3, &[]);
+    let create = || stratum(&cluster, &["table", "create", "t"]).output().unwrap().status.success();
+    assert!(comes_true(create));
+    let browser = Browser::start(&[]);
+    browser.open(&format!("http://{}/", cluster.file.nodes[0].http));
+    browser.click("Top");
+    browser.await_text("Hottest keys");
+
+    let (load, frontend) =
+        (tokio::runtime::Runtime::new().unwrap(), cluster.file.nodes[2].table.clone());
+    load.spawn(async move {
+        let client = Client::with_dialer([frontend], Settings::default(), Default::default());
+        let table = client.unwrap().table("t");
+        let key = |call| if call % 10 == 0 { format!("cold-{call}") } else { MARKUP.into() };
+        loop {
+            join_all((0..100).map(|call| table.get((key(call), "s")))).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+    let first_row = "return document.querySelector('main tbody tr')?.innerText ?? ''";
+    let first_row = || browser.run(first_row).unwrap_or_default().to_string();
+    let names_both = |row: String| row.contains(MARKUP) && row.contains("127.0.0.1 100%");
+    assert!(comes_true(|| names_both(first_row())), "{}", first_row());
+    let is_drawn = "return document.querySelector('path.reads').getAttribute('d') !== ''";
+    assert!(comes_true(|| browser.run(is_drawn).is_ok_and(|it| it == true)));
+    assert!(browser.run("return document.querySelector('.planted')").unwrap().is_null());
 }
 
 /// The status code and the body that `curl` gets from the first node.

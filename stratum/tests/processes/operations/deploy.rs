@@ -28,15 +28,15 @@ fn promtool(words: &str) -> Command {
 
 fn metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-    words.filter(|word| word.starts_with("stratum_")).collect()
+    words.filter(|word| word.starts_with("stratum_") || word.starts_with("process_")).collect()
 }
 
 #[test]
 fn promtool_passes_the_metrics_and_they_have_all_that_alerts_and_the_dashboard_name() {
     let cluster = start(1, &["--tls"]);
     let backup = format!("backup start {}", cluster.folder().join("backup").display());
-    for words in ["table create t", "table put t p s n:=1", "ns set /a b", "shard seal s1", &backup]
-    {
+    let [create, put] = [r#"table create t"}\"#, r#"table put t"}\ p s n:=1"#];
+    for words in [create, put, "ns set /a b", "shard seal s1", &backup] {
         let words = Vec::from_iter(words.split(' '));
         assert!(
             comes_true(|| stratum(&cluster, &words).output().unwrap().status.success()),
@@ -48,6 +48,8 @@ fn promtool_passes_the_metrics_and_they_have_all_that_alerts_and_the_dashboard_n
         let page = cluster.admin().get_text("/metrics")?;
         let missing = &metric_names(&used) - &metric_names(&page);
         ensure!(missing.is_empty(), "there are no such metrics: {missing:?}");
+        let calls = r#"stratum_calls_total{database="table",table="t\"}\\"} "#;
+        ensure!(page.contains(calls), "{calls} is not in {page}");
         Ok(page)
     });
     let path = cluster.folder().join("metrics");

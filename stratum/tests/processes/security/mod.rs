@@ -5,8 +5,10 @@ mod certificates;
 mod console;
 mod floods;
 mod passwords;
+mod quotas;
 mod rights;
 mod secrets;
+mod top;
 
 use std::path::PathBuf;
 use std::process::{Command, Output};

@@ -40,7 +40,7 @@ pub(super) fn allowed(cluster: &ScratchCluster, client: &str, words: &str) -> St
     eventually(trying).unwrap_or_else(|why| panic!("{client}: {words}: {why}"))
 }
 
-fn denied(cluster: &ScratchCluster, client: &str, words: &str) {
+pub(super) fn denied(cluster: &ScratchCluster, client: &str, words: &str) {
     let why = || attempt(cluster, client, words).expect_err(&format!("{client} may {words}"));
     assert!(comes_true(|| is_denial(&why())), "{client}: {words}: {}", why());
 }

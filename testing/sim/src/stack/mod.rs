@@ -77,6 +77,7 @@ mod tables;
 mod tests;
 mod transfers;
 mod upkeep;
+pub mod usage;
 mod wide;
 mod workload;
 

@@ -152,6 +152,7 @@ mod tests {
                 datasets,
                 dropped,
                 last_dataset_id: 1,
+                quotas: Vec::new(),
                 grants,
                 users: None,
                 shards_dropped: None,

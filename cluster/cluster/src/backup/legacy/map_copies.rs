@@ -302,6 +302,7 @@ mod tests {
                     datasets,
                     dropped,
                     last_dataset_id,
+                    quotas: Vec::new(),
                     grants,
                     users: None,
                     shards_dropped: None,

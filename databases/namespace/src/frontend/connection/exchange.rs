@@ -21,8 +21,6 @@ use crate::protocol::{FRAME_BYTES_MAX, Kind, reply};
 /// With this much waiting, the socket is left unread, and TCP slows the client down.
 const BACKLOG_MAX: u64 = 1024;
 const BACKLOG_BYTES_MAX: usize = 1 << 20;
-/// One request in this many is timed.
-const TIMED_EVERY: u64 = 64;
 
 /// A connection that has more to do leaves the thread to others after this long.
 const TURN_TIME: Duration = Duration::from_micros(200);
@@ -148,9 +146,7 @@ impl<B: Serve> Connection<'_, B> {
             self.received += 1;
             B::note_request(self, kind);
             traffic.outstanding.inc();
-            if self.timed.is_none() && self.received % TIMED_EVERY == 1 {
-                self.timed = Some((self.received, self.frontend.host().now()));
-            }
+            self.take_ticket();
         }
         Ok(())
     }
@@ -176,21 +172,22 @@ impl<B: Serve> Connection<'_, B> {
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), Hangup> {
         self.notify_up_to(zxid)?;
-        encode(self.socket.output());
-        self.note_reply(zxid);
+        let output = self.socket.output();
+        let before = output.len();
+        encode(output);
+        let bytes = output.len() - before;
+        self.note_reply(zxid, bytes);
         Ok(())
     }
 
     /// The reply is in the output, after the notices up to `zxid`.
-    pub(super) fn note_reply(&mut self, zxid: Zxid) {
+    pub(super) fn note_reply(&mut self, zxid: Zxid, bytes: usize) {
         self.answered += 1;
         B::note_reply(&mut self.calls, zxid);
         let traffic = self.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();
-        if let Some((_, arrived)) = self.timed.take_if(|(number, _)| *number == self.answered) {
-            traffic.timed(self.frontend.host().now() - arrived);
-        }
+        self.end_ticket(bytes);
     }
 
     pub(super) fn notify_up_to(&mut self, zxid: Zxid) -> Result<(), Hangup> {

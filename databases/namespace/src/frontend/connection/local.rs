@@ -161,7 +161,8 @@ impl Connection<'_> {
         let frame = self.take_request();
         self.adopt_subject(permit);
         let may_write = kind == Kind::Write && permit.check(Right::Write, WHOLE).is_ok();
-        let Tagged { xid, request } = Tagged::decode(&frame, may_write)?;
+        let Tagged { xid, mut request } = Tagged::decode(&frame, may_write)?;
+        self.meter(&mut request, frame.len());
         match request {
             Request::Write(steps, shape) => {
                 self.write(xid, frame.into_boxed_slice(), shape, Some(steps));

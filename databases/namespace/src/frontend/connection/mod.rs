@@ -11,6 +11,7 @@ mod delegate;
 mod exchange;
 mod growth;
 mod local;
+mod metering;
 mod parked;
 mod reads;
 mod recording;
@@ -124,8 +125,7 @@ pub(super) struct Connection<'a, B: Serve = Local> {
     received: u64,
     begun: u64,
     answered: u64,
-    /// The request that is being timed, and when it arrived.
-    timed: Option<(u64, Instant)>,
+    tickets: metering::Tickets,
     /// Since when it has had the thread.
     turn_began: Option<Instant>,
     must_yield: bool,
@@ -168,7 +168,7 @@ impl<'a, B: Serve> Connection<'a, B> {
             received: 0,
             begun: 0,
             answered: 0,
-            timed: None,
+            tickets: Default::default(),
             turn_began: None,
             must_yield: false,
             takes_event_zxids: false,

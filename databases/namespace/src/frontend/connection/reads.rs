@@ -129,11 +129,13 @@ impl Connection<'_> {
         }
         self.notify_up_to(zxid)?;
         let output = self.socket.output();
+        let before = output.len();
         let is_copied = Node::lend_if_plain(&view, path, |data, stat| {
             reply::reply(output, xid, zxid, Ok((data, stat)));
         });
         if is_copied {
-            self.note_reply(zxid);
+            let bytes = output.len() - before;
+            self.note_reply(zxid, bytes);
         }
         Ok(is_copied)
     }

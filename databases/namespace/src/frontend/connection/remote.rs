@@ -254,7 +254,8 @@ impl Connection<'_, Remote> {
                 Some(Caller::encode(self.epoch, client, has_certificate, &self.credentials));
         }
         let may_write = kind == Kind::Write && permit.check(Right::Write, WHOLE).is_ok();
-        let Tagged { xid, request } = Tagged::decode(&frame, may_write)?;
+        let Tagged { xid, mut request } = Tagged::decode(&frame, may_write)?;
+        self.meter(&mut request, frame.len());
         let purpose = match request {
             Request::Read { .. } => Purpose::Read,
             Request::Write(..) => Purpose::Write,

@@ -1,15 +1,16 @@
 //! A failure, as an HTTP status and `{"code": …, "error": …}`.
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value as Json, json};
-use stratum_table_api::pb::Code;
+use stratum_table_api::pb::{Code, Failure};
 use tonic::Status;
 
 pub(super) struct Failed {
     pub status: StatusCode,
     pub code: &'static str,
     pub message: String,
+    pub retry_after_ms: u32,
 }
 
 pub(super) fn invalid(message: impl Into<String>) -> Failed {
@@ -40,12 +41,15 @@ impl From<Status> for Failed {
             Some(Code::Refused) => (StatusCode::SERVICE_UNAVAILABLE, "refused"),
             Some(Code::OutcomeUnknown) | None => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
         };
-        Self { status, code, message: failure.message().into() }
+        let retry_after_ms = Failure::retry_after_ms_in(&failure);
+        Self { status, code, message: failure.message().into(), retry_after_ms }
     }
 }
 
 impl IntoResponse for Failed {
     fn into_response(self) -> Response {
-        (self.status, super::reply(self.to_json())).into_response()
+        let seconds = self.retry_after_ms.div_ceil(1000);
+        let retry_after = (seconds > 0).then_some([(header::RETRY_AFTER, seconds)]);
+        (self.status, retry_after, super::reply(self.to_json())).into_response()
     }
 }

@@ -38,6 +38,7 @@ pub(super) async fn get(call: Call, key: Key) -> Answer {
         status: StatusCode::NOT_FOUND,
         code: "no_such_row",
         message: "the table has no row with this key".into(),
+        retry_after_ms: 0,
     };
     let row = Some(call.service.get(request).await?.into_inner().row).filter(|it| !it.is_empty());
     reply(&call.pace_rows([row.ok_or_else(missing)?]).await[0])

@@ -207,6 +207,7 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
             status: StatusCode::PRECONDITION_FAILED,
             code: "version_differs",
             message: "a row is not at its `if_version`, so nothing changed; read it again".into(),
+            retry_after_ms: 0,
         });
     }
     reply(Applied { rows: call.pace_rows(rows).await, version })

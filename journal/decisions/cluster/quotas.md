@@ -118,3 +118,19 @@ It is in the serving path now, so transactions and other people's databases get 
 
 **A transaction asks each quota once, for all of its parts.** Part by part, one with more parts than the burst would never get in.
 One that a full table refuses still prepares its other parts, if it has an ID. That costs holds, and spares the coordinator a second path.
+
+### Figures
+
+Three nodes with TLS and both clients shared four cores of a crowded machine, in an incremental build. One client offered 520 puts of 100 KB a second, and was then given
+`--rate 500`. Its neighbour made 1,000 calls a second, half of them writes. Each figure is its p99 over eight seconds, in ms, for reads and for writes.
+
+| | alone | flooded | with the quota | calls of the flood that the nodes got |
+| --- | --- | --- | --- | --- |
+| first run | 3.6, 4.9 | 11.0, 12.7 | 5.2, 8.6 | 525 a second |
+| second run | 3.4, 6.6 | 8.7, 10.7 | 3.6, 6.2 | 524 |
+| third run | 5.3, 5.8 | 13.2, 15.7 | 7.4, 8.8 | 505 |
+
+So reads were at 1.1 to 1.4 times their own alone, and writes at 1.0 to 1.8. The flood's generator still ran on those cores. `stratum top` named it after 0.7 to 1.4 s.
+
+Under Kestrel's mix at 40,000 calls a second on five nodes, functions of `metering` and `usage` had 0.35% of a profile's 64,000 samples. With every call under two rates,
+the table under a quota of space, and `top` every 2 s, they had 1.1%. That misses what was inlined, and RocksDB's part in counting.

@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """The etcd store has used up its quota of space. A client goes on writing, by Txns whose put is within an inner Txn.
 
-Only a Txn's outermost operations are looked at, so this one is metered as a read. No quota of space refuses or paces it, and `top` calls it
-a read. Likewise a rate refuses a deletion within an inner Txn. docs/usage.md says that space holds to within a fifth, and that deletes
+Such a Txn must be metered as a write, and one with an inner deletion as a delete.
+docs/usage.md says that space holds to within a fifth, and that deletes
 are never refused. With CONTROL=1 the operations are not nested.
 """
 import os
@@ -23,8 +23,7 @@ def is_taken(operation):
 
 need(wait_for(lambda: etcd.put("large", "v" * QUOTA), 20), "an ordinary put is refused")
 cluster.must("quota", "set", "kv", "--space", "1MiB")
-time.sleep(6)
-need(etcd.put("small") is None, "the store is not full")
+need(wait_for(lambda: "(counting)" not in cluster.must("quota", "list") and etcd.put("small") is None, 60, pause=3), "the store is not full")
 taken = sum(is_taken(field(2, put_request(f"k{k}", VALUE))) for k in range(500))
 need(etcd.count("k") == taken, "not every acknowledged key is there")
 

@@ -1,8 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A put takes effect, and fills its table's quota of space. Then it is sent again, with the same session and request ID.
 
-The frontend holds the retry to the quota before the session is asked, so it is told 403 `denied`, which says not to retry.
-The clients then end with an unknown outcome that no retry can settle, for as long as the table is full.
+If it were told 403 `denied`, the clients would end with an unknown outcome that no retry can settle.
 Promise 4 says that a retry through any node gets the first answer, as it does on full disks. With CONTROL=1 the quota is too large to fill.
 """
 import os

@@ -81,3 +81,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A table's versions started over after a drop](versions-started-over-after-a-drop.md)
 - [A cluster that was wiped and founded again kept its etcd ID](refounded-cluster-kept-its-etcd-id.md)
 - [What a tester found in transactions](first-tries-at-transactions.md)
+- [A notice was judged by the watches of a later time](notices-judged-by-later-watches.md)

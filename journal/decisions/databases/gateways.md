@@ -45,7 +45,7 @@ wrong node. Two found one real gap: a gateway holds notices while calls are unde
 - **A stopping node refused writes before its gateways had parted**, in 4 stops of 10. It now waits up to 0.7 s for their streams to end: none in 10.
 - **Gateways with 200,000 watches each gave up one replica after another**, since each was silent while it took in their openings. They now wait longer for a large one, and the stall fell from 3.5 s or more to 1.3.
   `zk_many_watches_stall_gateways_failover` still fails, since sessions of 4 s are disconnected. The cure is to subscribe in slices.
-- Seen once each, and not mended: a change of replica dropped a client whose watch had been answered, and that had only plain reads left. And a watch that was added just after a change let through one older deletion, which its ancestors' ACLs had hidden until then.
+- Seen once each, and [since mended](../../bugs/databases/notices-judged-by-later-watches.md): a change of replica dropped a client whose watch had been answered, and that had only plain reads left. And a watch that was added just after a change let through one older deletion, which its ancestors' ACLs had hidden until then.
 
 kazoo's suite passes through a gateway. With 11 kills and pauses of its replica, one of the 297 tests lost its connection. With 15 kills of the gateway, its only address, four failed, as tests that expect no disconnection must.
 

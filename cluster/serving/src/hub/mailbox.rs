@@ -153,6 +153,11 @@ impl<P: Protocol> Mailbox<P> {
         Ok(taken)
     }
 
+    /// The number of the last notice that was taken. A hub numbers them from one, as it publishes them.
+    pub fn last_taken(&self) -> u64 {
+        self.mail.lock().taken.0
+    }
+
     /// Empties it, and ends any lapse. Call it within [`Hub::with`](super::Hub::with) to know just
     /// where the notices that follow begin.
     pub fn take_all(&self) -> Mail<P> {

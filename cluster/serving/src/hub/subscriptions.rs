@@ -35,7 +35,8 @@ pub struct Subscriptions<P: Protocol> {
 
 pub(super) struct Subscriber<P: Protocol> {
     pub mailbox: Arc<Mailbox<P>>,
-    held: BTreeSet<(Label, Topic)>,
+    /// Each with the number of the last notice before it began.
+    held: BTreeMap<(Label, Topic), u64>,
     /// For what it holds.
     charge: Charge,
 }
@@ -63,7 +64,7 @@ impl<P: Protocol> Subscriptions<P> {
     pub fn open(&mut self, account: &Account, bytes_max: usize) -> Arc<Mailbox<P>> {
         self.mailboxes_opened += 1;
         let mailbox = Arc::new(Mailbox::new(self.mailboxes_opened, account, bytes_max));
-        let (held, charge) = (BTreeSet::new(), account.hold(0));
+        let (held, charge) = (BTreeMap::new(), account.hold(0));
         self.subscribers
             .insert(mailbox.number, Subscriber { mailbox: mailbox.clone(), held, charge });
         mailbox
@@ -86,11 +87,11 @@ impl<P: Protocol> Subscriptions<P> {
     ) -> Result<(), OverBudget> {
         let (subscriber, mut new) = (self.subscribers.get_mut(&mailbox.number), (label, topic));
         if let Some(Subscriber { held, charge, .. }) =
-            subscriber.filter(|it| !it.held.contains(&new))
+            subscriber.filter(|it| !it.held.contains_key(&new))
         {
             charge.try_set(charge.bytes() + new.1.bytes())?;
             self.index.add((mailbox.number, label), &mut new.1);
-            held.insert(new);
+            held.insert(new, self.notices_published);
             self.count += 1;
         }
         Ok(())
@@ -127,7 +128,12 @@ impl<P: Protocol> Subscriptions<P> {
     }
 
     pub fn has(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {
-        self.subscribers.get(&mailbox.number).is_some_and(|it| it.held.contains(&(label, topic)))
+        self.held_since(mailbox, label, topic).is_some()
+    }
+
+    /// The subscription has had no notice up to this [number](Mailbox::last_taken), and all after it.
+    pub fn held_since(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> Option<u64> {
+        self.subscribers.get(&mailbox.number)?.held.get(&(label, topic)).copied()
     }
 
     /// How many mailboxes have a subscription, and about how many topics have one.
@@ -173,7 +179,7 @@ impl<P: Protocol> Subscriptions<P> {
         for _ in 0..count {
             let Some(Subscriber { mailbox, held, .. }) = self.abandoned.last_mut() else { return };
             match held.pop_last() {
-                Some((label, topic)) => {
+                Some(((label, topic), _)) => {
                     self.index.remove((mailbox.number, label), &topic);
                     self.give_up(topic);
                 }
@@ -186,7 +192,7 @@ impl<P: Protocol> Subscriptions<P> {
 impl<P: Protocol> Subscriber<P> {
     /// Says whether it held the subscription. The caller sees to the index.
     pub fn release(&mut self, subscription: &(Label, Topic)) -> bool {
-        let was_held = self.held.remove(subscription);
+        let was_held = self.held.remove(subscription).is_some();
         if was_held {
             self.charge.set(self.charge.bytes() - subscription.1.bytes());
         }

@@ -86,6 +86,77 @@ fn a_recursive_watch_is_not_told_after_a_move_of_what_was_hidden_at_the_time() {
     });
 }
 
+/// Makes `/shut/inner/x`, and a recursive watch on the root, to which `/shut` is closed.
+async fn watch_above_a_shut_node(client: &mut Client, writer: &mut Client) {
+    let unlistable = vec![Grant::to_anyone(permission::ALL & !permission::READ)];
+    writer.ok(call(CREATE, ("/shut", "", unlistable, PERSISTENT))).await;
+    writer.ok(create("/shut/inner", PERSISTENT)).await;
+    writer.ok(create("/shut/inner/x", PERSISTENT)).await;
+    client.ok(watch_recursively("/")).await;
+}
+
+#[test]
+fn a_new_watch_does_not_reveal_a_replayed_change_that_was_hidden() {
+    simulate(async |cluster, mut client, mut writer| {
+        watch_above_a_shut_node(&mut client, &mut writer).await;
+        cluster.shard.machine(2).pause();
+        writer.ok(delete("/shut/inner/x")).await;
+        while cluster.sim.marked("serving.stream_abandoned") == 0 {
+            cluster.sim.sleep(Duration::from_micros(10)).await;
+        }
+        // The write is under way when the deletion is replayed, so that waits at the gateway.
+        client.send([set("/zookeeper", ""), watch_recursively("/shut/inner")]).await;
+        client.reply().await.unwrap().unwrap();
+        client.reply().await.unwrap().unwrap();
+        writer.ok(create("/shut/inner/y", PERSISTENT)).await;
+        let heard = [event(Change::Data, "/zookeeper"), event(Change::Created, "/shut/inner/y")];
+        assert_eq!(client.take_events().await, heard);
+    });
+}
+
+#[test]
+fn a_new_watch_does_not_reveal_its_clients_last_write_that_was_hidden() {
+    simulate(async |_, mut client, mut writer| {
+        watch_above_a_shut_node(&mut client, &mut writer).await;
+        client.send([delete("/shut/inner/x"), watch_recursively("/shut/inner")]).await;
+        client.reply().await.unwrap().unwrap();
+        client.reply().await.unwrap().unwrap();
+        assert_eq!(client.take_events().await, []);
+    });
+}
+
+#[test]
+fn a_watch_hears_of_a_change_that_came_just_before_its_removal() {
+    const RECURSIVE: i32 = 5;
+    simulate(async |cluster, mut client, mut writer| {
+        watch_above_a_shut_node(&mut client, &mut writer).await;
+        client.ok(watch_recursively("/shut/inner")).await;
+        cluster.sim.delay("g2", "n2", MOMENT);
+        client.send([call(REMOVE_WATCHES, ("/shut/inner", RECURSIVE))]).await;
+        writer.ok(delete("/shut/inner/x")).await;
+        client.reply().await.unwrap().unwrap();
+        writer.ok(create("/shut/inner/y", PERSISTENT)).await;
+        assert_eq!(client.take_events().await, [event(Change::Deleted, "/shut/inner/x")]);
+    });
+}
+
+#[test]
+fn a_client_whose_watch_was_answered_keeps_its_connection_with_plain_reads_left() {
+    simulate(async |cluster, mut client, mut writer| {
+        writer.ok(create("/n", PERSISTENT)).await;
+        cluster.sim.delay("n2", "g2", MOMENT);
+        client.send([get_and_watch("/n")]).await;
+        cluster.sim.sleep(MOMENT / 2).await;
+        cluster.shard.machine(2).pause();
+        client.send([get("/n")]).await;
+        for _ in 0..2 {
+            client.reply().await.expect("it is still connected").unwrap();
+        }
+        writer.ok(set("/n", "")).await;
+        assert_eq!(client.take_events().await, [event(Change::Data, "/n")]);
+    });
+}
+
 #[test]
 fn writes_that_a_paused_replica_was_sent_take_effect_once_and_in_order() {
     simulate(async |cluster, mut client, mut other| {

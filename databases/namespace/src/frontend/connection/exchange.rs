@@ -10,7 +10,7 @@ use foldhash::HashSet;
 
 use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
-use crate::frontend::hub::{Mode, Posted, Restrictions};
+use crate::frontend::hub::{Clients, Mode, Posted, Restrictions};
 use crate::frontend::missed::Missed;
 use crate::machine::Notice;
 use crate::model::acl::permission::READ;
@@ -251,7 +251,8 @@ impl<B: Serve> Connection<'_, B> {
         Ok(())
     }
 
-    /// Whether the client could have found the node by listing, from a recursive watch of its own.
+    /// Whether the client could have found the node by listing, from a recursive watch of its own. The
+    /// notice may have waited, so this goes by the watches that it had at the change, as by the ACLs.
     fn could_list(&self, Posted { notice, restrictions }: &Posted) -> Result<bool, Hangup> {
         if let Restrictions::Unknown = restrictions {
             // It connects again, and its watches are then compared with the tree.
@@ -259,8 +260,16 @@ impl<B: Serve> Connection<'_, B> {
         }
         let shut = restrictions.iter().find(|it| it.acl.check(&self.credentials, READ).is_err());
         Ok(shut.is_none_or(|shut| {
-            let below = path::lineage(&notice.path).take_while(|it| it.len() > shut.path_length);
-            self.frontend.hub.is_watching_below(&self.mailbox, below)
+            let (mailbox, number) = (&self.mailbox, self.mailbox.notices.last_taken());
+            let mut below =
+                path::lineage(&notice.path).take_while(|it| it.len() > shut.path_length);
+            let was_watched = |clients: &mut Clients| {
+                let leaving = |top| self.leaving_watch.as_ref().filter(|it| it.path == top);
+                let since =
+                    |top| leaving(top).map_or(clients.recursive_since(mailbox, top), |it| it.since);
+                below.any(|top| since(top).is_some_and(|since| since < number))
+            };
+            self.frontend.hub.with_clients(was_watched).1
         }))
     }
 }

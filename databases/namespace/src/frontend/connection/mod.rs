@@ -35,6 +35,7 @@ pub(super) use self::local::LocalCalls;
 pub(super) use self::reads::Disk;
 use self::reads::SlowRead;
 pub(super) use self::remote::RemoteCalls;
+use self::watching::LeavingWatch;
 use super::Frontend;
 use super::hangup::Hangup;
 use super::local::Local;
@@ -115,6 +116,7 @@ pub(super) struct Connection<'a, B: Serve = Local> {
     sasl: sasl::Sasl,
     /// The last notice for a watch that names its node. A recursive watch does not tell of it again.
     last_named: Weak<Notice>,
+    leaving_watch: Option<Box<LeavingWatch>>,
     /// Of the last notice. No later reply may show an older state.
     last_notified: Zxid,
     /// Of the request that is being served.
@@ -163,6 +165,7 @@ impl<'a, B: Serve> Connection<'a, B> {
             credentials,
             sasl: Default::default(),
             last_named: Weak::new(),
+            leaving_watch: None,
             last_notified: Zxid::default(),
             serving_bytes: 0,
             received: 0,

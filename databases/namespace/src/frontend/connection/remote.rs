@@ -14,15 +14,14 @@ use stratum_frontend::{COPIES, Frame};
 use stratum_host::Instant;
 use stratum_serving::stream::{StreamNumber, put_record};
 
-use super::watching::{bytes_of, modes};
+use super::watching::bytes_of;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
 use crate::frontend::WHOLE;
 use crate::frontend::gateway::{Inbox, Remote};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::missed::Missed;
 use crate::frontend::records::{Call, Caller, Renewal, put, up};
-use crate::model::{Code, Zxid};
-use crate::protocol::reply::{self, Told};
+use crate::protocol::reply::Told;
 use crate::protocol::{Kind, Request, Tagged, WatchRequest};
 
 const IN_FLIGHT_MAX: usize = 1024;
@@ -53,7 +52,7 @@ pub(in crate::frontend) struct RemoteCalls {
     queued_until: u64,
     /// Up to the last write that a former replica may have applied.
     doubt_until: u64,
-    /// Up to the last that may have set a watch.
+    /// Up to the last read that may have set a watch.
     watch_until: u64,
     /// Output that has not been passed on, and how much the replica is owed credit for.
     output: Vec<u8>,
@@ -79,6 +78,7 @@ struct InFlight {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     Read,
+    ReadAndWatch,
     Write,
     Close,
     SetWatches,
@@ -256,7 +256,8 @@ impl Connection<'_, Remote> {
         let may_write = kind == Kind::Write && permit.check(Right::Write, WHOLE).is_ok();
         let Tagged { xid, request } = Tagged::decode(&frame, may_write)?;
         let purpose = match request {
-            Request::Read { .. } => Purpose::Read,
+            Request::Read { watch: false, .. } => Purpose::Read,
+            Request::Read { watch: true, .. } => Purpose::ReadAndWatch,
             Request::Write(..) => Purpose::Write,
             Request::Close => Purpose::Close,
             Request::Watch(WatchRequest::Check(..) | WatchRequest::Remove(..)) => {
@@ -334,7 +335,10 @@ impl Connection<'_, Remote> {
         }
         calls.credit += std::mem::take(&mut arrivals.metered_bytes);
         if std::mem::take(&mut arrivals.has_new_watch) {
-            calls.watch_until = calls.sent_until;
+            let sent =
+                calls.in_flight.range(..calls.sent_until.saturating_sub(self.answered) as usize);
+            let last = sent.map(|it| it.purpose).rposition(|it| it == Purpose::ReadAndWatch);
+            calls.watch_until = last.map_or(0, |index| self.answered + index as u64 + 1);
         }
         let (has_pong, hangup) = (std::mem::take(&mut arrivals.has_pong), arrivals.hangup);
         drop(arrivals);
@@ -386,26 +390,13 @@ impl Connection<'_, Remote> {
         let call = self.calls.in_flight.pop_front().ok_or(Hangup::Unavailable)?;
         self.calls.bytes -= call.frame.len() + ITEM_BYTES;
         if call.purpose == Purpose::FindWatches && told.is_success {
-            let (zxid, is_found) = self.find_watches(&call.frame)?;
-            let result = if is_found { Ok(()) } else { Err(Code::NoWatcher) };
-            return self.reply_with(zxid, |output| reply::reply(output, told.xid, zxid, result));
+            let Request::Watch(request) = Tagged::decode(&call.frame, false)?.request else {
+                unreachable!("it has been decoded before")
+            };
+            return self.find_watches(told.xid, request);
         }
         self.reply_with(told.zxid, |output| output.extend_from_slice(told.frame))?;
         if call.purpose == Purpose::Close { Err(Hangup::Finished) } else { Ok(()) }
-    }
-
-    /// The hub has heard of all that the replica had when it replied.
-    fn find_watches(&self, frame: &[u8]) -> Result<(Zxid, bool), Hangup> {
-        let request = Tagged::decode(frame, false)?.request;
-        Ok(self.frontend.hub.with_clients(|clients| match request {
-            Request::Watch(WatchRequest::Remove(path, kind)) => {
-                clients.unwatch(&self.mailbox, modes(kind), &path)
-            }
-            Request::Watch(WatchRequest::Check(path, kind)) => {
-                clients.is_watching(&self.mailbox, modes(kind), &path)
-            }
-            _ => unreachable!("it has been decoded before"),
-        }))
     }
 
     /// A request about watches cannot be sent again. It may have set one that the client does not know of
@@ -417,7 +408,9 @@ impl Connection<'_, Remote> {
             calls.in_flight.iter().take(calls.tried_until.saturating_sub(answered) as usize);
         let last_write = tried.clone().rposition(|it| it.purpose == Purpose::Write);
         if answered < calls.watch_until
-            || tried.clone().any(|it| !matches!(it.purpose, Purpose::Read | Purpose::Write))
+            || tried.clone().any(|it| {
+                !matches!(it.purpose, Purpose::Read | Purpose::ReadAndWatch | Purpose::Write)
+            })
             || (self.is_closing && last_write.is_some())
         {
             return Err(Hangup::Unavailable);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use stratum_stack::HeldView;
 
-use super::Connection;
 use super::reads::Disk;
+use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Clients, Mode, Moment};
 use crate::frontend::mailbox::Mailbox;
@@ -39,6 +39,32 @@ enum Watched {
     Children,
 }
 
+/// A path whose watches are being removed. The notices from before that are told first, and judged by them.
+pub(super) struct LeavingWatch {
+    pub path: String,
+    /// What [`Clients::recursive_since`] said of it.
+    pub since: Option<u64>,
+}
+
+impl<B: Serve> Connection<'_, B> {
+    /// Answers a request to check or to remove watches. The hub must have heard of all that came before it.
+    pub(super) fn find_watches(&mut self, xid: i32, request: WatchRequest) -> Result<(), Hangup> {
+        let (mailbox, leaving) = (&self.mailbox, &mut self.leaving_watch);
+        let (zxid, is_found) = self.frontend.hub.with_clients(|clients| match request {
+            WatchRequest::Check(path, kind) => clients.is_watching(mailbox, modes(kind), &path),
+            WatchRequest::Remove(path, kind) => {
+                let since = clients.recursive_since(mailbox, &path);
+                let watch = leaving.insert(Box::new(LeavingWatch { path, since }));
+                clients.unwatch(mailbox, modes(kind), &watch.path)
+            }
+            WatchRequest::Add(..) | WatchRequest::Restore(_) => unreachable!("it sets watches"),
+        });
+        self.reply(xid, zxid, if is_found { Ok(()) } else { Err(Code::NoWatcher) })?;
+        self.leaving_watch = None;
+        Ok(())
+    }
+}
+
 impl Connection<'_> {
     pub(super) async fn manage_watches(
         &mut self,
@@ -60,29 +86,21 @@ impl Connection<'_> {
         if recorded.is_err() {
             return self.reply(xid, hub.moment()?.zxid, recorded);
         }
-        let (moment, found) = match request {
-            WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
+        match request {
+            WatchRequest::Restore(watches) => Box::pin(self.restore(xid, *watches)).await,
             WatchRequest::Add(path, _) if path::is_too_deep(&path) => {
-                return self.reply(xid, hub.moment()?.zxid, Err::<(), _>(Code::BadArguments));
+                self.reply(xid, hub.moment()?.zxid, Err::<(), _>(Code::BadArguments))
             }
             WatchRequest::Add(path, mode) => {
                 let (Moment { zxid, .. }, ()) =
                     hub.at_moment(|_, clients| add_lasting(clients, mailbox, &path, mode))?;
                 // The body is an error code, which is always "none".
-                return self.reply(xid, zxid, Ok(Found::Number(0)));
+                self.reply(xid, zxid, Ok(Found::Number(0)))
             }
             // The gateway has the watches, and looks for itself.
-            WatchRequest::Check(..) | WatchRequest::Remove(..) if self.is_delegate() => {
-                (hub.moment()?, true)
-            }
-            WatchRequest::Check(path, kind) => {
-                hub.at_moment(|_, clients| Ok(clients.is_watching(mailbox, modes(kind), &path)))?
-            }
-            WatchRequest::Remove(path, kind) => {
-                hub.at_moment(|_, clients| Ok(clients.unwatch(mailbox, modes(kind), &path)))?
-            }
-        };
-        self.reply(xid, moment.zxid, if found { Ok(()) } else { Err(Code::NoWatcher) })
+            _ if self.is_delegate() => self.reply(xid, hub.moment()?.zxid, Ok(())),
+            request => self.find_watches(xid, request),
+        }
     }
 
     async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
@@ -337,7 +355,7 @@ fn missed(
     }
 }
 
-pub(super) fn modes(kind: WatchKind) -> &'static [Mode] {
+fn modes(kind: WatchKind) -> &'static [Mode] {
     match kind {
         WatchKind::Children => &[Mode::Children],
         WatchKind::Data => &[Mode::Data],

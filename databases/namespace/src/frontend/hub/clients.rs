@@ -202,6 +202,12 @@ impl Clients<'_> {
         modes.iter().any(|mode| self.subscriptions.has(&of.notices, mode.label(), mode.topic(path)))
     }
 
+    /// Its recursive watch there has had the notices after this [number](hub::Mailbox::last_taken).
+    pub fn recursive_since(&self, of: &Mailbox, path: &str) -> Option<u64> {
+        let mode = Mode::Recursive;
+        self.subscriptions.held_since(&of.notices, mode.label(), mode.topic(path))
+    }
+
     /// Says whether there was such a watch.
     pub fn unwatch(&mut self, of: &Mailbox, modes: &[Mode], path: &str) -> bool {
         let remove = |mode: &&Mode| {

@@ -126,18 +126,6 @@ impl Hub {
         self.hub.with(|rules, _| rules.versions.release(claim, zxid))
     }
 
-    /// Whether the connection has a recursive watch on any of these paths.
-    pub fn is_watching_below<'a>(
-        &self,
-        mailbox: &Mailbox,
-        mut tops: impl Iterator<Item = &'a str>,
-    ) -> bool {
-        self.hub.with(|rules, subscriptions| {
-            let clients = rules.clients(subscriptions);
-            tops.any(|top| clients.is_watching(mailbox, &[Mode::Recursive], top))
-        })
-    }
-
     /// Admits a client, unless it has lost its session since it got it.
     pub fn attach(&self, client: Client, account: &Account) -> Result<Attached, Hangup> {
         self.hub.at_view(|view, rules, subscriptions| {

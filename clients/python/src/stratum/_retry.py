@@ -43,9 +43,9 @@ class SessionExpired(Exception):
 
 def _retry_after(failure: grpc.RpcError) -> float:
     """The seconds that a quota asks the call to wait, or 0."""
-    for name, value in failure.trailing_metadata() or ():
-        if name == "grpc-retry-pushback-ms" and value.isdigit():
-            return int(value) / 1000
+    for trailer in failure.trailing_metadata() or ():
+        if trailer.key == "grpc-retry-pushback-ms" and trailer.value.isdigit():
+            return int(trailer.value) / 1000
     return 0.0
 
 

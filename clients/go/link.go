@@ -135,9 +135,14 @@ func (l *link) wake() {
 
 // lose needs the lock, and a call that is pending.
 func (l *link) lose(c *call, why string) {
+	l.fail(c, lost(c.wasSent, why))
+}
+
+// fail needs the lock, and a call that is pending.
+func (l *link) fail(c *call, failure *pb.Failure) {
 	delete(l.pending, c.tag)
 	l.unwanted.noteLost(c.tag)
-	c.failure = lost(c.wasSent, why)
+	c.failure = failure
 	close(c.done)
 }
 
@@ -147,8 +152,13 @@ func (l *link) run() {
 		if err := l.converse(); err != nil {
 			l.suspect.Store(true)
 			l.mu.Lock()
+			_, isDenied := err.(denial)
 			for _, c := range l.pending {
-				l.lose(c, err.Error())
+				if isDenied {
+					l.fail(c, &pb.Failure{Code: pb.Code_CODE_DENIED, Message: err.Error()})
+				} else {
+					l.lose(c, err.Error())
+				}
 			}
 			l.unsent, l.wantsPing, l.isOwedReply = nil, false, false
 			l.failures++

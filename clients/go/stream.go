@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -46,6 +47,17 @@ type stream struct {
 	hasProgressed atomic.Bool
 }
 
+// A denial ends a stream only once the node has answered all that it has read.
+type denial struct{ error }
+
+func streamEnd(err error) error {
+	why := errors.New(status.Convert(err).Message())
+	if status.Code(err) == codes.PermissionDenied {
+		return denial{why}
+	}
+	return why
+}
+
 // converse runs one stream. It returns nil if that was closed for being idle.
 func (l *link) converse() error {
 	ctx, end := context.WithCancelCause(l.life)
@@ -57,7 +69,7 @@ func (l *link) converse() error {
 		parts.Go(func() { s.send(ctx, pipeline) })
 		err = s.receive(pipeline)
 	}
-	end(errors.New(status.Convert(err).Message()))
+	end(streamEnd(err))
 	parts.Wait()
 	if why := context.Cause(ctx); why != errIdle {
 		return why

@@ -13,6 +13,8 @@ import (
 func TestAClientWithoutRightsOrWithoutTLSIsRefused(t *testing.T) {
 	table := newTable(t)
 	expectError(t, errorOf(connect(t, "stranger").Table(table.name).Get(t.Context(), "p", "")), ErrDenied)
+	large := Columns{"v": strings.Repeat("x", 100_000)}
+	expectError(t, errorOf(connect(t, "stranger").Table(table.name).Put(t.Context(), "p", "", large)), ErrDenied)
 	plain := must(New(Config{Nodes: strings.Split(os.Getenv("STRATUM_NODES"), ","), Timeout: time.Second}))
 	defer plain.Close()
 	expectError(t, errorOf(plain.ListTables(t.Context())), ErrRefused)

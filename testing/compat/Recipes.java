@@ -21,6 +21,8 @@ import org.apache.zookeeper.*;
  */
 public class Recipes {
   static final int PATIENCE_SECONDS = 90;
+  /** An emptied container lasts a minute at most. */
+  static final int CONTAINER_SECONDS = 60 + 15;
 
   interface Recipe {
     void run(Round round, String path) throws Exception;
@@ -75,7 +77,7 @@ public class Recipes {
       return name;
     }));
     for (int i = 0; i < RECIPES.size(); i++) {
-      var done = running.poll(PATIENCE_SECONDS, SECONDS);
+      var done = running.poll(PATIENCE_SECONDS + CONTAINER_SECONDS, SECONDS);
       check(done != null, "every recipe finishes");
       System.out.println("ok " + root + "/" + done.get());
     }
@@ -247,7 +249,7 @@ public class Recipes {
     round.halfway();
     until(() -> round.b.checkExists().forPath(path + "/brief") == null, "a TTL node goes");
     round.b.delete().forPath(path + "/box/item");
-    until(() -> round.b.checkExists().forPath(path) == null, "emptied containers go");
+    until(CONTAINER_SECONDS, () -> round.b.checkExists().forPath(path + "/box") == null, "an emptied container goes");
   }
 
   static void transaction(Round round, String path) throws Exception {
@@ -338,7 +340,11 @@ public class Recipes {
   }
 
   static void until(Callable<Boolean> holds, String promise) throws Exception {
-    for (long end = System.nanoTime() + SECONDS.toNanos(PATIENCE_SECONDS / 2); !holds.call(); Thread.sleep(20)) {
+    until(PATIENCE_SECONDS / 2, holds, promise);
+  }
+
+  static void until(int seconds, Callable<Boolean> holds, String promise) throws Exception {
+    for (long end = System.nanoTime() + SECONDS.toNanos(seconds); !holds.call(); Thread.sleep(20)) {
       check(System.nanoTime() < end, promise);
     }
   }

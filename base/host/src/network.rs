@@ -29,6 +29,11 @@ pub trait Network: Send + Sync {
         self.listen_sparing(address, Spare::FROM_CLIENTS).await
     }
 
+    /// Listens for operators, who are served over HTTP/1.1.
+    async fn listen_for_operators(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.listen_sparing(address, Spare::FROM_OPERATORS).await
+    }
+
     /// Fails at once if nothing listens there, and may hang if the way there is cut.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>>;
 

@@ -30,6 +30,7 @@ pub type BlockingStream<S> = StreamOwned<ClientConnection, S>;
 pub struct Credentials {
     shared: Arc<Shared>,
     needs_certificates: bool,
+    prefers_http1: bool,
 }
 
 struct Shared {
@@ -67,13 +68,18 @@ impl Credentials {
             generation: AtomicU64::new(0),
             unix_seconds: AtomicI64::new(unix_seconds()),
         });
-        Ok(Self { shared, needs_certificates: true })
+        Ok(Self { shared, needs_certificates: true, prefers_http1: false })
     }
 
     /// The same, but it also answers callers with no certificate, as [`Principal::Unauthenticated`].
     /// A certificate that is shown must still be good.
     pub fn with_optional_certificates(self) -> Self {
         Self { needs_certificates: false, ..self }
+    }
+
+    /// The same, for a port that speaks only HTTP/1.1. Others choose HTTP/2 if a caller offers both.
+    pub fn preferring_http1(self) -> Self {
+        Self { prefers_http1: true, ..self }
     }
 
     /// Reads the files again, and says whether they had changed. The revocation lists and the other
@@ -97,10 +103,10 @@ impl Credentials {
 
     /// Reloads every second, until the last clone is dropped.
     pub(crate) fn reload_in_background(&self) -> io::Result<()> {
-        let (shared, needs_certificates) = (Arc::downgrade(&self.shared), self.needs_certificates);
+        let shared = Arc::downgrade(&self.shared);
         let follow = move || {
             while let Some(shared) = shared.upgrade() {
-                let _ = Self { shared, needs_certificates }.reload();
+                let _ = Self { shared, needs_certificates: true, prefers_http1: false }.reload();
                 thread::sleep(Duration::from_secs(1));
             }
         };
@@ -184,12 +190,9 @@ impl Credentials {
         stream.handshake = progress;
         let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let (generation, trust) = (self.generation(), self.trust());
-        // gRPC clients insist on being told "h2", and offer nothing else that matters. Browsers and
-        // curl offer HTTP/1.1 too, which is what the HTTP port speaks.
-        let offers = hello.client_hello().alpn().into_iter().flatten().any(|it| it == b"http/1.1");
         let answering =
             if self.needs_certificates { &trust.answering } else { &trust.answering_anyone };
-        let config = if offers { &answering.http1 } else { &answering.http2 };
+        let config = if self.prefers_http1 { &answering.http1 } else { &answering.http2 };
         let mut stream = hello.into_stream(config.clone()).await?;
         stream.get_mut().0.handshake = None;
         Secured::new(stream.into(), self.clone(), generation, None)

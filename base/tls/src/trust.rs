@@ -46,7 +46,7 @@ pub(crate) struct Trust {
 }
 
 pub(crate) struct Answering {
-    /// Also for the protocols that are not HTTP.
+    /// Each offers both versions of HTTP, and prefers the one that it is named for.
     pub http2: Arc<ServerConfig>,
     pub http1: Arc<ServerConfig>,
 }
@@ -104,12 +104,13 @@ impl Trust {
                 .with_cert_resolver(own.clone());
             config.session_storage = Arc::new(NoServerSessionStorage {});
             config.send_tls13_tickets = 0;
-            let offering = |protocol: &[u8]| {
+            let offering = |protocols: [&[u8]; 2]| {
                 let mut config = config.clone();
-                config.alpn_protocols = vec![protocol.into()];
+                config.alpn_protocols = protocols.map(Vec::from).into();
                 Arc::new(config)
             };
-            io::Result::Ok(Answering { http2: offering(b"h2"), http1: offering(b"http/1.1") })
+            let (http2, http1) = (offering([b"h2", b"http/1.1"]), offering([b"http/1.1", b"h2"]));
+            io::Result::Ok(Answering { http2, http1 })
         };
         let (answering, answering_anyone) = (answering(true)?, answering(false)?);
         let above = chain[1..].iter().chain(&authorities).flat_map(|it| parse_certificate(it));

@@ -24,7 +24,7 @@ use stratum_types::wire::{self, Wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::machine::{Deferred, Phase, Progress, Step, apply};
-pub use self::service::{Importer, Page, Status};
+pub use self::service::{Importer, Page, RequestLimit, Status};
 
 /// A database that can be filled by an import.
 pub trait Importable: Database + Clone + Default {
@@ -42,6 +42,9 @@ pub trait Importable: Database + Clone + Default {
     fn check_in_importer(record: &Self::Record) -> Result<(), &'static str> {
         Self::check(record)
     }
+
+    /// The least that a request must carry to write this record again.
+    fn request_bytes(record: &Self::Record) -> usize;
 
     /// What every node must have before the record goes into the log.
     fn feature_for(_: &Self::Record) -> Option<Feature> {

@@ -19,6 +19,16 @@ pub struct Status {
     pub progress: Option<Progress>,
     /// Why no import could begin, unless one is under way.
     pub obstacle: Option<String>,
+    /// The node that answers adds this, unless it is of an earlier release.
+    pub request_limit: Option<RequestLimit>,
+}
+
+/// How long a request the database's own clients may send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestLimit {
+    pub bytes: usize,
+    /// What raises it.
+    pub setting: String,
 }
 
 /// Some of the staged records, read back from their rows.
@@ -86,7 +96,8 @@ impl<D: Importable> Query for ReadStatus<D> {
     fn read(&self, view: &View) -> Result<Status, Fault> {
         let progress = Progress::load(view)?;
         let is_under_way = progress.as_ref().is_some_and(|it| it.phase.is_some());
-        Ok(Status { obstacle: if is_under_way { None } else { D::obstacle(view)? }, progress })
+        let obstacle = if is_under_way { None } else { D::obstacle(view)? };
+        Ok(Status { obstacle, progress, request_limit: None })
     }
 }
 

@@ -143,6 +143,8 @@ features! {
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.
         PersistentWatchesAreRecorded,
+        /// An emptied container stays for most of a minute.
+        ContainersLastAMinute,
         /// The namespace stores only a hash of a new session's password.
         SessionPasswordsAreHashed,
         /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.

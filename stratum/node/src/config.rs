@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use stratum_access::{CONNECTIONS_BYTES, MemoryLimits, ONE_CLIENT_CONNECTIONS};
 use stratum_cluster::{ControllerSettings, LayerSettings};
+use stratum_kv::frontend::RequestLimits;
 use stratum_tls::Files;
 use stratum_types::NodeId;
 
@@ -25,6 +27,12 @@ pub const PORTS_PER_NODE: u16 = 10;
 
 /// 16 TiB. A larger setting was meant in bytes, and would be no limit at all.
 const MEMORY_MIB_MAX: usize = 16 << 20;
+
+/// A write is one entry of the log, which it shares with other clients' writes.
+const REQUEST_BYTES: RangeInclusive<usize> = 64 << 10..=4 << 20;
+/// A shorter session might not outlast a failover.
+const SESSION_TIMEOUTS: RangeInclusive<Duration> =
+    Duration::from_secs(4)..=Duration::from_hours(24);
 
 /// What listens where, counted from a node's first port.
 #[derive(Clone, Copy)]
@@ -152,6 +160,22 @@ pub struct Tuning {
     /// client may have a quarter of them.
     #[serde(skip_serializing_if = "is_default_leases")]
     pub kv_leases_max: u64,
+    /// As etcd's `--max-request-bytes`.
+    #[serde(skip_serializing_if = "is_default_kv_request")]
+    pub kv_request_bytes_max: usize,
+    /// As etcd's `--max-txn-ops`.
+    #[serde(skip_serializing_if = "is_default_txn_ops")]
+    pub kv_txn_ops_max: usize,
+    /// As ZooKeeper's `jute.maxbuffer`.
+    #[serde(skip_serializing_if = "is_default_zookeeper_request")]
+    pub zookeeper_request_bytes_max: usize,
+    /// As ZooKeeper's `minSessionTimeout` and `maxSessionTimeout`.
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
+    #[serde(skip_serializing_if = "is_default_timeout_min")]
+    pub zookeeper_session_timeout_min: Duration,
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration")]
+    #[serde(skip_serializing_if = "is_default_timeout_max")]
+    pub zookeeper_session_timeout_max: Duration,
     /// With TLS, the etcd and ZooKeeper ports also take callers who have a password and no certificate.
     /// It is off by default, since strangers can then guess passwords. Turn it on for clients that
     /// cannot be given certificates. See `journal/decisions/databases/users-and-passwords.md`.
@@ -202,6 +226,7 @@ impl Default for Tuning {
     fn default() -> Self {
         let LayerSettings { snapshot, trim, lease, .. } = LayerSettings::default();
         let loglets = stratum_loglets::Settings::default();
+        let namespace = stratum_namespace::frontend::Settings::default();
         let ControllerSettings {
             replace_after,
             balance_after,
@@ -227,10 +252,15 @@ impl Default for Tuning {
             spread_reads_above: None,
             kv_history: Duration::from_secs(3600),
             kv_leases_max: 1_000_000,
+            kv_request_bytes_max: RequestLimits::ETCD.bytes,
+            kv_txn_ops_max: RequestLimits::ETCD.txn_ops,
+            zookeeper_request_bytes_max: namespace.request_bytes_max,
+            zookeeper_session_timeout_min: namespace.session_timeout_min,
+            zookeeper_session_timeout_max: namespace.session_timeout_max,
             passwords_replace_certificates: false,
             zookeeper_lists_servers: false,
             zookeeper_spreads_sessions: false,
-            ttl_nodes_max: stratum_namespace::frontend::Settings::default().ttl_nodes_max,
+            ttl_nodes_max: namespace.ttl_nodes_max,
             replace_after,
             balance_after,
             leader_zone: None,
@@ -270,6 +300,26 @@ fn is_default_connections_memory(mib: &usize) -> bool {
 
 fn is_default_leases(count: &u64) -> bool {
     *count == Tuning::default().kv_leases_max
+}
+
+fn is_default_kv_request(bytes: &usize) -> bool {
+    *bytes == RequestLimits::ETCD.bytes
+}
+
+fn is_default_txn_ops(count: &usize) -> bool {
+    *count == RequestLimits::ETCD.txn_ops
+}
+
+fn is_default_zookeeper_request(bytes: &usize) -> bool {
+    *bytes == Tuning::default().zookeeper_request_bytes_max
+}
+
+fn is_default_timeout_min(timeout: &Duration) -> bool {
+    *timeout == Tuning::default().zookeeper_session_timeout_min
+}
+
+fn is_default_timeout_max(timeout: &Duration) -> bool {
+    *timeout == Tuning::default().zookeeper_session_timeout_max
 }
 
 fn is_default_ttl_nodes(count: &u64) -> bool {
@@ -366,6 +416,23 @@ impl Tuning {
         for (name, mib) in memory {
             ensure!(mib < MEMORY_MIB_MAX, "`{name}` counts mebibytes, and {mib} are too many");
         }
+        self.check_protocol_limits()
+    }
+
+    fn check_protocol_limits(&self) -> anyhow::Result<()> {
+        for (name, value, allowed) in [
+            ("kv_request_bytes_max", self.kv_request_bytes_max, REQUEST_BYTES),
+            ("kv_txn_ops_max", self.kv_txn_ops_max, 1..=RequestLimits::OPS_IN_ALL_MAX),
+            ("zookeeper_request_bytes_max", self.zookeeper_request_bytes_max, REQUEST_BYTES),
+        ] {
+            let (least, most) = (allowed.start(), allowed.end());
+            ensure!(allowed.contains(&value), "`{name}` must be from {least} to {most}");
+        }
+        let timeouts = [self.zookeeper_session_timeout_min, self.zookeeper_session_timeout_max];
+        ensure!(
+            timeouts.is_sorted() && timeouts.iter().all(|it| SESSION_TIMEOUTS.contains(it)),
+            "`zookeeper_session_timeout_min` and `_max` must be in that order, from 4s to 24h"
+        );
         Ok(())
     }
 }
@@ -465,6 +532,9 @@ mod tests {
             ("", r#"resume_after = "0s""#, "delete it"),
             ("", "split_above_load = 0", "1 or more"),
             ("", "store_memory_mib = 2147483648", "mebibytes"),
+            ("", "kv_request_bytes_max = 10485760", "to 4194304"),
+            ("", "zookeeper_request_bytes_max = 4", "from 65536"),
+            ("", r#"zookeeper_session_timeout_min = "1m""#, "in that order"),
             (r#"data = "~/stratum""#, "", "only a shell"),
             (r#"members_file = "$HOME/members""#, "", "only a shell"),
             (r#"host = "0.0.0.0""#, "", "`bind`"),

@@ -6,7 +6,7 @@ use stratum_cluster::{Instance, InstanceFrontend, Node};
 use stratum_frontend::serve_grpc_and_http;
 use stratum_host::Listener;
 use stratum_kv::Kv;
-use stratum_kv::frontend::{Auth, Frontend, Settings};
+use stratum_kv::frontend::{Auth, Frontend, RequestLimits, Settings};
 use stratum_serving::Served;
 use stratum_stack::{Handle, Priority};
 use stratum_types::LogId;
@@ -55,6 +55,10 @@ impl EtcdFrontend {
             cluster_id: xxh3_64(identity.as_bytes()),
             history: config.tuning.kv_history,
             leases_max: config.tuning.kv_leases_max,
+            requests: RequestLimits {
+                bytes: config.tuning.kv_request_bytes_max,
+                txn_ops: config.tuning.kv_txn_ops_max,
+            },
             auth: Some(auth),
             is_out_of_space: Box::new(move || {
                 own.quota(shard).and_then(|it| it.refused()) == Some(Priority::Coordination)

@@ -71,9 +71,12 @@ async fn serve_grpc(
 
 /// Opens one of the node's ports to clients. It speaks TLS if the node does.
 pub async fn listen(node: &Node, config: &Config, port: Port) -> std::io::Result<Entrance> {
-    let spare = if let Port::Http = port { Spare::FROM_OPERATORS } else { Spare::FROM_CLIENTS };
-    let address = config.listen_address(port);
-    Ok(entrance(node, config, port, node.host().network().listen_sparing(&address, spare).await?))
+    let (network, address) = (node.host().network(), config.listen_address(port));
+    let listener = match port {
+        Port::Http => network.listen_for_operators(&address).await?,
+        _ => network.listen_sparing(&address, Spare::FROM_CLIENTS).await?,
+    };
+    Ok(entrance(node, config, port, listener))
 }
 
 /// For connections that speak the protocol of `port`.

@@ -34,7 +34,7 @@ pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
         .route("/v1/shards/{id}/figures", shared(threads, get(figures)))
         .route("/v1/instances", get(super::instances::list))
         .merge(super::tree::routes(&node))
-        .merge(super::imports::routes(&node))
+        .merge(super::imports::routes(&node, &config.tuning))
         .merge(super::console::routes())
         .merge(administration(&node, config))
         .with_state(node)

@@ -10,25 +10,29 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use stratum_access::Permit;
 use stratum_cluster::{AdminError, Node};
-use stratum_import::{Importable, Importer, Page, Status, Step};
+use stratum_import::{Importable, Importer, Page, RequestLimit, Status, Step};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Failure, FailureKind};
 use stratum_types::wire;
 
+use super::config::Tuning;
 use super::http::{Refusal, Reply};
 
 /// Less than an entry of the log may have.
 const BODY_BYTES_MAX: usize = 6 << 20;
 
-pub(super) fn routes(node: &Node) -> Router<Node> {
-    routes_of::<Namespace>(node).merge(routes_of::<Kv>(node))
+pub(super) fn routes(node: &Node, tuning: &Tuning) -> Router<Node> {
+    let limit = |setting: &str, bytes| RequestLimit { bytes, setting: setting.into() };
+    let namespace = limit("zookeeper_request_bytes_max", tuning.zookeeper_request_bytes_max);
+    let kv = limit("kv_request_bytes_max", tuning.kv_request_bytes_max);
+    routes_of::<Namespace>(node, namespace).merge(routes_of::<Kv>(node, kv))
 }
 
-fn routes_of<D: Importable>(node: &Node) -> Router<Node> {
+fn routes_of<D: Importable>(node: &Node, limit: RequestLimit) -> Router<Node> {
     let path = |call| format!("/v1/import/{}/{call}", D::NAME);
     Router::new()
-        .route(&path("status"), post(status::<D>))
+        .route(&path("status"), post(status::<D>).layer(Extension(limit)))
         .route(&path("step"), post(step::<D>))
         .route(&path("read-back"), post(read_back::<D>))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
@@ -65,8 +69,11 @@ impl<D: Importable> FromRequestParts<(Node, Importer<D>)> for Aimed<D> {
     }
 }
 
-async fn status<D: Importable>(Aimed(importer): Aimed<D>) -> Reply<Status> {
-    reply(importer.status().await)
+async fn status<D: Importable>(
+    Aimed(importer): Aimed<D>,
+    Extension(limit): Extension<RequestLimit>,
+) -> Reply<Status> {
+    reply(importer.status().await.map(|status| Status { request_limit: Some(limit), ..status }))
 }
 
 async fn step<D: Importable>(

@@ -182,6 +182,11 @@ impl Network for Tls {
         Ok(self.secure(credentials, self.plain.listen_for_logins(address).await?))
     }
 
+    async fn listen_for_operators(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let credentials = self.credentials.clone().preferring_http1();
+        Ok(self.secure(credentials, self.plain.listen_for_operators(address).await?))
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         Ok(self.reach(address).await?.await?.0)
     }

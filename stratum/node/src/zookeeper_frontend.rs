@@ -68,6 +68,9 @@ impl ZooKeeperFrontend {
     fn settings(&self, instance: &Instance) -> frontend::Settings {
         let Self(node, config) = self;
         frontend::Settings {
+            session_timeout_min: config.tuning.zookeeper_session_timeout_min,
+            session_timeout_max: config.tuning.zookeeper_session_timeout_max,
+            request_bytes_max: config.tuning.zookeeper_request_bytes_max,
             connections_max: config.tuning.zookeeper_connections_max(),
             spreads_sessions: config.tuning.zookeeper_spreads_sessions,
             ttl_nodes_max: config.tuning.ttl_nodes_max,

@@ -195,6 +195,6 @@ fn use_etcdctl(cluster: &ScratchCluster) -> Result<()> {
     assert_eq!(run("compact 3")?, "compacted revision 3");
     assert!(run("get app/a --rev 2").unwrap_err().to_string().contains("has been compacted"));
     assert_eq!(run("member list")?.lines().count(), 3);
-    assert_eq!(run("endpoint status")?.matches("3.5.13").count(), 3);
+    assert_eq!(run("endpoint status")?.matches("3.5.26").count(), 3);
     Ok(())
 }

@@ -164,6 +164,7 @@ class Session(wire.Connection):
         welcome = self.frame()
         _, milliseconds, self.id = struct.unpack(">iiq", welcome[:16])
         self.password, self.is_expired = welcome[20:36], milliseconds == 0
+        self.granted_seconds = milliseconds / 1000
 
     def frame(self):
         return self.take(int.from_bytes(self.take(4), "big"))

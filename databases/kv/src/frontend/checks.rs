@@ -11,20 +11,37 @@ use crate::pb::range_request::SortTarget;
 use crate::pb::request_op::Request;
 use crate::pb::{self, SortOrder};
 
-pub(super) const REQUEST_BYTES_MAX: usize = 3 << 19;
-const OPS_MAX: usize = 128;
-/// In all of a request's nested transactions. Every replica decodes them before any is metered.
-const OPS_IN_ALL_MAX: usize = 8192;
 /// Keeps a command and its answer well within the depth that protobuf is decoded to.
 const NESTING_MAX: usize = 32;
 
-pub(super) fn check(request: &Request) -> Result<(), Refusal> {
-    check_form(request, OPS_MAX, NESTING_MAX)?;
+/// The most that one request may have.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestLimits {
+    /// If it writes.
+    pub bytes: usize,
+    /// In each of a transaction's three lists.
+    pub txn_ops: usize,
+}
+
+impl RequestLimits {
+    /// etcd's defaults.
+    pub const ETCD: Self = Self { bytes: 3 << 19, txn_ops: 128 };
+    /// In all of a request's nested transactions. Every replica decodes them before any is metered.
+    pub const OPS_IN_ALL_MAX: usize = 8192;
+
+    /// As in etcd, a request that is only a little too large gets as far as being told so.
+    pub(super) const fn message_bytes(self) -> usize {
+        self.bytes + (512 << 10)
+    }
+}
+
+pub(super) fn check(request: &Request, limits: RequestLimits) -> Result<(), Refusal> {
+    check_form(request, limits.txn_ops, NESTING_MAX)?;
     if let Request::Txn(txn) = request {
-        refuse_if(count_ops(txn) > OPS_IN_ALL_MAX, TooManyOps)?;
+        refuse_if(count_ops(txn) > RequestLimits::OPS_IN_ALL_MAX, TooManyOps)?;
         Writes::of(&txn.success).and(Writes::of(&txn.failure))?;
     }
-    refuse_if(writes(request) && request.encoded_len() > REQUEST_BYTES_MAX, RequestTooLarge)
+    refuse_if(writes(request) && request.encoded_len() > limits.bytes, RequestTooLarge)
 }
 
 pub(super) fn check_range(range: &pb::RangeRequest) -> Result<(), Refusal> {

@@ -7,8 +7,9 @@ use super::{Frontend, translate};
 use crate::history::Totals;
 use crate::pb::{self, alarm_request::Action};
 
-/// Clients go by this. It is the first release whose answers to progress requests can be trusted.
-pub(super) const ETCD_VERSION: &str = "3.5.13";
+/// Clients go by this. Before raising it, check that all which etcd's changelog has mended up to the
+/// new one holds here. See `journal/decisions/databases/what-sites-raise.md`.
+pub(super) const ETCD_VERSION: &str = "3.5.26";
 
 impl Frontend {
     pub async fn members(&self, _: pb::Empty) -> Result<pb::MembersResponse, Status> {

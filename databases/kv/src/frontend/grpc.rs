@@ -18,7 +18,7 @@ use tonic::{Code, Status};
 
 use self::Effect::{Reads, Writes};
 use super::auth::Metadata;
-use super::checks::{REQUEST_BYTES_MAX, leases_in, operations, writes};
+use super::checks::{leases_in, operations, writes};
 use super::rights::{DENIED, Guarded};
 use super::source::Source;
 use super::watch::resumable;
@@ -26,8 +26,6 @@ use super::{Frontend, Streaming, overloaded};
 use crate::Refusal::TooManyOps;
 use crate::pb;
 
-/// As in etcd, a request that is only a little too large gets as far as being told so.
-pub(super) const MESSAGE_BYTES_MAX: usize = REQUEST_BYTES_MAX + (512 << 10);
 /// For a request, with those nested in it. An operation has two.
 const FIELDS_MAX: usize = 1 << 17;
 /// Where they nest: a transaction's branches, and the transaction in an operation.
@@ -51,8 +49,10 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
     if let Some(Err(refusal)) = lasting(uri.path()).map(|kind| admit_lasting(&request, kind)) {
         return refusal.into_http();
     }
-    let (permit, requests) =
-        (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
+    let (permit, requests) = (
+        &permit_of(&request).clone(),
+        requests_of(&request, frontend.settings.requests.message_bytes()),
+    );
     drop(request);
     let frontend = &frontend.for_client(permit.account().clone());
     let wants_leader = metadata.wants_leader;

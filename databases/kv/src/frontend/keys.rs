@@ -52,7 +52,7 @@ impl Frontend {
                 _ => Err(mismatch()),
             };
         }
-        check(&Request::Txn(request.clone()))?;
+        check(&Request::Txn(request.clone()), self.settings.requests)?;
         let needs = operations(&request).map(|op| match op {
             Request::Range(range) => stale_from(range),
             _ => Revision::MAX,
@@ -71,7 +71,7 @@ impl Frontend {
         &self,
         request: Request,
     ) -> Result<(Option<pb::Header>, Option<Response>), Status> {
-        check(&request)?;
+        check(&request, self.settings.requests)?;
         let op = pb::RequestOp { request: Some(request) };
         let reply = self.propose(Command::Write(Proto(op))).await?;
         let op = pb::ResponseOp::decode(reply.op).map_err(|_| mismatch())?;

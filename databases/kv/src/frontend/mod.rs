@@ -45,6 +45,7 @@ use stratum_types::NodeId;
 use tonic::Status;
 
 pub use self::auth::Auth;
+pub use self::checks::RequestLimits;
 use self::listings::Listings;
 pub use self::rights::needs;
 use self::watch::Hub;
@@ -65,6 +66,7 @@ pub struct Settings {
     pub history: Duration,
     /// How many leases there may be. One client may have a quarter of them.
     pub leases_max: u64,
+    pub requests: RequestLimits,
     /// Where clients reach a node's frontend.
     pub url_of: Box<dyn Fn(NodeId) -> Option<String> + Send + Sync>,
     /// Whether puts are being refused for want of disk space.

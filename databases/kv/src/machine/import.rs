@@ -65,6 +65,11 @@ impl Importable for Kv {
         }
     }
 
+    fn request_bytes(record: &Record) -> usize {
+        let Record::Key { key, value, .. } = record else { return 0 };
+        key.len() + value.len()
+    }
+
     fn check(record: &Record) -> Result<(), &'static str> {
         match record {
             Record::Key { key, .. } if key.is_empty() || key.len() > KEY_BYTES_MAX => {

@@ -93,6 +93,7 @@ fn open_frontend_with(shard: &TestShard, node: u32, auth: Option<Auth>) -> (Arc<
         cluster_id: 1,
         history: HISTORY,
         leases_max: LEASES_MAX,
+        requests: stratum_kv::frontend::RequestLimits::ETCD,
         url_of: Box::new(|_| None),
         is_out_of_space: Box::new(|| false),
         auth,

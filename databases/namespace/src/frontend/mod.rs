@@ -60,6 +60,8 @@ pub struct Settings {
     /// A client's session timeout is brought within these two.
     pub session_timeout_min: Duration,
     pub session_timeout_max: Duration,
+    /// A client that sends a longer request is disconnected.
+    pub request_bytes_max: usize,
     /// Keep it below the process's limit of open files, with room for the store and the peers.
     pub connections_max: usize,
     /// A client that is owed more notifications than this is disconnected.
@@ -77,6 +79,7 @@ impl Default for Settings {
         Self {
             session_timeout_min: Duration::from_secs(4),
             session_timeout_max: Duration::from_secs(40),
+            request_bytes_max: crate::protocol::FRAME_BYTES_MAX,
             connections_max: usize::MAX,
             notification_bytes_max: 4 << 20,
             ttl_nodes_max: 1_000_000,

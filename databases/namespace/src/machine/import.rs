@@ -81,6 +81,11 @@ impl Importable for Namespace {
         }
     }
 
+    fn request_bytes(record: &Record) -> usize {
+        let Record::Node(node) = record else { return 0 };
+        node.path.len() + node.data.as_ref().map_or(0, |data| data.len())
+    }
+
     fn check(record: &Record) -> Result<(), &'static str> {
         let Record::Node(node) = record else { return Ok(()) };
         if path::validate(&node.path).is_err() || is_system_node(&node.path) {

@@ -23,7 +23,13 @@ async fn time_until_gone(cluster: &Cluster, client: &mut Client, path: &str) -> 
 
 #[test]
 fn a_container_goes_once_its_last_child_has() {
+    assert_container_lasts(Format::Seventh, 5, 15);
+    assert_container_lasts(Format::NEWEST, 45, 60);
+}
+
+fn assert_container_lasts(format: Format, seconds_min: u32, seconds_max: u32) {
     simulate(async |cluster| {
+        cluster.shard.log.set_cluster_format(format);
         let mut client = cluster.client(2).await;
         client.ok(create("/box", CONTAINER)).await;
         cluster.sim.sleep(SECOND).await;
@@ -33,7 +39,8 @@ fn a_container_goes_once_its_last_child_has() {
         cluster.sim.sleep(SECOND).await;
         client.ok(delete("/box/b")).await;
         let lasted = time_until_gone(cluster, &mut client, "/box").await;
-        assert!((5 * SECOND - PROMPT..15 * SECOND + PROMPT).contains(&lasted), "{lasted:?}");
+        let expected = seconds_min * SECOND - PROMPT..seconds_max * SECOND + PROMPT;
+        assert!(expected.contains(&lasted), "{lasted:?}");
     });
 }
 

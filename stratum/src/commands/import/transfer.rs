@@ -1,7 +1,7 @@
 //! From a source's records to a database that serves them.
 
 use anyhow::{Context, anyhow, bail, ensure};
-use stratum_import::{Importable, Phase, Progress, Status, Step, Summary};
+use stratum_import::{Importable, Phase, Progress, RequestLimit, Status, Step, Summary};
 use stratum_types::wire;
 
 use super::destination::Destination;
@@ -20,13 +20,15 @@ pub fn import<S: Source>(
     mut source: S,
     mut destination: Destination<S::Database>,
 ) -> anyhow::Result<()> {
-    if let Status { obstacle: Some(why), progress: None } = destination.status()? {
+    let Status { obstacle, progress, request_limit } = destination.status()?;
+    if let (Some(why), None) = (obstacle, progress) {
         bail!(not_empty(&why));
     }
     let scratch = Scratch::new()?;
     scratch.remove_when_interrupted()?;
     let reading = source.read(&scratch).context("nothing was imported")?;
-    let summary = summarize::<S::Database>(&scratch).context("nothing was imported")?;
+    let summary =
+        summarize::<S::Database>(&scratch, request_limit).context("nothing was imported")?;
     check_is_unchanged(&mut source, summary).context("nothing was imported")?;
     let mut transfer = Transfer { destination, source: summary };
     let Some(staged) = transfer.begin(reading.last_token)? else {
@@ -82,13 +84,26 @@ fn check_is_unchanged(source: &mut impl Source, read: Summary) -> anyhow::Result
     bail!(Hopeless(format!("the source has changed: {how}. Stop all that writes to it")))
 }
 
-/// Finds any record that the database would refuse, before the database is touched.
-fn summarize<D: Importable>(scratch: &Scratch) -> anyhow::Result<Summary> {
+/// Finds any record that the database would refuse, from the import or later from the record's
+/// owner, before the database is touched.
+fn summarize<D: Importable>(
+    scratch: &Scratch,
+    limit: Option<RequestLimit>,
+) -> anyhow::Result<Summary> {
     let (mut summary, bar) = (Summary::default(), progress_bar("checking", None));
     for record in scratch.values::<D::Record>(&[RECORDS]) {
         let record = record?;
         D::check_in_importer(&record).map_err(|why| anyhow!("{} {why}", D::name_of(&record)))?;
         ensure!(wire::size(&record) <= RECORD_BYTES_MAX, "{} has over 4 MiB", D::name_of(&record));
+        if let Some(RequestLimit { bytes, setting }) = &limit {
+            let needed = D::request_bytes(&record);
+            ensure!(
+                needed <= *bytes,
+                "{} has {needed} bytes, so no client could write it again. First raise `{setting}` \
+                 from {bytes}, under every node's [tuning]",
+                D::name_of(&record)
+            );
+        }
         summary.add(&record);
         bar.inc(1);
     }
@@ -104,7 +119,7 @@ impl<D: Importable> Transfer<D> {
     /// How many records are staged already, unless an earlier run has published them.
     fn begin(&mut self, last_token: u64) -> anyhow::Result<Option<u64>> {
         self.destination.take(&Step::Begin(self.source)).context(UNFINISHED)?;
-        let Status { progress, obstacle } = self.destination.status().context(UNFINISHED)?;
+        let Status { progress, obstacle, .. } = self.destination.status().context(UNFINISHED)?;
         match (progress, obstacle) {
             (Some(it), _) if it.source == self.source => {
                 ensure!(

@@ -98,6 +98,7 @@ pub(super) const KV: Target = Target {
                 cluster_id: 1,
                 history,
                 leases_max: u64::MAX,
+                requests: stratum_kv::frontend::RequestLimits::ETCD,
                 url_of,
                 is_out_of_space: Box::new(|| false),
                 auth: None,

@@ -23,7 +23,7 @@ use tonic::{Code, Status};
 
 use self::methods::Method;
 use super::auth::Metadata;
-use super::grpc::{MESSAGE_BYTES_MAX, answer, not_served};
+use super::grpc::{answer, not_served};
 use super::source::Source;
 use super::{Frontend, overloaded, probes};
 
@@ -37,7 +37,8 @@ const TIMEOUT_MAX: Duration = Duration::from_hours(24 * 365);
 impl Frontend {
     /// All that the port serves over plain HTTP, but for `/metrics`, which is the node's.
     pub fn http_routes(self: Arc<Self>) -> Router {
-        let gateway = post(serve).layer(DefaultBodyLimit::max(2 * MESSAGE_BYTES_MAX));
+        let gateway =
+            post(serve).layer(DefaultBodyLimit::max(2 * self.settings.requests.message_bytes()));
         let routes = probes::routes().route("/v3/{*path}", gateway.clone());
         routes.route("/v3beta/{*path}", gateway).with_state(self)
     }

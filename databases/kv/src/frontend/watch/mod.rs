@@ -46,7 +46,7 @@ const PAGE_BYTES_MAX: usize = 32 << 20;
 /// no larger than one put may only be waiting for its turn in a crowd, and gets longer.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
 const ROOM_WAIT_IN_CROWD_MAX: Duration = Duration::from_secs(120);
-const PUT_BYTES_MAX: usize = 2 * super::grpc::MESSAGE_BYTES_MAX;
+const PUT_BYTES_MAX: usize = 2 * super::RequestLimits::ETCD.message_bytes();
 /// A client catches up at 250 MB a second at most.
 const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.

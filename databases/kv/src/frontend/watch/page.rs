@@ -9,10 +9,11 @@ use stratum_host::Host;
 use stratum_stack::{BriefReader, Fault, View};
 
 use super::{PAGE_BYTES_MIN, Watcher};
-use crate::frontend::Frontend;
-use crate::frontend::grpc::MESSAGE_BYTES_MAX;
+use crate::frontend::{Frontend, RequestLimits};
 use crate::history::{Change, Deletion, KeyOrder, Revision, Stamp, Totals, stamps_in, weight};
 use crate::pb::{self, event::Kind};
+
+const FRAGMENT_BYTES_MAX: usize = RequestLimits::ETCD.message_bytes();
 
 #[derive(Default)]
 pub struct Page {
@@ -166,7 +167,7 @@ impl Page {
         for event in self.events {
             bytes += weight(event.encoded_len());
             match parts.last_mut() {
-                Some(part) if !may_fragment || bytes <= MESSAGE_BYTES_MAX => part.push(event),
+                Some(part) if !may_fragment || bytes <= FRAGMENT_BYTES_MAX => part.push(event),
                 _ => {
                     bytes = weight(event.encoded_len());
                     parts.push(vec![event]);

@@ -16,7 +16,7 @@ use crate::machine::Notice;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid, path};
 use crate::protocol::jute::Encode;
-use crate::protocol::{FRAME_BYTES_MAX, Kind, reply};
+use crate::protocol::{Kind, reply};
 
 /// With this much waiting, the socket is left unread, and TCP slows the client down.
 const BACKLOG_MAX: u64 = 1024;
@@ -138,7 +138,7 @@ impl<B: Serve> Connection<'_, B> {
 
     pub(super) fn take_requests(&mut self) -> Result<(), Hangup> {
         let traffic = self.traffic;
-        while let Some(frame) = self.socket.admit_frame(FRAME_BYTES_MAX)? {
+        while let Some(frame) = self.socket.admit_frame(self.frontend.settings.request_bytes_max)? {
             traffic.received.inc();
             let kind = Kind::of(frame)?;
             if kind == Kind::Ping {

@@ -1,6 +1,7 @@
 //! Before format 8 a TTL node's `mtime` was the latest that the time could be, and its TTL counted from that.
 //! Such nodes keep those timers until they next change, and so do imported ones.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stratum_layers::time::Timer;
@@ -12,6 +13,8 @@ use crate::model::{Checked, Code};
 use crate::tree::{Lifetime, Node};
 
 pub(super) const CONTAINER_GRACE_BEFORE_THIRD_FORMAT: Duration = Duration::from_millis(50);
+/// In milliseconds.
+pub(super) const CONTAINER_GRACE_BEFORE_EIGHTH_FORMAT: Range<u64> = 5_000..15_000;
 const DOUBT_CHECK: Duration = Duration::from_secs(10);
 
 impl Edit<'_> {

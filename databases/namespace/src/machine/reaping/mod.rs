@@ -20,7 +20,7 @@ use crate::tree::{Lifetime, Node};
 /// An emptied container stays for so many milliseconds. Recipes such as Curator's fail if a parent goes
 /// just as they have seen it, which is rare in ZooKeeper, since that sweeps once a minute. The time
 /// varies, so that a periodic job cannot keep meeting that moment.
-const CONTAINER_GRACE: Range<u64> = 5_000..15_000;
+const CONTAINER_GRACE: Range<u64> = 45_000..60_000;
 
 impl Edit<'_> {
     /// For a node that has been created, or whose data has been set.
@@ -66,7 +66,10 @@ impl Edit<'_> {
         }
         // Fibonacci hashing, so that neighbouring zxids get very different times.
         let hash = self.zxid.0.cast_unsigned().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        let Range { start, end } = CONTAINER_GRACE;
+        let Range { start, end } = match self.txn.has(Feature::ContainersLastAMinute) {
+            true => CONTAINER_GRACE,
+            false => legacy::CONTAINER_GRACE_BEFORE_EIGHTH_FORMAT,
+        };
         Duration::from_millis(start + hash % (end - start))
     }
 

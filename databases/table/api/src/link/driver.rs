@@ -56,6 +56,11 @@ impl<D: Dial> Driver<D> {
                 failures = 0;
             }
             if let Err(broken) = ended {
+                if let Some(status) = broken.downcast_ref::<tonic::Status>()
+                    && status.code() == tonic::Code::PermissionDenied
+                {
+                    self.shared.calls.lock().deny_all(status.message());
+                }
                 self.shared.suspect.store(true, Relaxed);
                 let why = root_cause(&*broken);
                 self.shared.calls.lock().end_stream(why.into());

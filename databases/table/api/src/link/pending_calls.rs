@@ -238,6 +238,13 @@ impl PendingCalls {
         });
     }
 
+    /// For a stream that was denied. A node does that only once it has answered all that it has read.
+    pub fn deny_all(&mut self, why: &str) {
+        for call in std::mem::take(&mut self.calls).into_values() {
+            let _ = call.reply_to.send(Ok(Response::Failure(Code::Denied.because(why))));
+        }
+    }
+
     /// Loses every call.
     pub fn end_stream(&mut self, why: Arc<str>) {
         for (tag, call) in std::mem::take(&mut self.calls) {

@@ -7,6 +7,8 @@ use super::records::{Cell, Dialect, Escapes, Records};
 
 /// How many of the header's names a message lists.
 const LISTED_NAMES_MAX: usize = 20;
+const NO_HEADER: &str = "the input has not even a header, so its export may have failed. \
+    (sqlite3 writes none for a table with no rows)";
 
 pub struct Delimited {
     dialect: Dialect,
@@ -19,10 +21,7 @@ impl Delimited {
     /// `head` is the start of the input.
     pub fn new(head: &[u8], dialect: Dialect, layout: Layout) -> Result<Self, String> {
         let mut records = Records::new(head, &dialect);
-        // `sqlite3` prints not even a header for a table with no rows.
-        let Some((start, text)) = records.next() else {
-            return Ok(Self { dialect, layout, names: Vec::new() });
-        };
+        let (start, text) = records.next().ok_or(NO_HEADER)?;
         let names = records.cells(text).and_then(|fields| {
             // Otherwise every key and text would begin with that space.
             if fields[1..].iter().any(|name| name.text.trim_end().starts_with(' ')) {
@@ -101,7 +100,9 @@ impl Delimited {
         }
         let mut present = Vec::with_capacity(fields.len());
         for (at, (name, Cell { text, is_null, .. })) in self.names.iter().zip(fields).enumerate() {
-            if name.is_empty() && !text.is_empty() {
+            // pandas and R begin each row with its number.
+            let is_row_number = at == 0 && text.bytes().all(|byte| byte.is_ascii_digit());
+            if name.is_empty() && !text.is_empty() && !is_row_number {
                 return Err(format!("field {} has a value, and no name in the header", at + 1));
             }
             if !name.is_empty() && !is_null {

@@ -8,7 +8,7 @@ use super::delimited::Delimited;
 use super::layout::{Layout, Type};
 use super::line::Line;
 use super::records::{Dialect, Escapes};
-use super::{exported, objects};
+use super::{array, exported, objects};
 
 /// Windows programs put it at the start of a UTF-8 file.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -54,9 +54,12 @@ pub enum Format {
     /// As `stratum table scan --json` prints rows.
     Exported,
     /// One JSON object a line, whose members are the columns.
-    Objects {
+    Objects(Layout),
+    /// An array of such objects. Its items are counted in place of lines.
+    Array {
         layout: Layout,
-        is_array: bool,
+        /// As `sqlite3 -json` writes them, so that messages can speak of lines.
+        are_items_lines: bool,
     },
     Delimited(Delimited),
 }
@@ -95,7 +98,11 @@ impl Options {
                     "--delimiter, --escapes and --null are for CSV; give --format csv"
                 );
                 let is_array = head.trim_ascii_start().starts_with(b"[");
-                let objects = |layout| Format::Objects { layout, is_array };
+                let are_items_lines = array::items(head).next() == lines_of(head).next();
+                let objects = |layout| match is_array {
+                    true => Format::Array { layout, are_items_lines },
+                    false => Format::Objects(layout),
+                };
                 return Ok(layout.map_or(Format::Exported, objects));
             }
         };
@@ -120,8 +127,21 @@ impl Format {
     pub fn fingerprint(&self) -> String {
         match self {
             Self::Exported => String::new(),
-            Self::Objects { layout, .. } => format!("{layout:?}"),
+            Self::Objects(layout) | Self::Array { layout, are_items_lines: true } => {
+                format!("{layout:?}")
+            }
+            Self::Array { layout, .. } => format!("items {layout:?}"),
             Self::Delimited(delimited) => delimited.fingerprint(),
+        }
+    }
+
+    /// For the end of a message that names a line.
+    pub fn note_on_lines(&self) -> &'static str {
+        match self {
+            Self::Array { are_items_lines: false, .. } => {
+                ". Each item of the array counts as a line"
+            }
+            _ => "",
         }
     }
 
@@ -129,6 +149,7 @@ impl Format {
     pub fn last_row_start(&self, bytes: &[u8]) -> usize {
         match self {
             Self::Delimited(delimited) => delimited.last_record_start(bytes),
+            Self::Array { .. } => bytes.len() - array::items(bytes).last().map_or(0, <[u8]>::len),
             _ => match bytes.trim_ascii_end() {
                 [] => bytes.len(),
                 rows => rows.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1),
@@ -139,7 +160,7 @@ impl Format {
     /// `bytes` are the last of the input.
     pub fn check_end(&self, bytes: &[u8], first_line: u64) -> Result<(), Malformed> {
         let is_open = bytes.trim_ascii_end().last().is_some_and(|&last| last != b']');
-        if !(is_open && matches!(self, Self::Objects { is_array: true, .. })) {
+        if !(is_open && matches!(self, Self::Array { .. })) {
             return Ok(());
         }
         let good_bytes = self.last_row_start(bytes);
@@ -154,6 +175,7 @@ impl Format {
     pub fn count_lines(&self, bytes: &[u8]) -> u64 {
         match self {
             Self::Delimited(_) => Delimited::count_lines(bytes),
+            Self::Array { .. } => array::items(bytes).count() as u64,
             _ => lines_of(bytes).count() as u64,
         }
     }
@@ -167,12 +189,19 @@ impl Format {
     ) -> Result<(), Malformed> {
         let text = bytes.strip_prefix(BYTE_ORDER_MARK).filter(|_| first_line == 1).unwrap_or(bytes);
         let parsed = match self {
-            Self::Exported => parse_lines(text, first_line, rows, |line, number| {
+            Self::Exported => parse_each(lines_of(text), first_line, rows, |line, number| {
                 exported::parse(line, number).map(Some)
             }),
-            Self::Objects { layout, .. } => parse_lines(text, first_line, rows, |line, number| {
-                objects::parse(layout, line, number)
-            }),
+            Self::Objects(layout) => {
+                parse_each(lines_of(text), first_line, rows, |line, number| {
+                    objects::parse(layout, line, number)
+                })
+            }
+            Self::Array { layout, .. } => {
+                parse_each(array::items(text), first_line, rows, |item, number| {
+                    objects::parse(layout, item, number)
+                })
+            }
             Self::Delimited(delimited) => delimited.parse(text, first_line, rows),
         };
         let mark = bytes.len() - text.len();
@@ -187,15 +216,15 @@ fn lines_of(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     bytes.split_inclusive(|&byte| byte == b'\n')
 }
 
-fn parse_lines(
-    bytes: &[u8],
+fn parse_each<'a>(
+    texts: impl Iterator<Item = &'a [u8]>,
     first_line: u64,
     rows: &mut Vec<Line>,
     parse: impl Fn(&str, u64) -> Result<Option<Line>, String>,
 ) -> Result<(), Malformed> {
     let mut good_bytes = 0;
-    for (text, line) in lines_of(bytes).zip(first_line..) {
-        let parsed = Line::decode(text).and_then(|text| match text.trim_ascii_end() {
+    for (text, line) in texts.zip(first_line..) {
+        let parsed = Line::decode(text).and_then(|text| match text.trim_ascii() {
             "" => Ok(None),
             text => parse(text, line),
         });

@@ -3,6 +3,7 @@
 //! The input is taken a chunk at a time. Other threads parse the next few chunks while one is
 //! written, and a bookmark is moved past each once all of its rows are saved.
 
+mod array;
 mod bookmark;
 mod chunk;
 mod delimited;
@@ -98,6 +99,10 @@ impl Import {
             true => None,
             false => Some(self.keys_before(bookmark.lines(), format.clone()).await?),
         };
+        let note = format.note_on_lines();
+        let stop_at = |Malformed { line, why, .. }, bookmark: &Bookmark| {
+            anyhow!("line {line}: {why}. {}{note}", bookmark.advice())
+        };
         let mut chunks = read_ahead(input, format, bookmark.lines() + 1);
         while let Some(parsed) = chunks.next().await {
             let Parsed { chunk, mut writes, rows, malformed } = parsed?;
@@ -173,10 +178,6 @@ impl Import {
                 .await?;
         Ok(Source { input: Box::new(file), format, size: Some(metadata.len()), bookmark })
     }
-}
-
-fn stop_at(Malformed { line, why, .. }: Malformed, bookmark: &Bookmark) -> anyhow::Error {
-    anyhow!("line {line}: {why}. {}", bookmark.advice())
 }
 
 fn read_ahead(

@@ -1,4 +1,4 @@
-//! A line that is a JSON object, whose members are a row's key and columns.
+//! A line or an array's item that is a JSON object, whose members are a row's key and columns.
 
 use std::fmt;
 
@@ -9,19 +9,18 @@ use serde_json::value::RawValue;
 use super::layout::{Field, Layout, Type, check_distinct};
 use super::line::{Line, explain};
 
-/// `None` for a line that has only an array's bracket.
+/// `None` if it has only an array's brackets.
 pub fn parse(layout: &Layout, text: &str, number: u64) -> Result<Option<Line>, String> {
-    // `sqlite3 -json` prints one array, with an object on each line.
     let text = text.strip_prefix('[').unwrap_or(text);
     let text = text.strip_suffix([',', ']']).unwrap_or(text);
-    if text.is_empty() {
+    if text.trim_ascii().is_empty() {
         return Ok(None);
     }
     let mut json = serde_json::Deserializer::from_str(text);
     let members = json.deserialize_map(Members).and_then(|members| json.end().map(|()| members));
     let members = members.map_err(|error| {
         let advice = if number == 1 { ", or give --format csv" } else { "" };
-        format!("{}; each line must be one JSON object{advice}", explain(&error))
+        format!("{}; each row must be one JSON object{advice}", explain(&error))
     })?;
     check_distinct(members.iter().map(|(name, _)| name))?;
     let present = members.into_iter().filter(|(_, json)| json.get() != "null");

@@ -117,6 +117,7 @@ impl Workload for EtcdClients {
                 cluster_id: 1,
                 history,
                 leases_max: u64::MAX,
+                requests: stratum_kv::frontend::RequestLimits::ETCD,
                 url_of: Box::new(|_| None),
                 is_out_of_space: Box::new(|| false),
                 auth: None,

@@ -1,0 +1,15 @@
+#!/usr/bin/env -S python3 -B
+"""A client with no rights puts 100 KB. The node reads no such message, and ends the stream.
+
+The client must say that it was denied, as for a small row, and not that the write may take effect.
+"""
+from pathlib import Path
+
+from lib import Cluster, verdict
+
+cluster = Cluster(nodes=1, tls=True)
+cluster.must("table", "create", "t")
+cluster.add_client("nobody")
+Path(cluster.root, "large").write_bytes(bytes(100_000))
+code, said = cluster.cli("table", "put", "t", "p", "s", "v@large", "--as", "nobody")
+verdict([(code == 0 or "may or may not" in said or "nobody" not in said) and said], said)

@@ -40,4 +40,4 @@ The importer counts lines, for its bookmark and to tell rows apart. Rewriting an
 An unnamed first column is left out only where it has digits alone. R's row names can be the only key, and dropping them in silence would lose data.
 
 ## Checks that changed
-`Recipes.java` waited 45 s for two nested containers, of at most 15 s each. It now waits 75 s for one, of at most 60. The differential test still awaits nested ones.
+`Recipes.java` waited 45 s for two nested containers, of at most 15 s each. It now waits 75 s for one, of at most 60. The differential test still awaits nested ones, and its clients and those of `reaping.rs` now keep their sessions alive meanwhile.

@@ -125,9 +125,12 @@ impl Twins {
     }
 
     async fn until_gone(&mut self, path: &str) {
-        for side in &mut self.sides {
-            while side.clients[0].ask(exists(path)).await.is_ok() {
-                self.host.sleep(Duration::from_millis(10)).await;
+        let mut is_there = true;
+        while std::mem::take(&mut is_there) {
+            self.host.sleep(Duration::from_millis(10)).await;
+            // All ask, so that no session expires meanwhile.
+            for client in self.sides.iter_mut().flat_map(|side| &mut side.clients) {
+                is_there |= client.ask(exists(path)).await.is_ok();
             }
         }
     }

@@ -17,7 +17,14 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn time_until_gone(cluster: &Cluster, client: &mut Client, path: &str) -> Duration {
     let began = cluster.sim.elapsed();
     client.ok(get_and_watch(path)).await;
-    assert_eq!(client.next().await, Some(Message::Event(event(Change::Deleted, path))));
+    let heard = loop {
+        match cluster.sim.host().timeout(2 * SECOND, client.next()).await {
+            Ok(Some(Message::Pong)) => {}
+            Ok(heard) => break heard,
+            Err(_) => client.send([call(PING, ())]).await,
+        }
+    };
+    assert_eq!(heard, Some(Message::Event(event(Change::Deleted, path))));
     cluster.sim.elapsed() - began
 }
 

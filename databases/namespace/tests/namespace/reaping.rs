@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::{Change, Code};
-use stratum_namespace::protocol::opcode::{CREATE_TTL, MULTI};
+use stratum_namespace::protocol::opcode::{CREATE_TTL, MULTI, PING};
 use stratum_stack::Format;
 
 use crate::support::calls::*;

@@ -2,6 +2,9 @@
 
 import contextlib
 import math
+import os
+import subprocess
+import sys
 import threading
 import unittest
 from datetime import timedelta
@@ -159,6 +162,16 @@ class Calls(unittest.TestCase):
             self.assertRaises(stratum.Denied, stranger.table(self.table.name).get, "p")
         with stratum.Client(NODES, timeout=0.3) as without_tls:
             self.assertRaises(stratum.Unavailable, without_tls.list_tables)
+
+    def test_a_program_exits_while_routes_are_being_fetched(self) -> None:
+        program = (
+            "import cluster, stratum._routes as r; client = cluster.connect(); client.list_tables();"
+            f"kept = [r.Routes(client._nodes, {self.table.name!r}) for _ in range(20)];"
+            "[routes.anywhere() for routes in kept]"
+        )
+        for _ in range(20):
+            command = [sys.executable, "-B", "-c", program]
+            subprocess.run(command, cwd=os.path.dirname(__file__), check=True, timeout=120)
 
 
 unittest.main()

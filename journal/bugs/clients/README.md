@@ -40,3 +40,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Over plain HTTP/2 every request got 200](http2-caller-was-told-200.md)
 - [The JSON gateway put several of a watch's answers in one chunk](json-watch-joined-answers.md)
 - [curl lost a refusal that came before its request had ended](early-refusal-was-reset.md)
+- [A Python program could hang as it exited](python-hung-at-exit.md)

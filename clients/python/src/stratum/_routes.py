@@ -10,7 +10,7 @@ import grpc
 import xxhash
 
 from . import table_pb2 as pb
-from ._nodes import SERVICE, Nodes
+from ._nodes import SERVICE, Node, Nodes
 
 # Routes that are in use are fetched again at this age.
 _AGE_MAX = 3.0
@@ -23,7 +23,6 @@ class Routes:
         self._request = pb.RoutesRequest(table=table).SerializeToString()
         self._lock = threading.Lock()
         self._routes: list[pb.Route] = []
-        self._fetch: grpc.Future[bytes] | None = None
         self._fresh_until = 0.0
 
     def writers(self, partition: bytes) -> list[str]:
@@ -48,17 +47,21 @@ class Routes:
         return routes[at] if at < len(routes) else pb.Route()
 
     def _refresh(self) -> None:
-        if self._fetch is None and time.monotonic() >= self._fresh_until:
-            send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
-            node = self._nodes.pick(())
-            # Another thread may have just closed the channel.
-            with contextlib.suppress(ValueError):
-                send = node.channel.unary_unary(SERVICE + "Routes")
-                self._fetch = send.future(self._request, timeout=_FETCH_TIMEOUT)
-        elif self._fetch is not None and self._fetch.done():
-            fetch, self._fetch = self._fetch, None
-            self._fresh_until = time.monotonic() + _AGE_MAX
-            if not fetch.cancelled() and fetch.exception() is None:
-                routes = pb.RoutesResponse.FromString(fetch.result()).routes
-                self._routes = sorted(routes, key=lambda route: route.last_hash)
-                self._nodes.learn(address for route in routes for address in route.writers)
+        if time.monotonic() < self._fresh_until:
+            return
+        node = self._nodes.pick(())
+        self._fresh_until = time.monotonic() + _FETCH_TIMEOUT
+        # Not a gRPC future: a program that exits just as one ends waits for its lock for ever.
+        # Python 3.12 starts no thread for an exit handler.
+        with contextlib.suppress(RuntimeError):
+            threading.Thread(target=self._fetch, args=[node], daemon=True).start()
+
+    def _fetch(self, node: Node) -> None:
+        send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
+        # Another thread may have just closed the channel, which is a ValueError.
+        with contextlib.suppress(grpc.RpcError, ValueError):
+            send = node.channel.unary_unary(SERVICE + "Routes")
+            routes = pb.RoutesResponse.FromString(send(self._request, timeout=_FETCH_TIMEOUT)).routes
+            self._nodes.learn(address for route in routes for address in route.writers)
+            self._routes = sorted(routes, key=lambda route: route.last_hash)
+        self._fresh_until = time.monotonic() + _AGE_MAX

@@ -123,7 +123,9 @@ impl Stage {
             let new_table = sim.chance(0.2).then(|| format!("t{}", sim.below(100)));
             let width = self.shards.len() as u32 + 1;
             tracing::info!(?new_table, "operator: {shard} is to be split");
+            let order = self.note_split_order();
             under_way.push(host.spawn(async move {
+                let _order = order;
                 let creating = async {
                     if let Some(name) = new_table {
                         let _may_fail = Directory::<D>::create(&node, &name, width, None).await;

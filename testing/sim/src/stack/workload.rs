@@ -1,10 +1,11 @@
 //! What a database brings to the simulation, and what it is given.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use stratum_cluster::Node;
 use stratum_host::Task;
 use stratum_host::sim::Sim;
@@ -79,6 +80,8 @@ pub struct Stage {
     gap_max: Duration,
     is_under_load: Arc<AtomicBool>,
     may_split: Arc<AtomicBool>,
+    /// Each order to split is here until it is answered, or its node dies.
+    split_orders: Arc<Mutex<Vec<Weak<()>>>>,
 }
 
 impl Stage {
@@ -91,6 +94,7 @@ impl Stage {
             gap_max: *sim.pick(&[ms(200), ms(600), ms(600), ms(600), ms(1500), ms(5000)]),
             is_under_load: Arc::new(AtomicBool::new(true)),
             may_split: Arc::new(AtomicBool::new(true)),
+            split_orders: Arc::default(),
         }
     }
 
@@ -140,6 +144,16 @@ impl Stage {
 
     pub fn may_split(&self) -> bool {
         self.may_split.load(Relaxed)
+    }
+
+    pub fn note_split_order(&self) -> Arc<()> {
+        let order = Arc::new(());
+        self.split_orders.lock().push(Arc::downgrade(&order));
+        order
+    }
+
+    pub fn open_split_orders(&self) -> usize {
+        self.split_orders.lock().iter().filter(|it| it.strong_count() > 0).count()
     }
 
     pub fn stop_splits(&self) {

@@ -27,13 +27,16 @@ mod members_file;
 mod needs;
 pub mod network;
 mod privacy;
+mod process_metrics;
 #[cfg(profile_generate)]
 mod profile;
+pub mod quotas;
 mod reserve;
 mod shared_pages;
 pub mod store_memory;
 mod stores;
 pub mod tickets;
+pub mod top;
 mod tree;
 pub mod typed;
 mod upgrade;

@@ -41,7 +41,7 @@ use stratum_stack::{Database, Handle};
 use stratum_types::LogId;
 use tokio::sync::watch;
 
-pub use self::browse::{Look, Sight};
+pub use self::browse::{IsListed, Look, Sight};
 use self::gateway::Remote;
 use self::hub::Hub;
 use self::local::Local;
@@ -60,6 +60,8 @@ pub struct Settings {
     /// A client's session timeout is brought within these two.
     pub session_timeout_min: Duration,
     pub session_timeout_max: Duration,
+    /// A client that sends a longer request is disconnected.
+    pub request_bytes_max: usize,
     /// Keep it below the process's limit of open files, with room for the store and the peers.
     pub connections_max: usize,
     /// A client that is owed more notifications than this is disconnected.
@@ -77,6 +79,7 @@ impl Default for Settings {
         Self {
             session_timeout_min: Duration::from_secs(4),
             session_timeout_max: Duration::from_secs(40),
+            request_bytes_max: crate::protocol::FRAME_BYTES_MAX,
             connections_max: usize::MAX,
             notification_bytes_max: 4 << 20,
             ttl_nodes_max: 1_000_000,
@@ -97,6 +100,7 @@ pub async fn serve(
     entrance: impl Into<Entrance>,
     settings: Settings,
 ) {
+    let served = served.metered_by_frontend();
     let (pinned, _pinning) = served.pin(handle.clone());
     let (entrance, hub) = (entrance.into(), Hub::new(handle.clone(), settings));
     let traffic = Traffic::new(metrics_of(&handle));
@@ -134,6 +138,7 @@ pub async fn serve_as_gateway(
     settings: Settings,
     departure: watch::Receiver<bool>,
 ) {
+    let served = served.metered_by_frontend();
     let (entrance, shard) = (entrance.into(), served.instance_shard().expect("a known instance"));
     let (backend, hub) = (Remote::new(served.clone(), shard), Hub::mirror(settings));
     let traffic = Traffic::new(gateway_metrics(served.host(), shard));
@@ -165,8 +170,8 @@ fn gateway_metrics(host: &Host, shard: LogId) -> Metrics {
 /// What all of one listener's connections share.
 struct Frontend<B = Local> {
     backend: B,
-    /// For clients' work.
-    host: Host,
+    /// Its host is for clients' work.
+    served: Served<Namespace>,
     /// Without one, nobody has a password.
     gate: Option<Gate>,
     hub: Hub,
@@ -184,12 +189,12 @@ impl<B> Frontend<B> {
         entrance: &Entrance,
         settings: Settings,
     ) -> Arc<Self> {
-        let (host, gate) = (served.host().clone(), entrance.gate().cloned());
+        let (served, gate) = (served.clone(), entrance.gate().cloned());
         let joining = HandshakeQueue::default();
-        Arc::new(Self { backend, host, gate, hub, joining, traffic, settings })
+        Arc::new(Self { backend, served, gate, hub, joining, traffic, settings })
     }
 
     fn host(&self) -> &Host {
-        &self.host
+        self.served.host()
     }
 }

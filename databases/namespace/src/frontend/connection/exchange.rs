@@ -10,19 +10,17 @@ use foldhash::HashSet;
 
 use super::{Connection, Serve};
 use crate::frontend::hangup::Hangup;
-use crate::frontend::hub::{Mode, Posted, Restrictions};
+use crate::frontend::hub::{Clients, Mode, Posted, Restrictions};
 use crate::frontend::missed::Missed;
 use crate::machine::Notice;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid, path};
 use crate::protocol::jute::Encode;
-use crate::protocol::{FRAME_BYTES_MAX, Kind, reply};
+use crate::protocol::{Kind, reply};
 
 /// With this much waiting, the socket is left unread, and TCP slows the client down.
 const BACKLOG_MAX: u64 = 1024;
 const BACKLOG_BYTES_MAX: usize = 1 << 20;
-/// One request in this many is timed.
-const TIMED_EVERY: u64 = 64;
 
 /// A connection that has more to do leaves the thread to others after this long.
 const TURN_TIME: Duration = Duration::from_micros(200);
@@ -138,7 +136,7 @@ impl<B: Serve> Connection<'_, B> {
 
     pub(super) fn take_requests(&mut self) -> Result<(), Hangup> {
         let traffic = self.traffic;
-        while let Some(frame) = self.socket.admit_frame(FRAME_BYTES_MAX)? {
+        while let Some(frame) = self.socket.admit_frame(self.frontend.settings.request_bytes_max)? {
             traffic.received.inc();
             let kind = Kind::of(frame)?;
             if kind == Kind::Ping {
@@ -148,9 +146,7 @@ impl<B: Serve> Connection<'_, B> {
             self.received += 1;
             B::note_request(self, kind);
             traffic.outstanding.inc();
-            if self.timed.is_none() && self.received % TIMED_EVERY == 1 {
-                self.timed = Some((self.received, self.frontend.host().now()));
-            }
+            self.take_ticket();
         }
         Ok(())
     }
@@ -176,21 +172,22 @@ impl<B: Serve> Connection<'_, B> {
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), Hangup> {
         self.notify_up_to(zxid)?;
-        encode(self.socket.output());
-        self.note_reply(zxid);
+        let output = self.socket.output();
+        let before = output.len();
+        encode(output);
+        let bytes = output.len() - before;
+        self.note_reply(zxid, bytes);
         Ok(())
     }
 
     /// The reply is in the output, after the notices up to `zxid`.
-    pub(super) fn note_reply(&mut self, zxid: Zxid) {
+    pub(super) fn note_reply(&mut self, zxid: Zxid, bytes: usize) {
         self.answered += 1;
         B::note_reply(&mut self.calls, zxid);
         let traffic = self.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();
-        if let Some((_, arrived)) = self.timed.take_if(|(number, _)| *number == self.answered) {
-            traffic.timed(self.frontend.host().now() - arrived);
-        }
+        self.end_ticket(bytes);
     }
 
     pub(super) fn notify_up_to(&mut self, zxid: Zxid) -> Result<(), Hangup> {
@@ -251,7 +248,8 @@ impl<B: Serve> Connection<'_, B> {
         Ok(())
     }
 
-    /// Whether the client could have found the node by listing, from a recursive watch of its own.
+    /// Whether the client could have found the node by listing, from a recursive watch of its own. The
+    /// notice may have waited, so this goes by the watches that it had at the change, as by the ACLs.
     fn could_list(&self, Posted { notice, restrictions }: &Posted) -> Result<bool, Hangup> {
         if let Restrictions::Unknown = restrictions {
             // It connects again, and its watches are then compared with the tree.
@@ -259,8 +257,16 @@ impl<B: Serve> Connection<'_, B> {
         }
         let shut = restrictions.iter().find(|it| it.acl.check(&self.credentials, READ).is_err());
         Ok(shut.is_none_or(|shut| {
-            let below = path::lineage(&notice.path).take_while(|it| it.len() > shut.path_length);
-            self.frontend.hub.is_watching_below(&self.mailbox, below)
+            let (mailbox, number) = (&self.mailbox, self.mailbox.notices.last_taken());
+            let mut below =
+                path::lineage(&notice.path).take_while(|it| it.len() > shut.path_length);
+            let was_watched = |clients: &mut Clients| {
+                let leaving = |top| self.leaving_watch.as_ref().filter(|it| it.path == top);
+                let since =
+                    |top| leaving(top).map_or(clients.recursive_since(mailbox, top), |it| it.since);
+                below.any(|top| since(top).is_some_and(|since| since < number))
+            };
+            self.frontend.hub.with_clients(was_watched).1
         }))
     }
 }

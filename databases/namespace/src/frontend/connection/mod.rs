@@ -11,6 +11,7 @@ mod delegate;
 mod exchange;
 mod growth;
 mod local;
+mod metering;
 mod parked;
 mod reads;
 mod recording;
@@ -35,6 +36,7 @@ pub(super) use self::local::LocalCalls;
 pub(super) use self::reads::Disk;
 use self::reads::SlowRead;
 pub(super) use self::remote::RemoteCalls;
+use self::watching::LeavingWatch;
 use super::Frontend;
 use super::hangup::Hangup;
 use super::local::Local;
@@ -115,6 +117,7 @@ pub(super) struct Connection<'a, B: Serve = Local> {
     sasl: sasl::Sasl,
     /// The last notice for a watch that names its node. A recursive watch does not tell of it again.
     last_named: Weak<Notice>,
+    leaving_watch: Option<Box<LeavingWatch>>,
     /// Of the last notice. No later reply may show an older state.
     last_notified: Zxid,
     /// Of the request that is being served.
@@ -124,8 +127,7 @@ pub(super) struct Connection<'a, B: Serve = Local> {
     received: u64,
     begun: u64,
     answered: u64,
-    /// The request that is being timed, and when it arrived.
-    timed: Option<(u64, Instant)>,
+    tickets: metering::Tickets,
     /// Since when it has had the thread.
     turn_began: Option<Instant>,
     must_yield: bool,
@@ -163,12 +165,13 @@ impl<'a, B: Serve> Connection<'a, B> {
             credentials,
             sasl: Default::default(),
             last_named: Weak::new(),
+            leaving_watch: None,
             last_notified: Zxid::default(),
             serving_bytes: 0,
             received: 0,
             begun: 0,
             answered: 0,
-            timed: None,
+            tickets: Default::default(),
             turn_began: None,
             must_yield: false,
             takes_event_zxids: false,

@@ -1,6 +1,7 @@
 //! Sends all that `h2` writes in one turn with one system call. By itself it makes one for each
 //! frame of over 256 bytes, which costs many times as much as a copy.
 
+use std::cell::Cell;
 use std::io::{ErrorKind, IoSlice, Result};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -13,6 +14,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 const GATHERED_BYTES_MAX: usize = 64 << 10;
 /// A longer write is worth a system call of its own, and is not copied.
 const COPIED_BYTES_MAX: usize = GATHERED_BYTES_MAX / 2;
+
+thread_local! {
+    /// A new buffer for each turn would be in no cache, and take three times as long to fill.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Once [`poll_end_turn`](Self::poll_end_turn) has been called, only that flushes it.
 pub(crate) struct Gathered<S>(Arc<Mutex<State<S>>>);
@@ -37,7 +43,11 @@ impl<S: AsyncWrite + Unpin> Gathered<S> {
         let state = &mut *self.0.lock();
         state.has_turns = true;
         let flushed = state.poll_flush(context);
-        if state.unsent.is_empty() {
+        if state.unsent.capacity() == GATHERED_BYTES_MAX && state.unsent.len() <= COPIED_BYTES_MAX {
+            let left = state.unsent.clone();
+            state.unsent.clear();
+            SPARE.set(std::mem::replace(&mut state.unsent, left));
+        } else if state.unsent.is_empty() {
             state.unsent = Vec::new();
         }
         state.charge.set(state.unsent.capacity());
@@ -85,9 +95,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Gathered<S> {
         if bytes > COPIED_BYTES_MAX {
             return Pin::new(&mut state.stream).poll_write_vectored(cx, from);
         }
-        // A second write is likely to be one of many.
-        let room = if state.unsent.is_empty() { bytes } else { GATHERED_BYTES_MAX };
-        state.unsent.reserve_exact(room - state.unsent.len());
+        if state.has_turns && state.unsent.capacity() == 0 {
+            state.unsent = SPARE.take();
+            state.unsent.reserve_exact(GATHERED_BYTES_MAX);
+        }
+        state.unsent.reserve_exact(bytes);
         from.iter().for_each(|part| state.unsent.extend_from_slice(part));
         Poll::Ready(Ok(bytes))
     }

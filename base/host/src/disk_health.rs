@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
 
+use crate::host::with_result;
 use crate::{Disk, Host, Instant};
 
 /// A small write that has taken this long is taken to hang.
@@ -77,7 +78,7 @@ impl Host {
             writes.unfinished.push(began);
             writes.last_began = began;
         });
-        self.unblock(move || {
+        let (work, result) = with_result(move || {
             let (outcome, now) = (write(), host.now());
             host.disk_health.writes.send_modify(|writes| {
                 let Writes { unfinished, slow_until, crawls_until, .. } = writes;
@@ -91,7 +92,9 @@ impl Host {
                 }
             });
             outcome
-        })
+        });
+        self.machine.spawn_sync(work);
+        result
     }
 
     pub fn disk_pace(&self) -> DiskPace {

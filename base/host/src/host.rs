@@ -15,6 +15,8 @@ use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
 const BUSY_THRESHOLD: usize = 24;
+/// The same for the connections that one look at the sockets wakes.
+pub(crate) const BUSY_CONNECTIONS: usize = 4;
 
 /// What a real or a simulated machine provides. Protocol code uses it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -29,6 +31,10 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// The same for a write and a sync, which peers wait for.
+    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -277,13 +283,20 @@ impl Host {
         }
     }
 
+    /// The same, for a task that serves so many connections which were woken together.
+    pub fn note_woken(&self, connections: usize) {
+        if connections >= BUSY_CONNECTIONS {
+            self.machine.note_busy();
+        }
+    }
+
     /// Says that a rare path ran, so that a simulation can insist that it did.
     pub fn mark(&self, path: &'static str) {
         self.machine.mark(path);
     }
 }
 
-fn with_result<T: Send + 'static>(
+pub(crate) fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();

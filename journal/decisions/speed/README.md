@@ -39,10 +39,11 @@
 - [Calls that nothing batches](calls-that-nothing-batches.md)
 - [Apply without allocation](apply-without-allocation.md)
 - [A lone ZooKeeper request](a-lone-zookeeper-request.md)
-- [Guiding the release build by a profile](guided-by-a-profile.md), not yet in use
+- [Guiding the release build by a profile](guided-by-a-profile.md): a first try
 - [What bounds a flood of writes](what-bounds-a-flood.md)
 - [Cold rows of writes, scans among inserts, and runs of tombstones](cold-rows-and-scans.md)
 - [Stores beyond memory](stores-beyond-memory.md): cold gets, flushes by bytes, and one budget
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
-- [A profile-guided build, unfinished](a-profile-guided-build.md)
+- [A profile-guided build](a-profile-guided-build.md)
+- [Fewer loops, and honest gaps between read rounds](fewer-loops-and-honest-gaps.md)

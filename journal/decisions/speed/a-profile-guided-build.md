@@ -1,10 +1,34 @@
-# A profile-guided build, unfinished
+# A profile-guided build
 
-*2027-01-10.* 68b675ce has `scripts/build-guided`. **It never ran to its end, so there are no figures**, and it is not in the tree.
+*2027-01-10.* Code: `scripts/build-guided` and `stratum/node/src/profile.rs`. It follows [a first try](guided-by-a-profile.md), which showed no gain.
 
-It builds a program that counts, trains that on workloads other than the benchmarks', and builds again. Both builds link the plain build's RocksDB.
+The profile of the main job is flat, and most code runs with cold caches. So what pays is to inline and to pack all that is hot, which only the compiler can do.
 
-- Nodes leave by `_exit`, and the referee kills some, so none would write its counts. The script uses LLVM's continuous mode, `%c`, which needs `-runtime-counter-relocation` and no change to the program.
-- The counting build and all of the training ran. But `llvm-profdata` called every file truncated, since that mode writes no profile of values.
-- `-Cllvm-args=-disable-vp` in both builds mends that for a program of a few lines that aborts. The script has it, untried on Stratum. It gives up the promotion of indirect calls.
-- `llvm-profdata` must be of the compiler's own version of LLVM.
+## The decision
+One command builds a program that counts, trains it, and builds again with thin link-time optimization. Both builds link the plain build's RocksDB. No profile is committed, so none goes stale.
+
+- **Training** is one cluster of seven nodes, so that two are gateways. It has seven of the referee's workloads, etcd's port, and unary calls. The three that the benchmarks judge are left out, though some of the seven have Kestrel's mix of calls.
+- **Code that never ran is left out of the profile.** It would be taken for cold, and failovers, TLS and transactions would be built small and slow.
+- **It runs on any x86-64.** `RUSTFLAGS=-Ctarget-cpu=x86-64-v3` is passed on, and was not timed.
+
+## Getting the counts out
+| way | outcome |
+| --- | --- |
+| LLVM's exit handler | A node leaves by `_exit`, so the first try had only the launcher's counts. |
+| LLVM's continuous mode (68b675ce) | It cannot profile values, and so gives up the promotion of indirect calls, of which the layers have many. |
+| **The counting build writes them as it stops** | One call, which a plain build does not have. |
+
+The third first failed as the first had, in silence: the referee *kills* a cluster that it has started. Only the number of files showed it. The script now starts and stops the cluster itself.
+
+The training also leaves out the referee's closing comparison of replicas. With eight loads in one cluster it took over its 30 s on a crowded machine, with a plain build too, and it would have been much of the profile.
+
+## The gain
+`kestrel.json` at 150,000, on five nearly full cores of a crowded machine, in turn. Each figure is the median of three phases of 2 s. The guided build had frame pointers.
+
+| | server cores |
+| --- | --- |
+| 97c10ed1 | 3.33, 3.43, 3.33 |
+| 753d9c29, plain | 3.14, 3.46, 3.20 |
+| 753d9c29, guided | 2.89, 3.16, 2.89 |
+
+[The benchmarks](../../../docs/benchmarks.md#the-main-figure) have both builds on an idle machine.

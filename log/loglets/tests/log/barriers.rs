@@ -193,6 +193,22 @@ fn a_long_way_is_learnt_and_then_takes_no_hedges() {
 }
 
 #[test]
+fn a_busy_sequencer_asks_a_spare_server_if_answers_take_a_turn() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.use_a_quick_network();
+        for (delay, asked) in [(ms(0), 2), (ms(1) / 2, 3)] {
+            cluster.delay(&[2, 3, 4, 5], 1, delay);
+            questions_of(cluster, 1, 6000).await;
+            let [questions, hedges] = questions_of(cluster, 1, 100).await;
+            // Each of the others may be timed again once.
+            assert!((100 * asked..=100 * asked + 2).contains(&questions), "{questions}");
+            assert_eq!(hedges, 0);
+        }
+    });
+}
+
+#[test]
 fn far_servers_are_passed_by_until_they_are_near_again() {
     simulate(&[], async |cluster| {
         cluster.found_five().await;

@@ -9,10 +9,15 @@ use std::time::Duration;
 use stratum_host::Instant;
 
 /// What all the reads of a round wait for it to begin, together.
-const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(30);
+const WAITS_WORTH_A_ROUND: Duration = Duration::from_millis(60);
+/// Each round also brings each client another message, so closer ones cost more than they save.
+const GAP_MIN: Duration = Duration::from_micros(900);
 const GAP_MAX: Duration = Duration::from_micros(1500);
-/// The gap and the round trip together stay within this, so far zones shorten the gap.
-const DELAY_MAX: Duration = Duration::from_millis(2);
+/// The gap and the usual round together stay within this, so far zones and slow rounds shorten the gap.
+const DELAY_MAX: Duration = Duration::from_micros(2200);
+/// But rounds that take much longer than the quickest have waited for a core, and more would make that
+/// worse. The gap is at least half of that wait, up to this.
+const CROWDED_GAP_MAX: Duration = Duration::from_millis(4);
 /// The least round trip is forgotten by this much at each round.
 const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(10);
 /// Rounds that are not spaced wait once in this time, to see whether more reads would come.
@@ -23,9 +28,12 @@ const CREDIT_MAX: u8 = 8;
 #[derive(Default)]
 pub(super) struct ReadPace {
     last_began: Instant,
+    /// How long after it was due the last round began. A busy loop's timers are late by half a gap.
+    lateness: Duration,
     /// The mean time between two reads.
     spacing: Duration,
-    round_trip: Duration,
+    least_round_time: Duration,
+    mean_round_time: Duration,
     /// Rounds are spaced while there is any.
     credit: u8,
     next_trial: Instant,
@@ -35,18 +43,22 @@ pub(super) struct ReadPace {
 impl ReadPace {
     /// When the next round may begin.
     pub fn due(&self) -> Instant {
-        self.last_began + if self.credit > 0 { self.gap() } else { Duration::ZERO }
+        match self.credit {
+            0 => self.last_began,
+            _ => self.last_began + self.gap().saturating_sub(self.lateness),
+        }
     }
 
     /// `reads` have come since the last round began, and the last of them at `last_arrival`.
     pub fn begin_round(&mut self, now: Instant, reads: u64, last_arrival: Instant) {
-        let kept_coming =
-            std::mem::take(&mut self.has_overlapped) || now - last_arrival <= self.gap() / 3;
+        let (gap, has_overlapped) = (self.gap(), std::mem::take(&mut self.has_overlapped));
+        let kept_coming = reads > 1 && (has_overlapped || now - last_arrival <= gap / 3);
+        let was_spaced = self.credit > 0 && kept_coming;
+        self.lateness =
+            if was_spaced { (now - self.due()).min(gap * 2 / 3) } else { Duration::ZERO };
         if self.credit > 0 {
-            self.credit = match reads > 1 && kept_coming {
-                true => (self.credit + 1).min(CREDIT_MAX),
-                false => self.credit.saturating_sub(1),
-            };
+            self.credit =
+                if kept_coming { (self.credit + 1).min(CREDIT_MAX) } else { self.credit - 1 };
             self.next_trial = now + TRIAL_PERIOD;
         } else if reads > 1 && now >= self.next_trial {
             self.credit = 1;
@@ -57,14 +69,62 @@ impl ReadPace {
 
     /// `has_overlapped` says that a read waits for the next round already.
     pub fn end_round(&mut self, took: Duration, has_overlapped: bool) {
-        self.round_trip = took.min(self.round_trip + ROUND_TRIP_DRIFT.max(self.round_trip / 64));
+        let (least, mean) = (self.least_round_time, self.mean_round_time);
+        self.least_round_time = took.min(least + ROUND_TRIP_DRIFT.max(least / 64));
+        // One stall must not widen the gaps after it.
+        self.mean_round_time = (mean * 31 + took.min(2 * mean + DELAY_MAX)) / 32;
         self.has_overlapped |= has_overlapped;
     }
 
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
         let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
-        let limit = DELAY_MAX.saturating_sub(self.round_trip).min(GAP_MAX);
-        Duration::from_secs_f64(squared.sqrt()).min(limit)
+        let worthy = Duration::from_secs_f64(squared.sqrt()).clamp(GAP_MIN, GAP_MAX);
+        let wait_for_cores = self.mean_round_time.saturating_sub(self.least_round_time);
+        let allowed = DELAY_MAX.saturating_sub(self.mean_round_time);
+        worthy.min(allowed).max((wait_for_cores / 2).min(CROWDED_GAP_MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The mean gap in µs, under a steady stream of so many reads a second. Rounds take the times in
+    /// `round_micros` by turns, and each begins `late_micros` after it is due.
+    fn mean_gap(rate: f64, round_micros: &[u64], late_micros: u64) -> u128 {
+        let (mut pace, mut now) = (ReadPace::default(), Instant::default());
+        let mut began = now;
+        for (round, &took) in round_micros.iter().cycle().take(2000).enumerate() {
+            let last = now;
+            now = pace.due().max(last) + Duration::from_micros(late_micros.max(1));
+            pace.begin_round(now, ((now - last).as_secs_f64() * rate).max(2.0) as u64, now);
+            pace.end_round(Duration::from_micros(took), true);
+            began = if round == 999 { now } else { began };
+        }
+        (now - began).as_micros() / 1000
+    }
+
+    #[test]
+    fn the_gap_follows_the_rate_however_late_the_timers_are() {
+        for late in [0, 200, 500] {
+            assert_eq!(mean_gap(25_000.0, &[200], late), 1500);
+            assert!((1080..1110).contains(&mean_gap(100_000.0, &[200], late)));
+            assert_eq!(mean_gap(1_000_000.0, &[200], late), 900);
+        }
+    }
+
+    #[test]
+    fn distance_shortens_the_gap() {
+        assert!((1190..1210).contains(&mean_gap(25_000.0, &[1000], 0)));
+        assert!(mean_gap(25_000.0, &[2400], 0) < 10);
+    }
+
+    #[test]
+    fn waits_for_a_core_widen_the_gap_and_one_stall_does_not() {
+        assert!((2500..3100).contains(&mean_gap(25_000.0, &[200, 8000, 8000, 8000], 0)));
+        let mut one_stall = [200; 2000];
+        one_stall[1500] = 1_000_000;
+        assert_eq!(mean_gap(25_000.0, &one_stall, 0), 1500);
     }
 }

@@ -45,8 +45,9 @@ impl Loops {
     }
 
     /// For a loop that is about to wait in the reactor, and so sees all that the standby thread would.
+    /// If its waits are short, the alarm is left to be put off again, which spares two system calls each.
     pub(super) fn clear_alarm(&self, state: &mut State) {
-        if state.alarm_due.take().is_some() {
+        if state.last_wait >= BLIND_TIME_MAX && state.alarm_due.take().is_some() {
             self.alarm.set(Duration::ZERO);
         }
     }

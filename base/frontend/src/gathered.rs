@@ -16,7 +16,7 @@ const GATHERED_BYTES_MAX: usize = 64 << 10;
 const COPIED_BYTES_MAX: usize = GATHERED_BYTES_MAX / 2;
 
 thread_local! {
-    /// A new buffer for each turn would be in no cache, and take three times as long to fill.
+    /// A new buffer for each turn would be in no cache, and would be copied as it grew.
     static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
@@ -43,12 +43,8 @@ impl<S: AsyncWrite + Unpin> Gathered<S> {
         let state = &mut *self.0.lock();
         state.has_turns = true;
         let flushed = state.poll_flush(context);
-        if state.unsent.capacity() == GATHERED_BYTES_MAX && state.unsent.len() <= COPIED_BYTES_MAX {
-            let left = state.unsent.clone();
-            state.unsent.clear();
-            SPARE.set(std::mem::replace(&mut state.unsent, left));
-        } else if state.unsent.is_empty() {
-            state.unsent = Vec::new();
+        if state.unsent.is_empty() && state.unsent.capacity() > 0 {
+            SPARE.set(std::mem::take(&mut state.unsent));
         }
         state.charge.set(state.unsent.capacity());
         flushed
@@ -97,9 +93,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Gathered<S> {
         }
         if state.has_turns && state.unsent.capacity() == 0 {
             state.unsent = SPARE.take();
-            state.unsent.reserve_exact(GATHERED_BYTES_MAX);
         }
-        state.unsent.reserve_exact(bytes);
+        // A second write is likely to be one of many.
+        let room = if state.unsent.is_empty() { bytes } else { GATHERED_BYTES_MAX };
+        state.unsent.reserve_exact(room - state.unsent.len());
         from.iter().for_each(|part| state.unsent.extend_from_slice(part));
         Poll::Ready(Ok(bytes))
     }

@@ -16,6 +16,7 @@
 pub mod archive;
 mod check;
 pub mod gateway;
+pub mod global_index;
 pub mod growth;
 pub mod histories;
 pub mod lease;

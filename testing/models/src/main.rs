@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
-    read_rounds, transactions,
+    archive, check, gateway, global_index, growth, histories, lease, lifetimes, lives, log, losses,
+    points, read_rounds, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -74,6 +74,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<transactions::Weakening>,
     },
+    /// A unique global index.
+    GlobalIndex {
+        #[command(flatten)]
+        bounds: global_index::Bounds,
+        #[arg(long)]
+        weaken: Option<global_index::Weakening>,
+    },
     /// A gateway's change of replica.
     Gateway {
         #[command(flatten)]
@@ -111,6 +118,9 @@ fn main() -> ExitCode {
         }
         Command::Transactions { bounds, weaken } => {
             check(transactions::Transactions { bounds, weakening: weaken })
+        }
+        Command::GlobalIndex { bounds, weaken } => {
+            check(global_index::GlobalIndex { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Gateway { bounds, weaken } => {

@@ -35,6 +35,7 @@ macro_rules! cases {
 
 mod archive;
 mod gateway;
+mod global_index;
 mod growth;
 mod histories;
 mod lease;

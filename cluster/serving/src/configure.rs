@@ -230,7 +230,8 @@ impl<D: Configurable> Served<D> {
         None
     }
 
-    fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
+    /// This node's replica of a shard, if it leads that. It is for background work that one node should do.
+    pub fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
         let leads = |it: &Handle<D>| it.replica().members().leader == it.replica().node();
         self.shared.directory.replica(shard).filter(leads)
     }

@@ -62,6 +62,11 @@ impl<D: Database> Served<D> {
         self.shared.directory.find(name)
     }
 
+    /// Like [`known`](Self::known), for all of them, by name.
+    pub fn all_known(&self) -> Vec<(String, Arc<Dataset>)> {
+        self.shared.directory.list()
+    }
+
     /// Like [`find`](Self::find), for the dataset of a place. It fails if that has been dropped.
     pub async fn find_by_id(&self, id: DatasetId) -> Result<Arc<Dataset>, Failure> {
         if let Some(dataset) = self.known_by_id(id) {

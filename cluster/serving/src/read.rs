@@ -23,6 +23,12 @@ pub trait Query: Wire + Clone + Sync {
         None
     }
 
+    /// For a query that reads on from its place, as far as the shard owns: the last hash that it wants. It waits
+    /// for the transactions that hold any of those.
+    fn last_hash(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether it is likely to read many rows, so that small reads should overtake it.
     fn is_large(&self) -> bool {
         false

@@ -113,13 +113,21 @@ pub struct Description {
     /// The same until the cluster has format 8, before which a timer did need one.
     #[doc(hidden)]
     pub needs_clock_poll_in_format_7: bool,
+    /// For a command that stands for another: [that one's digest](digest_of), by which sessions know a retry.
+    pub digest: Option<u64>,
 }
 
 impl Default for Description {
     fn default() -> Self {
         let (needs_clock_poll, needs_clock_poll_in_format_7) = (false, false);
-        Self { priority: Priority::Data, kind: 0, needs_clock_poll, needs_clock_poll_in_format_7 }
+        let (priority, kind, digest) = (Priority::Data, 0, None);
+        Self { priority, kind, needs_clock_poll, needs_clock_poll_in_format_7, digest }
     }
+}
+
+/// See [`Description::digest`].
+pub fn digest_of<D: Database>(command: &D::Command) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&wire::encode(&(const { crate::Tag::of(D::NAME) }, command)))
 }
 
 /// What a database said to a command.

@@ -52,6 +52,8 @@ pub enum FailureKind {
     Held,
     /// This attempt at a transaction must give up what it holds. The serving path begins another.
     Aborted,
+    /// It was made for data or settings that have changed since. Its frontend may make it anew.
+    Outdated,
 }
 
 impl FailureKind {

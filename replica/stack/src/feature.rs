@@ -153,6 +153,8 @@ features! {
         ValueConditions,
         /// Commands for several partitions may take effect together, by the transactions layer.
         Transactions,
+        /// A table may have indexes that are sharded by value, and kept in its rows' transactions.
+        GlobalIndexes,
     }
 }
 

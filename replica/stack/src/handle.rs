@@ -36,9 +36,10 @@ impl<D: Database> Handle<D> {
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
         let mut proposal = Proposal::of_command::<D>(command, None);
-        let Description { priority, needs_clock_poll, needs_clock_poll_in_format_7, .. } =
-            D::describe(command);
-        proposal.0.priority = priority;
+        let Description {
+            priority, needs_clock_poll, needs_clock_poll_in_format_7, digest, ..
+        } = D::describe(command);
+        (proposal.0.priority, proposal.0.digest) = (priority, digest);
         if needs_clock_poll || needs_clock_poll_in_format_7 {
             // Before that feature every batch waits for a poll.
             let is_dated = self.replica.format().has(Feature::LifetimesAreDated);

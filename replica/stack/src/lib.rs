@@ -47,7 +47,7 @@ pub use caller::Caller;
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
-pub use database::{Abort, Answer, Database, Description, decode_answer, is_acceptance};
+pub use database::{Abort, Answer, Database, Description, decode_answer, digest_of, is_acceptance};
 pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
 pub use entry::{Addressed, Entry, Passage, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};

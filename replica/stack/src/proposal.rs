@@ -38,6 +38,8 @@ pub(crate) struct Draft {
     pub needs_poll: bool,
     /// It is to wait for that poll before it joins a lane.
     pub awaits_poll: bool,
+    /// In place of its command's own.
+    pub digest: Option<u64>,
     unwrapped: Option<Unwrapped>,
 }
 
@@ -161,6 +163,7 @@ impl Proposal {
             made: Instant::default(),
             needs_poll: false,
             awaits_poll: false,
+            digest: None,
             unwrapped: None,
         }))
     }
@@ -247,6 +250,7 @@ impl Proposal {
     /// A hash of the command and its database, whatever the layers have made of it. It may be stored.
     pub fn digest(&self) -> Option<u64> {
         Some(match self.0.subject?.command {
+            _ if let Some(digest) = self.0.digest => digest,
             Command::Intact(length) => xxh3_64(&self.0.buffer[self.0.buffer.len() - length..]),
             Command::Rewritten { digest } => digest,
         })

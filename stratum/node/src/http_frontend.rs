@@ -189,7 +189,7 @@ impl Failed {
             NoSuchDataset => (StatusCode::NOT_FOUND, "no_such_dataset"),
             Superseded => (StatusCode::CONFLICT, "fenced"),
             Expired => (StatusCode::GONE, "expired"),
-            Overloaded | Postponed | Held | Aborted => {
+            Overloaded | Postponed | Held | Aborted | Outdated => {
                 (StatusCode::TOO_MANY_REQUESTS, "overloaded")
             }
             Unavailable | Moved | DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "refused"),

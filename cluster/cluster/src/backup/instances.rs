@@ -84,8 +84,17 @@ impl Backups {
         let mark = point.marks.get(&saved_shard).copied();
         let fill = |shard| async move {
             let (datasets, saved_shard) = (Default::default(), Some(saved_shard));
-            let rebuild =
-                Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark };
+            let rebuild = Rebuild {
+                source,
+                time,
+                shard,
+                start,
+                floor,
+                datasets,
+                saved_shard,
+                mark,
+                is_behind: false,
+            };
             tokio::select! {
                 biased;
                 filled = self.fill(rebuild) => filled,

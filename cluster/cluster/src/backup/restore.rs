@@ -65,6 +65,8 @@ pub(super) struct Rebuild {
     pub saved_shard: Option<LogId>,
     /// Where a point ends its log. With none, that goes by `time`.
     pub mark: Option<Mark>,
+    /// Whether the point may lack its latest writes.
+    pub is_behind: bool,
 }
 
 impl Message for Rebuild {
@@ -119,9 +121,19 @@ impl Backups {
             let start = point.recipes[&shard].end() + POSITIONS_SKIPPED;
             let start = self.make_shard(shard, record, start).await?;
             let (source, datasets) = (source.clone(), point.datasets_on(shard));
-            let mark = point.marks.get(&shard).copied();
-            let rebuild =
-                Rebuild { source, time, shard, start, floor, datasets, saved_shard: None, mark };
+            let (mark, is_behind) =
+                (point.marks.get(&shard).copied(), point.behind.contains(&shard));
+            let rebuild = Rebuild {
+                source,
+                time,
+                shard,
+                start,
+                floor,
+                datasets,
+                saved_shard: None,
+                mark,
+                is_behind,
+            };
             rebuilds.push(self.fill(rebuild));
         }
         join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
@@ -245,13 +257,15 @@ impl Backups {
     }
 
     async fn rebuild(&self, rebuild: Rebuild) -> Result<(), AdminError> {
-        let Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark } = rebuild;
+        let Rebuild { source, time, shard, start, floor, datasets, saved_shard, mark, is_behind } =
+            rebuild;
         let replica = self.node.replica_to_fill(shard).await?;
         let vault = Vault::find(self.archive(&source)?).await?;
-        let recipe = match (saved_shard.unwrap_or(shard), mark) {
+        let mut recipe = match (saved_shard.unwrap_or(shard), mark) {
             (saved, Some(mark)) => Catalogs::new(vault.clone()).recipe(saved, mark).await?,
             (saved, None) => legacy::recipe(&vault, saved, time).await?,
         };
+        recipe.is_behind = is_behind;
         tokio::select! {
             biased;
             () = self.node.until_map(|map| map.dropped_shards.contains(&shard)) => {

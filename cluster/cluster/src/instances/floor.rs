@@ -71,7 +71,7 @@ async fn make_first_store(replica: &Replica, floor: TokenFloor) -> Result<(), Fa
     if replica.stored_position().await.is_ok_and(|it| it == Position::ZERO)
         && let Some(empty) = replica.rebuild(LOG_START).await?
     {
-        empty.finish(floor, Default::default()).await?;
+        empty.finish(floor, Default::default(), false).await?;
     }
     Ok(())
 }

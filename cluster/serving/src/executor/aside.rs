@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use futures::FutureExt;
 use futures::future::Either;
 use stratum_host::Instant;
-use stratum_stack::{BriefReader, Database, Failure, Handle, HeldView, View};
+use stratum_stack::{BriefReader, Database, Failure, Handle, HeldView, Place, View};
 
 use super::{Group, Read, Source, Stage, Work};
 use crate::limits::{late, over_budget};
@@ -18,8 +18,8 @@ const COLD_READS_A_THREAD: usize = 8;
 pub(crate) enum Aside<D: Database, W> {
     Cold(Group<D, W>),
     Long(Handle<D>, HeldView, Read<W>),
-    /// One read, whose partition a transaction holds.
-    Held(Group<D, W>),
+    /// One read, and a place of its that a transaction holds.
+    Held(Group<D, W>, Place),
 }
 
 pub(crate) enum Back<D: Database, W: Work> {
@@ -72,10 +72,8 @@ impl<D: Database, W: Work> Aside<D, W> {
                 let answer = by(&served, deadline, reading).await;
                 Back::Long(read, answer)
             })),
-            Self::Held(group) => Either::Right(Either::Right(Box::pin(async move {
-                let (Some(place), &Source::From(barrier)) =
-                    (group.reads[0].work.must_own(), &group.source)
-                else {
+            Self::Held(group, place) => Either::Right(Either::Right(Box::pin(async move {
+                let Source::From(barrier) = group.source else {
                     unreachable!("no other read is held")
                 };
                 let released = served.until_released(&group.replica, place, barrier).await;

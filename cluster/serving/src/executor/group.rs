@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use stratum_host::Instant;
-use stratum_stack::{Database, Failure, Fault, Handle, HeldView, Position, View};
+use stratum_stack::{Database, Failure, Fault, Handle, HeldView, Place, Position, View};
 use stratum_types::LogId;
 
 use super::{Aside, Outlet, Read, Work};
@@ -81,20 +81,30 @@ impl<D: Database, W: Work> Group<D, W> {
             moved.extend(foreign.into_iter().map(|read| (shard, read)));
             self.reads = own;
         }
-        if view.has_holds() && self.reads.iter().any(|read| self.is_held(read, &view)) {
+        if view.has_holds() && self.reads.iter().any(|read| self.held(read, &view).is_some()) {
             for read in std::mem::take(&mut self.reads) {
-                match self.is_held(&read, &view) {
-                    true => aside.push(Aside::Held(self.with(Stage::Untried, [read].into()))),
-                    false => self.reads.push_back(read),
+                match self.held(&read, &view) {
+                    Some(place) => {
+                        aside.push(Aside::Held(self.with(Stage::Untried, [read].into()), place))
+                    }
+                    None => self.reads.push_back(read),
                 }
             }
         }
         Some(view)
     }
 
-    pub(super) fn is_held(&self, read: &Read<W>, view: &View) -> bool {
-        let Source::From(barrier) = self.source else { return false };
-        read.work.must_own().is_some_and(|place| view.is_held_before(place, barrier))
+    /// A place that the read must wait for.
+    fn held(&self, read: &Read<W>, view: &View) -> Option<Place> {
+        let Source::From(barrier) = self.source else { return None };
+        let (first, is_held) =
+            (read.work.must_own()?, |it: &Place| view.is_held_before(*it, barrier));
+        match read.work.reads_up_to() {
+            Some(last) => {
+                view.held_within(first.dataset, first.hash..=last).into_iter().find(is_held)
+            }
+            None => Some(first).filter(is_held),
+        }
     }
 
     pub(super) fn answer(

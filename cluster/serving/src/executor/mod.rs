@@ -46,6 +46,11 @@ pub(crate) trait Work: Clone + Send + Sync + 'static {
     /// The part of a dataset that its view must own.
     fn must_own(&self) -> Option<Place>;
 
+    /// As [`Query::last_hash`](crate::Query::last_hash).
+    fn reads_up_to(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether it lets small reads go first, before it has run or once it has kept so many bytes.
     fn gives_way(&self, bytes_kept: Option<usize>) -> bool;
 
@@ -234,6 +239,10 @@ impl<Q: crate::Query> Work for Q {
 
     fn must_own(&self) -> Option<Place> {
         self.place()
+    }
+
+    fn reads_up_to(&self) -> Option<u64> {
+        self.last_hash()
     }
 
     fn gives_way(&self, bytes_kept: Option<usize>) -> bool {

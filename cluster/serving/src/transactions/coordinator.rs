@@ -15,7 +15,7 @@ use stratum_stack::FailureKind::{
     Aborted, Held, Invalid, Moved, OutcomeUnknown, OverBudget, Overloaded, Unavailable,
 };
 use stratum_stack::{Attachments, Database, Failure, Handle, Place, Tag, decode_answer};
-use stratum_types::{LogId, wire};
+use stratum_types::{LogId, Position, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::queues::Rank;
@@ -38,6 +38,8 @@ pub(super) struct Transact<D: Database> {
     pub others: Vec<Arc<D::Command>>,
     /// For those of the others that are in the first's dataset.
     pub guards: Attachments,
+    /// In place of that of `others`.
+    pub digest: Option<u64>,
 }
 
 /// An attempt under way. While it lasts, this node resolves none of its intents.
@@ -120,7 +122,7 @@ impl<D: Database> Transact<D> {
     ) -> Result<Decision, Failure> {
         let Write { command, attachments } = &self.first;
         let outcome = send_inside(served, replica, header, command, attachments).await?;
-        Decision::decode(&outcome)?.ok_or_else(reused_id)
+        Ok(Decision::decode(&outcome)?.unwrap_or_else(|| of_plain_write(outcome)))
     }
 }
 
@@ -131,7 +133,7 @@ impl<D: Database> Job<D> for Transact<D> {
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Transacted<D>, Failure> {
         let (host, places, digest) =
-            (served.host(), self.places()?, xxh3_64(&wire::encode(&self.others)));
+            (served.host(), self.places()?, self.digest.unwrap_or_else(|| digest_of(&self.others)));
         let (age, deadline) =
             (Age { began: host.wall_time(), random: host.random() }, served.wait_deadline());
         let mut pause = PAUSE_MIN;
@@ -280,6 +282,16 @@ impl<D: Database> Drop for Coordinating<D> {
     fn drop(&mut self) {
         self.served.shared.transactions.attempts.lock().remove(&self.attempt.id);
     }
+}
+
+pub(super) fn digest_of(others: &[impl Serialize]) -> u64 {
+    xxh3_64(&wire::encode(&others))
+}
+
+/// A plain write's answer, as that of another attempt with no other parts. It may yet prove to be a rejection.
+fn of_plain_write(answer: Bytes) -> Decision {
+    let attempt = AttemptId { since: Position::default(), random: 0 };
+    Decision { attempt, digest: digest_of(&[(); 0]), verdict: Verdict::Committed(vec![answer]) }
 }
 
 fn reused_id() -> Failure {

@@ -107,7 +107,12 @@ impl<D: Database> Served<D> {
         let first = self.write(first, Attachments::default());
         Transacting {
             served: self,
-            job: Transact { first, others: Vec::new(), guards: Attachments::default() },
+            job: Transact {
+                first,
+                others: Vec::new(),
+                guards: Attachments::default(),
+                digest: None,
+            },
             may_reorder: false,
         }
     }
@@ -175,6 +180,14 @@ impl<D: Database> Transacting<'_, D> {
     /// shard must check too.
     pub fn guarding_others(mut self, attachment: impl Attachment) -> Self {
         self.job.guards.attach(attachment);
+        self
+    }
+
+    /// For a request whose parts differ from try to try, since some are derived from the data. A retry is then
+    /// known by `others`, its parts after the first as the client gave them, and by the first's
+    /// [description](stratum_stack::Description::digest). With none, an earlier try may have been a plain write.
+    pub fn in_place_of(mut self, others: &[D::Command]) -> Self {
+        self.job.digest = Some(coordinator::digest_of(others));
         self
     }
 

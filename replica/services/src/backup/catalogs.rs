@@ -52,7 +52,7 @@ impl Catalogs {
     async fn recipe_to(&self, shard: LogId, goal: Goal) -> Result<Recipe, BackupError> {
         let (listed, limit) = (self.of(shard).await?, Limit::Position(goal.position()));
         if let Some((base, run)) = listed.catalog.base_for(goal) {
-            return Ok(Recipe { shard, start: Start::Base(base), run, limit });
+            return Ok(Recipe { shard, start: Start::Base(base), run, limit, is_behind: false });
         }
         let from = |origin: Origin| Some((origin, listed.catalog.run_to(origin.point(), goal)?));
         let Some((origin, run)) = listed.origin.clone()?.and_then(from) else {
@@ -65,7 +65,7 @@ impl Catalogs {
                 Start::Fork(Box::new(recipe))
             }
         };
-        Ok(Recipe { shard, start, run, limit })
+        Ok(Recipe { shard, start, run, limit, is_behind: false })
     }
 
     /// The shard's parent, and its position just after the fork, if the archive tells.

@@ -21,6 +21,8 @@ pub struct Recipe {
     pub(super) start: Start,
     pub(super) run: Run,
     pub(super) limit: Limit,
+    /// Whether it may lack writes that other shards' writes came after.
+    pub is_behind: bool,
 }
 
 pub(super) enum Start {
@@ -97,7 +99,7 @@ impl Recipe {
             }
             recipe.replay(vault, &mut rebuild).await?;
         }
-        Ok(rebuild.finish(floor, datasets).await?)
+        Ok(rebuild.finish(floor, datasets, self.is_behind).await?)
     }
 
     async fn replay(&self, vault: &Vault, rebuild: &mut Rebuild<'_>) -> Result<(), BackupError> {

@@ -154,10 +154,12 @@ impl Rebuild<'_> {
         self,
         floor: TokenFloor,
         datasets: BTreeMap<String, Vec<DatasetId>>,
+        is_behind_others: bool,
     ) -> Result<(), Fault> {
         let start = self.start;
         self.unblock(move |replica| {
             let mut txn = LayerTxn::new(replica.reload()?, std::iter::empty());
+            txn.is_behind_others = is_behind_others;
             replica.raise_counters(&mut txn, start, floor, &datasets)?;
             // A repeated restore may have two builders, whose stores must be the same.
             let eras = Eras::after([], xxh3_64(&wire::encode(&(start, floor))));

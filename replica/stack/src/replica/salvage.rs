@@ -118,6 +118,7 @@ impl Replica {
         let amending = move || {
             let mut txn = LayerTxn::new(replica.stored()?, std::iter::empty());
             txn.as_owner(Tag::of(L::NAME), amend);
+            txn.is_behind_others = true;
             replica.raise_counters(&mut txn, start, floor, &datasets).map(|()| txn)
         };
         let (txn, replica) = (self.shared.peers.host().unblock(amending).await?, self.clone());

@@ -97,7 +97,7 @@ impl<'a, D: Database> Encoded<'a, D> {
         let response_bytes = wire::size(&response);
         let _ = txn.spend(work::of_bytes(encoded.len() + response_bytes));
         let overrun = txn.meter.end_command().err();
-        let deferral = txn.deferral.take().map(|why| FailureKind::Overloaded.because(why));
+        let refusal = txn.refusal.take();
         let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
         let is_rejected = overrun.is_none() && matches!(response, Response::Rejected(_));
         let lack_of_room = txn.lack_of_room.take().filter(|_| is_rejected);
@@ -107,7 +107,7 @@ impl<'a, D: Database> Encoded<'a, D> {
             Some(why) => Some(FailureKind::DiskFull.because(why)),
             None => review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err()),
         };
-        let veto = deferral.or(veto);
+        let veto = refusal.or(veto);
         let is_accepted = is_accepted && veto.is_none();
         assert!(
             is_accepted || !txn.is_promised,

@@ -22,7 +22,8 @@ use self::writes::Writes;
 use super::read::{StoreKey, open_range, store_key, store_range, untag};
 use super::{Meter, PLAYER, RangeCache, work};
 use crate::{
-    Abort, Fault, Feature, Format, Holds, JobRows, Ownership, Place, Read, Tag, View, Work,
+    Abort, Failure, FailureKind, Fault, Feature, Format, Holds, JobRows, Ownership, Place, Read,
+    Tag, View, Work,
 };
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
@@ -49,8 +50,8 @@ pub struct Txn {
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     /// Those that the current command has put in a change log.
     pub(crate) logged_keys: Vec<Bytes>,
-    /// Why the current command is to be sent again later.
-    pub(crate) deferral: Option<String>,
+    /// What the current command is to fail with, in place of an answer.
+    pub(crate) refusal: Option<Failure>,
     /// Why the current command's rejection is for want of disk.
     pub(crate) lack_of_room: Option<String>,
     /// While the step of a job is being applied.
@@ -61,6 +62,7 @@ pub struct Txn {
     is_disk_full: bool,
     /// While a transaction's part is applied for good.
     pub(crate) is_promised: bool,
+    pub(crate) is_behind_others: bool,
     batch_ends: bool,
 }
 
@@ -201,8 +203,19 @@ impl Txn {
     /// session, and fails as [`Overloaded`](crate::FailureKind::Overloaded) with this message.
     /// It is only for commands that have a proposer, which can send them again.
     pub fn defer(&mut self, why: String) -> Fault {
-        self.deferral = Some(why);
+        self.refuse(FailureKind::Overloaded.because(why))
+    }
+
+    /// The same with any failure. Its session keeps no answer, so a retry can succeed.
+    pub fn refuse(&mut self, failure: Failure) -> Fault {
+        self.refusal = Some(failure);
         Fault::OverBudget
+    }
+
+    /// In [`on_loss`](crate::Database::on_loss): whether other shards may keep writes that came after those which
+    /// this one has lost, so that transactions may be half done. A whole restore loses none in that way.
+    pub fn is_behind_others(&self) -> bool {
+        self.is_behind_others
     }
 
     /// Return the result from `apply`, for a command that is rejected because [the disks are
@@ -273,13 +286,14 @@ impl Txn {
             cold_rows: Cell::new(0),
             asks: Vec::new(),
             logged_keys: Vec::new(),
-            deferral: None,
+            refusal: None,
             lack_of_room: None,
             job_rows: None,
             now: WallTime::default(),
             time: EntryTime::default(),
             is_disk_full: false,
             is_promised: false,
+            is_behind_others: false,
             batch_ends: false,
         }
     }

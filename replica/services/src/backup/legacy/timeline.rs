@@ -156,6 +156,7 @@ impl Timeline {
         let is_dated = run.shipments[needed..].iter().any(|it| it.reach.time > WallTime::default());
         run.shipments.truncate(needed + usize::from(is_dated));
         Ok(Recipe {
+            is_behind: false,
             shard: self.catalog.shard,
             start: Start::Base(base),
             run,

@@ -30,6 +30,14 @@ impl Code {
 }
 
 impl Failure {
+    /// Begins the message of a write that would repeat a value of a unique index. It has no code of its own, since
+    /// a client that did not know that would take it for an unknown outcome.
+    pub const DUPLICATE: &str = "duplicate value";
+
+    pub fn is_duplicate(&self) -> bool {
+        self.code() == Code::Invalid && self.message.starts_with(Self::DUPLICATE)
+    }
+
     pub fn oversized(bytes: usize) -> Self {
         Code::Invalid.because(format!(
             "the request has {bytes} bytes, and may have {WRITE_BYTES_MAX}; split it into several"

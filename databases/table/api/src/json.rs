@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value as Json, json};
 
 use crate::pb::value::Kind;
-use crate::pb::{Row, Value};
+use crate::pb::{GlobalIndex, Row, Value};
 
 pub fn row(row: Row) -> Json {
     let key = row.key.unwrap_or_default();
@@ -20,6 +20,14 @@ pub fn row(row: Row) -> Json {
     json["columns"] = Json::Object(columns.collect());
     if row.expires_at_ms > 0 {
         json["expires_at_ms"] = row.expires_at_ms.into();
+    }
+    json
+}
+
+pub fn global_index(GlobalIndex { columns, unique, ready, obstacle }: GlobalIndex) -> Json {
+    let mut json = json!({ "columns": columns, "unique": unique, "ready": ready });
+    if !obstacle.is_empty() {
+        json["obstacle"] = obstacle.into();
     }
     json
 }

@@ -31,11 +31,20 @@ pub fn partition_hash(partition: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(partition)
 }
 
+/// How many hashes the entries of one value in a global index are spread over.
+pub const VALUE_HASHES: u64 = 1 << 16;
+
+/// The first of those, for `Value` messages that are joined in the order of their columns.
+pub fn value_hash(values: &[u8]) -> u64 {
+    partition_hash(values) / VALUE_HASHES * VALUE_HASHES
+}
+
 impl pb::call::Request {
     pub fn table(&self) -> &str {
         match self {
             Self::Get(get) => &get.table,
             Self::Scan(scan) => &scan.table,
+            Self::LookUp(look_up) => &look_up.table,
             Self::Write(write) | Self::ConditionalWrite(write) => &write.table,
             Self::Transact(transact) => transact.parts.first().map_or("", |first| &first.table),
         }
@@ -46,6 +55,7 @@ impl pb::call::Request {
         let key = match self {
             Self::Get(get) => get.key.as_ref(),
             Self::Scan(scan) => return &scan.partition,
+            Self::LookUp(_) => None,
             Self::Transact(it) => return it.parts.first().map_or(&[], pb::Part::partition),
             Self::Write(write) | Self::ConditionalWrite(write) => {
                 write.mutations.first().and_then(|first| first.key.as_ref())
@@ -54,8 +64,14 @@ impl pb::call::Request {
         key.map_or(&[], |key| &key.partition)
     }
 
+    /// The hash whose [`pb::Route`] it should take.
+    pub fn hash(&self) -> u64 {
+        let Self::LookUp(look_up) = self else { return partition_hash(self.partition()) };
+        value_hash(&Vec::from_iter(look_up.values.values().flat_map(prost::Message::encode_to_vec)))
+    }
+
     pub fn is_write(&self) -> bool {
-        !matches!(self, Self::Get(_) | Self::Scan(_))
+        !matches!(self, Self::Get(_) | Self::Scan(_) | Self::LookUp(_))
     }
 }
 

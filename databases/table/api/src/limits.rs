@@ -20,6 +20,9 @@ pub const INDEXED_COLUMN_NAME_BYTES_MAX: usize = 255;
 /// How much of a text or a blob an index is ordered by.
 pub const INDEXED_BYTES_MAX: usize = 256;
 
+pub const GLOBAL_INDEXES_MAX: usize = 8;
+pub const GLOBAL_INDEX_COLUMNS_MAX: usize = 8;
+
 /// A row or a write beyond this size gives way to those within it.
 pub const SMALL_BYTES_MAX: usize = 32 << 10;
 

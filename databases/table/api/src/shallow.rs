@@ -36,6 +36,7 @@ impl reply::Response {
             Self::Transact(response) => Decoded::Transact(pb::TransactResponse::decode(
                 Bytes::from(response.encode_to_vec()),
             )?),
+            Self::LookUp(page) => Decoded::LookUp(page.decode_rows()?),
             Self::Failure(failure) => Decoded::Failure(failure),
         })
     }

@@ -6,7 +6,7 @@ use prost::Message;
 use stratum_frontend::count_fields;
 use stratum_serving::{CURSOR_EXTRA_BYTES_MAX, PARTS_MAX};
 use stratum_table_api::limits::{
-    INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
+    GLOBAL_INDEX_COLUMNS_MAX, INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
     TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
 };
 use stratum_table_api::pb::call::Request;
@@ -14,7 +14,7 @@ use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::mutation::Change;
 use stratum_table_api::pb::value::Kind;
 use stratum_table_api::pb::{
-    Code, Condition, Failure, Fence, Key, Mutation, Part, ScanRequest, TransactRequest, Value,
+    Code, Condition, Failure, Fence, Key, LookUpRequest, Mutation, Part, ScanRequest, TransactRequest, Value,
     WriteId, WriteRequest,
 };
 
@@ -48,6 +48,7 @@ pub(super) fn request(request: &Request) -> Checked {
         Request::Transact(request) => transaction(request),
         Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
         Request::Scan(request) => scan(request),
+        Request::LookUp(request) => look_up(request),
         Request::Write(request) => {
             require!(
                 !request.has_conditions(),
@@ -114,6 +115,41 @@ pub(super) fn indexed_column(name: &str) -> Checked {
         "an indexed column's name may have {INDEXED_COLUMN_NAME_BYTES_MAX} bytes; shorten it"
     );
     column_name(name)
+}
+
+/// Gives them in order.
+pub(super) fn global_columns(names: &[String]) -> Result<Vec<String>, Failure> {
+    global_column_count(names.len())?;
+    names.iter().try_for_each(|name| indexed_column(name))?;
+    let mut names = names.to_vec();
+    names.sort();
+    require!(names.is_sorted_by(|one, next| one < next), "a column is named twice; name it once");
+    Ok(names)
+}
+
+fn global_column_count(count: usize) -> Checked {
+    require!(
+        (1..=GLOBAL_INDEX_COLUMNS_MAX).contains(&count),
+        "a global index has 1 to {GLOBAL_INDEX_COLUMNS_MAX} columns; name just those"
+    );
+    Ok(())
+}
+
+/// Refuses a `Call` whose look-up would take far too much to decode.
+pub(super) fn encoded_look_up(call: &[u8]) -> Checked {
+    const FIELDS_MAX: usize = 8 * GLOBAL_INDEX_COLUMNS_MAX;
+    if call.len() <= WRITE_FIELDS_MAX {
+        return Ok(());
+    }
+    let fields = count_fields(call, &[&[7], &[]], FIELDS_MAX).map_err(|it| Failure::malformed(&it))?;
+    if fields > FIELDS_MAX { global_column_count(fields) } else { Ok(()) }
+}
+
+fn look_up(request: &LookUpRequest) -> Checked {
+    global_column_count(request.values.len())?;
+    request.values.keys().try_for_each(|name| indexed_column(name))?;
+    columns(&request.values)?;
+    page(&request.page)
 }
 
 pub(super) fn row_size(bytes: usize) -> Checked {

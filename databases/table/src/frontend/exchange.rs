@@ -4,22 +4,25 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Calls, Owed, Replies, Served};
-use stratum_stack::Dataset;
+use stratum_stack::{Answer, Dataset, DatasetId};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{Failure, Mutation};
-use stratum_table_api::shallow::{TransactResponse, reply::Response};
+use stratum_table_api::shallow::reply::Response;
+use stratum_types::wire;
 
+use super::global::look_ups::{LookUp, Next};
+use super::global::writes::minds;
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
-use super::{Frontend, checks, find, rights, transactions, writes};
-use crate::Table;
+use super::{Frontend, checks, find, global, rights, transactions, translate, writes};
+use crate::{Command, GlobalIndex, Table};
 
 const MUTATION_BYTES: usize = 512;
 /// A transaction's part has a future, a job and a copy at its coordinator.
@@ -35,13 +38,21 @@ pub(super) struct Exchange {
     last_name: String,
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
-    transactions: FuturesUnordered<BoxFuture<'static, (Owed, Result<TransactResponse, Failure>)>>,
+    /// The global indexes of the last table with settings that was written, with the revision of those.
+    last_indexes: Option<((DatasetId, u64), Vec<GlobalIndex>)>,
+    /// Those that take several steps, such as transactions.
+    long_calls: FuturesUnordered<BoxFuture<'static, (Owed, Result<Ended, Failure>)>>,
     pub outbox: Outbox,
     /// When the message came whose calls are being admitted.
     pub arrived: Instant,
 }
 
 type Stranger = (Owed, Request, Result<Arc<Dataset>, Failure>);
+
+enum Ended {
+    Written(Answer<Table>),
+    With(Response),
+}
 
 impl Exchange {
     pub fn new(frontend: Arc<Frontend>, permit: Permit) -> Self {
@@ -52,7 +63,8 @@ impl Exchange {
             last_table: None,
             last_name: String::new(),
             strangers: FuturesUnordered::new(),
-            transactions: FuturesUnordered::new(),
+            last_indexes: None,
+            long_calls: FuturesUnordered::new(),
             frontend,
             permit,
         }
@@ -128,19 +140,49 @@ impl Exchange {
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             }
         }
-        if !self.transactions.is_empty() {
-            self.answer_transactions(context);
+        loop {
+            if !self.long_calls.is_empty() {
+                self.answer_long_calls(context);
+            }
+            let is_done = self.calls.advance(context, &mut self.outbox);
+            if self.outbox.look_ups.is_empty() {
+                return is_done;
+            }
+            self.continue_look_ups();
         }
-        self.calls.advance(context, &mut self.outbox)
     }
 
-    fn answer_transactions(&mut self, context: &mut Context) {
+    fn continue_look_ups(&mut self) {
+        for (tag, look_up, entries) in std::mem::take(&mut self.outbox.look_ups) {
+            let bytes = look_up.bytes() + entries.as_ref().map_or(0, wire::size);
+            let next = look_up.next(&self.frontend, &self.permit, entries);
+            let bytes = bytes + if let Next::Finish(_) = next { PART_BYTES } else { 0 };
+            match (self.calls.admit(tag, bytes, false), next) {
+                (None, _) => self.outbox.shed(tag),
+                (Some(owed), Next::Get(read)) => self.calls.read(owed, read),
+                (Some(owed), Next::Finish(finishing)) => {
+                    self.await_reply(owed, finishing.map(|page| page.map(Response::LookUp)));
+                }
+            }
+        }
+    }
+
+    fn await_reply(
+        &mut self,
+        owed: Owed,
+        answering: impl Future<Output = Result<Response, Failure>> + Send + 'static,
+    ) {
+        self.long_calls.push(Box::pin(answering.map(|answer| (owed, answer.map(Ended::With)))));
+    }
+
+    fn answer_long_calls(&mut self, context: &mut Context) {
         while let Poll::Ready(Some((owed, answer))) =
-            pin!(tokio::task::unconstrained(self.transactions.next())).poll(context)
+            pin!(tokio::task::unconstrained(self.long_calls.next())).poll(context)
         {
             let tag = self.calls.withdraw(owed);
             match answer {
-                Ok(response) => self.outbox.reply(tag, &Response::Transact(response)),
+                Ok(Ended::Written(answer)) => self.outbox.written(tag, answer),
+                Ok(Ended::With(response)) => self.outbox.reply(tag, &response),
                 Err(failure) => self.outbox.refuse(tag, failure),
             }
         }
@@ -156,7 +198,14 @@ impl Exchange {
             Request::Transact(request) => {
                 let answering =
                     transactions::answer(self.frontend.clone(), permit.clone(), request);
-                return self.transactions.push(Box::pin(async move { (owed, answering.await) }));
+                return self.await_reply(owed, answering.map(|it| it.map(Response::Transact)));
+            }
+            Request::LookUp(request) => {
+                let checked = self.frontend.tables.check_format();
+                match checked.and_then(|()| LookUp::new(table, request)) {
+                    Ok(look_up) => return self.calls.read(owed, Read::entries(Arc::new(look_up))),
+                    Err(failure) => Err(failure),
+                }
             }
             Request::Scan(scan) => return self.calls.read(owed, Read::scan(table.id, scan)),
             Request::Write(write) => writes::prepare(&self.frontend, permit, table, write),
@@ -165,9 +214,26 @@ impl Exchange {
             }
         };
         match prepared {
+            Ok((command, attachments)) if self.may_change_global_index(table, &command) => {
+                let (tag, bytes) = (self.calls.withdraw(owed), 4 * wire::size(&command) + 3 * PART_BYTES);
+                let Some(owed) = self.calls.admit(tag, bytes, true) else { return self.outbox.shed(tag) };
+                let tables = self.frontend.tables.by(self.permit.account());
+                self.long_calls.push(Box::pin(async move {
+                    (owed, tables.write(command, attachments).await.map(Ended::Written).map_err(translate))
+                }));
+            }
             Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
             Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
         }
+    }
+
+    fn may_change_global_index(&mut self, table: &Dataset, write: &Command) -> bool {
+        let settings = (table.id, table.notes.configuration.revision);
+        if settings.1 == 0 {
+            return false;
+        }
+        self.last_indexes.take_if(|(last, _)| *last != settings);
+        minds(&self.last_indexes.get_or_insert_with(|| (settings, global::indexes_of(table))).1, write)
     }
 }
 
@@ -177,6 +243,7 @@ fn decoded_bytes(request: &Request) -> usize {
         |all: &[Mutation]| all.len() * MUTATION_BYTES + checks::columns_named(all) * COLUMN_BYTES;
     match request {
         Request::Get(_) | Request::Scan(_) => 0,
+        Request::LookUp(look_up) => look_up.values.len() * COLUMN_BYTES,
         Request::Write(write) | Request::ConditionalWrite(write) => of(&write.mutations),
         Request::Transact(transaction) => {
             let parts = transaction.parts.iter();

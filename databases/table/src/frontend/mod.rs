@@ -4,11 +4,12 @@
 //! `rights`, and hands it to the serving path as one of the `reads`, `writes` or `transactions`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
-//! more. `json` makes the same calls for HTTP.
+//! more. `global` has all that a global index adds to those. `json` makes the same calls for HTTP.
 
 mod batch_get;
 mod checks;
 mod exchange;
+mod global;
 mod json;
 mod kinds;
 mod outbox;
@@ -26,6 +27,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use global::writes::Terms;
 pub use rights::needs;
 pub use server::{Services, open};
 use stratum_host::{Counter, Host};
@@ -55,7 +57,7 @@ impl Frontend {
         let host = served.host().clone();
         let metrics = host.metrics();
         Self {
-            tables: Tables::new(served.clone()),
+            tables: Tables::new(served.clone()).building_global_indexes(),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
             served: served.answering::<Read>().transacting(),

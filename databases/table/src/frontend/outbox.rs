@@ -8,9 +8,11 @@ use stratum_table_api::pb::{Code, Failure};
 use stratum_table_api::shallow::reply::Response;
 use stratum_table_api::{Batch, BatchWriter};
 
+use super::global::look_ups::LookUp;
 use super::reads::{Found, Read};
 use super::{Frontend, translate, writes};
 use crate::Table;
+use crate::state::global::entries::Entries;
 
 /// It is short and encoded once, since a node may have to send millions a second.
 static OVERLOADED: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -26,11 +28,13 @@ pub(super) struct Outbox {
     replies: usize,
     failures: u64,
     shed: u64,
+    /// Those that need another read, with their tags and what the last one found.
+    pub look_ups: Vec<(u64, Arc<LookUp>, Option<Entries>)>,
 }
 
 impl Outbox {
     pub fn new(frontend: Arc<Frontend>) -> Self {
-        Self { frontend, batch: BatchWriter::default(), replies: 0, failures: 0, shed: 0 }
+        Self { frontend, batch: BatchWriter::default(), replies: 0, failures: 0, shed: 0, look_ups: Vec::new() }
     }
 
     pub fn refuse(&mut self, tag: u64, failure: Failure) {

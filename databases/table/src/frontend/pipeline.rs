@@ -176,6 +176,7 @@ fn admit(exchange: &mut Exchange, call: Bytes) -> Result<Option<(Bytes, Duration
     let fields = match call.len() > WRITE_BYTES_MAX + CALL_OVERHEAD_MAX {
         true => Err(Failure::oversized(call.len())),
         false => checks::encoded_write(&call, checks::IN_CALL).and_then(|fields| {
+            checks::encoded_look_up(&call)?;
             Ok(fields + checks::encoded_write(&call, checks::IN_CALL_TO_TRANSACT)?)
         }),
     };
@@ -193,7 +194,7 @@ fn decode(exchange: &mut Exchange, call: Bytes) -> Result<(), DecodeError> {
             exchange.admit(tag, call.len(), request);
             return Ok(());
         }
-        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan, write or transact"),
+        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan, write, transact or look_up"),
         Err(error) => Failure::malformed(&error),
     };
     turn_away(exchange, failure, &call)

@@ -1,4 +1,6 @@
-//! Gets and scans, and their replies. No row is decoded.
+//! Gets, scans and the reads of look-ups, and their replies. No row is decoded.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -7,13 +9,16 @@ use stratum_stack::{DatasetId, Direction, Fault, Place, Read as _, View};
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::{fields, pb};
 
+use super::global::look_ups::LookUp;
 use super::outbox::Outbox;
+use crate::state::global::entries::{Entries, Wanted};
 use crate::state::{RowKey, row_message_size, write_row_message};
 use crate::{Page, Partition, StoredRow, Table};
 
 const REPLY_GET: u32 = 2;
 const REPLY_SCAN: u32 = 3;
-/// In a `GetResponse` and in a `ScanResponse`.
+const REPLY_LOOK_UP: u32 = 7;
+/// In a `GetResponse`, a `ScanResponse` and a `RowsPage`.
 const RESPONSE_ROW: u32 = 1;
 const RESPONSE_NEXT: u32 = 2;
 const RESPONSE_TABLE_ID: u32 = 8;
@@ -21,10 +26,20 @@ const RESPONSE_TABLE_ID: u32 = 8;
 /// A read of one partition. It keeps no part of the message that it came in, unless it is a scan.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Sent", into = "Sent")]
-pub(super) struct Read {
+pub(crate) struct Read {
     /// A scan's has no sort key.
     key: RowKey,
-    range: Option<Box<Range>>,
+    /// A get has none.
+    more: Option<Box<More>>,
+}
+
+#[derive(Clone)]
+enum More {
+    Scan(Range),
+    /// A look-up's first read. Its key has only a place.
+    Entries(Arc<LookUp>),
+    /// Its second, which is a get to any other node.
+    Holder(Arc<LookUp>),
 }
 
 #[derive(Clone)]
@@ -48,17 +63,30 @@ struct Sent {
 enum Rows {
     One { sort: Bytes },
     Range { from: Bytes, to: Bytes, limit: u32, is_backward: bool },
+    /// From format 8 on.
+    Entries(Wanted),
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Found {
+pub(crate) enum Found {
     Row(Option<StoredRow>),
     Page(Page),
+    Entries(Box<Entries>),
 }
 
 impl Read {
     pub fn get(table: DatasetId, partition: &[u8], sort: &[u8]) -> Self {
-        Self { key: RowKey::new(table, partition, sort), range: None }
+        Self { key: RowKey::new(table, partition, sort), more: None }
+    }
+
+    pub fn entries(look_up: Arc<LookUp>) -> Self {
+        let key = RowKey::at(Place { dataset: look_up.table, hash: look_up.wanted.first_hash() });
+        Self { key, more: Some(Box::new(More::Entries(look_up))) }
+    }
+
+    pub fn holder(look_up: Arc<LookUp>, partition: &[u8], sort: &[u8]) -> Self {
+        let key = RowKey::new(look_up.table, partition, sort);
+        Self { key, more: Some(Box::new(More::Holder(look_up))) }
     }
 
     pub fn scan(table: DatasetId, request: pb::ScanRequest) -> Self {
@@ -67,10 +95,16 @@ impl Read {
             .into()
     }
 
-    pub fn reply(&self, tag: u64, found: Found, outbox: &mut Outbox) {
+    pub(super) fn reply(&self, tag: u64, found: Found, outbox: &mut Outbox) {
         let Self { key, .. } = self;
         match found {
-            Found::Row(row) => reply_to_get(tag, key, row.as_ref().map(|row| &row.0[..]), outbox),
+            Found::Row(row) => self.reply_with_row(tag, row.as_ref().map(|row| &row.0[..]), outbox),
+            Found::Entries(entries) => match (self.more.as_deref(), *entries) {
+                (Some(More::Entries(look_up)), entries) if !entries.are_none() => {
+                    outbox.look_ups.push((tag, look_up.clone(), Some(entries)));
+                }
+                _ => reply_with_one(REPLY_LOOK_UP, tag, key, None, outbox),
+            },
             Found::Page(page) => {
                 reply_to_scan(tag, key.place().dataset, key.partition(), &page, outbox)
             }
@@ -78,17 +112,32 @@ impl Read {
     }
 
     /// Copies a small row from the store to its reply, and says whether it could.
-    pub fn reply_in_place(&self, tag: u64, view: &View, outbox: &mut Outbox) -> bool {
+    pub(super) fn reply_in_place(&self, tag: u64, view: &View, outbox: &mut Outbox) -> bool {
         let mut has_replied = false;
-        if self.range.is_none() {
+        if self.is_of_one_row() {
             view.lend(self.key.as_bytes(), |row| {
                 has_replied = row.is_none_or(|row| row.len() < SMALL_BYTES_MAX);
                 if has_replied {
-                    reply_to_get(tag, &self.key, row, outbox);
+                    self.reply_with_row(tag, row, outbox);
                 }
             });
         }
         has_replied
+    }
+
+    fn is_of_one_row(&self) -> bool {
+        matches!(self.more.as_deref(), None | Some(More::Holder(_)))
+    }
+
+    #[inline]
+    fn reply_with_row(&self, tag: u64, row: Option<&[u8]>, outbox: &mut Outbox) {
+        match self.more.as_deref() {
+            Some(More::Holder(look_up)) if !row.is_some_and(|row| look_up.matches(row)) => {
+                outbox.look_ups.push((tag, look_up.clone(), None));
+            }
+            Some(_) => reply_with_one(REPLY_LOOK_UP, tag, &self.key, row, outbox),
+            None => reply_with_one(REPLY_GET, tag, &self.key, row, outbox),
+        }
     }
 }
 
@@ -98,19 +147,21 @@ impl From<Sent> for Read {
             Rows::One { sort } => Self::get(table, &partition, &sort),
             Rows::Range { from, to, limit, is_backward } => Self {
                 key: RowKey::new(table, &partition, &[]),
-                range: Some(Box::new(Range { from, to, limit, is_backward })),
+                more: Some(Box::new(More::Scan(Range { from, to, limit, is_backward }))),
             },
+            Rows::Entries(wanted) => Self::entries(Arc::new(LookUp::forwarded(table, wanted))),
         }
     }
 }
 
 impl From<Read> for Sent {
-    fn from(Read { key, range }: Read) -> Self {
-        let rows = match range.map(|range| *range) {
-            Some(Range { from, to, limit, is_backward }) => {
+    fn from(Read { key, more }: Read) -> Self {
+        let rows = match more.map(|more| *more) {
+            Some(More::Scan(Range { from, to, limit, is_backward })) => {
                 Rows::Range { from, to, limit, is_backward }
             }
-            None => Rows::One { sort: Bytes::copy_from_slice(key.sort()) },
+            Some(More::Entries(look_up)) => Rows::Entries(look_up.wanted.clone()),
+            None | Some(More::Holder(_)) => Rows::One { sort: Bytes::copy_from_slice(key.sort()) },
         };
         Self {
             table: key.place().dataset,
@@ -130,16 +181,25 @@ impl Query for Read {
     }
 
     fn is_large(&self) -> bool {
-        self.range.is_some()
+        matches!(self.more.as_deref(), Some(More::Scan(_)))
+    }
+
+    fn last_hash(&self) -> Option<u64> {
+        let More::Entries(look_up) = self.more.as_deref()? else { return None };
+        Some(look_up.wanted.last_hash)
     }
 
     fn likely_key(&self) -> Option<impl AsRef<[u8]>> {
-        self.range.is_none().then(|| self.key.as_bytes())
+        self.is_of_one_row().then(|| self.key.as_bytes())
     }
 
     fn read(&self, view: &View) -> Result<Found, Fault> {
-        let Some(Range { from, to, limit, is_backward }) = self.range.as_deref() else {
-            return Ok(Found::Row(view.get(self.key.as_bytes())?.map(StoredRow)));
+        let Range { from, to, limit, is_backward } = match self.more.as_deref() {
+            Some(More::Scan(range)) => range,
+            Some(More::Entries(look_up)) => {
+                return Ok(Found::Entries(Box::new(look_up.wanted.read(view, look_up.table)?)));
+            }
+            _ => return Ok(Found::Row(view.get(self.key.as_bytes())?.map(StoredRow))),
         };
         let partition = Partition::new(self.key.place().dataset, self.key.partition());
         let direction = if *is_backward { Direction::Backward } else { Direction::Forward };
@@ -147,12 +207,12 @@ impl Query for Read {
     }
 }
 
-fn reply_to_get(tag: u64, key: &RowKey, row: Option<&[u8]>, outbox: &mut Outbox) {
+fn reply_with_one(field: u32, tag: u64, key: &RowKey, row: Option<&[u8]>, outbox: &mut Outbox) {
     let (partition, sort) = (key.partition(), key.sort());
     let row = row.map(|row| (row, row_message_size(partition, sort, row)));
     let length = row.map_or(0, |(_, size)| fields::size(size));
     let out = outbox.begin(tag, fields::size(length));
-    fields::begin(REPLY_GET, length, out);
+    fields::begin(field, length, out);
     if let Some((row, size)) = row {
         fields::begin(RESPONSE_ROW, size, out);
         write_row_message(partition, sort, row, out);

@@ -22,6 +22,9 @@ pub fn needs(path: &str) -> Option<Need> {
                 | "Write"
                 | "ConditionalWrite"
                 | "Transact"
+                | "LookUp"
+                | "CreateGlobalIndex"
+                | "DropGlobalIndex"
                 | "Pipeline"
                 | "ListTables"
                 | "DescribeTable"
@@ -47,6 +50,8 @@ pub fn needs(path: &str) -> Option<Need> {
 pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
     let right = match request {
         Request::Get(_) | Request::Scan(_) => Right::Read,
+        // Each row that it finds is left out unless the caller may read that.
+        Request::LookUp(look_up) => return table(permit, Right::Read, &look_up.table, Keys::Any),
         Request::Write(write) | Request::ConditionalWrite(write) => {
             fence(permit, &write.table, &write.fence)?;
             Right::Write

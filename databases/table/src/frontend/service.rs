@@ -103,6 +103,13 @@ impl TableStore for Service {
         self.transact_decoded(request).await.map(Response::new)
     }
 
+    async fn look_up(&self, request: Request<pb::LookUpRequest>) -> Answer<shallow::RowsPage> {
+        match self.call_alone(request.map(call::Request::LookUp)).await? {
+            reply::Response::LookUp(response) => Ok(Response::new(response)),
+            other => Err(failed(other)),
+        }
+    }
+
     type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
@@ -125,7 +132,13 @@ impl TableStore for Service {
     ) -> Answer<pb::DescribeTableResponse> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
         let pb::DescribeTableRequest { table } = request.get_ref();
-        Ok(Response::new(self.tables_for(&request)?.describe_table(table).await?))
+        let mut described = self.tables_for(&request)?.describe_table(table).await?;
+        if !rights::may_read(permit_of(&request), table, Keys::All) {
+            for index in described.global_indexes.iter_mut().filter(|it| !it.obstacle.is_empty()) {
+                index.obstacle = "a row must be mended; ask one who may read the whole table".into();
+            }
+        }
+        Ok(Response::new(described))
     }
 
     async fn drop_table(
@@ -162,6 +175,32 @@ impl TableStore for Service {
         let change = |tables: Tables| async move { tables.drop_index(table, column).await };
         let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
         let action = format!("drop index {column} of table {table}");
+        let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
+        Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
+    }
+
+    async fn create_global_index(
+        &self,
+        request: Request<pb::CreateGlobalIndexRequest>,
+    ) -> Answer<pb::CreateIndexResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::CreateGlobalIndexRequest { table, columns, unique, if_revision } = request.get_ref();
+        let tables = self.tables_for(&request)?;
+        let change = |it: Tables| async move { it.create_global_index(table, columns, *unique).await };
+        let (created, other_revision) = tables.change_at(table, *if_revision, change).await?;
+        Ok(Response::new(pb::CreateIndexResponse { created, other_revision }))
+    }
+
+    async fn drop_global_index(
+        &self,
+        request: Request<pb::DropGlobalIndexRequest>,
+    ) -> Answer<pb::DropIndexResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::DropGlobalIndexRequest { table, columns, if_revision } = request.get_ref();
+        let (tables, columns) = (self.tables_for(&request)?, &checks::global_columns(columns)?);
+        let change = |tables: Tables| async move { tables.drop_global_index(table, columns).await };
+        let dropping = tables.change_at(table, *if_revision, change).map_err(Status::from);
+        let action = format!("drop global index {} of table {table}", columns.join(" "));
         let (dropped, other_revision) = permit_of(&request).audited(action, dropping).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped, other_revision }))
     }

@@ -10,6 +10,9 @@ use stratum_table_api::shallow::RowsPage;
 
 use super::{checks, no_such_table, translate};
 use crate::state::all_rows::AllRows;
+use crate::state::global::build::{Survey, Unfilled};
+use crate::state::global::entries::Claim;
+use crate::state::global::moves::Forecast;
 use crate::state::index::{Bounds, IndexedRows, ReadyIndexes};
 use crate::state::page_rows;
 use crate::{Settings, Table};
@@ -22,6 +25,8 @@ impl Tables {
     /// Every node must call this as it starts, since it also does its part of other nodes' calls.
     pub fn new(served: Served<Table>) -> Self {
         let served = served.listing::<AllRows>().listing::<IndexedRows>();
+        let served = served.answering::<Forecast>().answering::<Claim>().answering::<Unfilled>();
+        let served = served.answering_each::<Survey>();
         Self(served.answering_each::<ReadyIndexes>().answering_watches().configuring())
     }
 
@@ -59,7 +64,7 @@ impl Tables {
         checks::table_name(name)?;
         let table = self.0.find_latest(name).await.map_err(failed)?;
         let table = table.ok_or_else(|| no_such_table(name))?;
-        let Settings { indexes, feed_retention_ms } = table.settings::<Table>().map_err(failed)?;
+        let Settings { indexes, feed_retention_ms, global_indexes } = table.settings::<Table>().map_err(failed)?;
         let shards = match indexes.is_empty() {
             true => Vec::new(),
             false => self.0.read_each(&table, ReadyIndexes).await.map_err(failed)?,
@@ -72,6 +77,7 @@ impl Tables {
             indexes: indexes.into_iter().map(index).collect(),
             feed_retention_ms,
             takes_row_ends: true,
+            global_indexes: self.describe_global_indexes(&table, global_indexes).await.map_err(failed)?,
         })
     }
 
@@ -135,7 +141,7 @@ impl Tables {
 }
 
 /// These calls name their table, so a dataset that is not there is a table that is not.
-fn failed(why: stratum_stack::Failure) -> Failure {
+pub(super) fn failed(why: stratum_stack::Failure) -> Failure {
     match why.kind {
         FailureKind::NoSuchDataset => Code::NoSuchTable.because(why.message),
         _ => translate(why),

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_access::Permit;
-use stratum_layers::fencing::ShardLocal;
-use stratum_serving::{Transacted, Transacting};
+use stratum_serving::Transacted;
 use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{GetResponse, PartResult, TransactResponse, Unmet};
 
-use super::{Frontend, find, translate, writes};
+use super::global::writes::minds;
+use super::{Frontend, Terms, find, global, translate, writes};
 use crate::{Rejection, Table, Written};
 
 /// Sets the `version` of the `Row` that it follows to zero.
@@ -23,26 +23,26 @@ pub(super) async fn answer(
 ) -> Result<TransactResponse, Failure> {
     let (pb::TransactRequest { id, parts, may_reorder, fence }, served) =
         (request, frontend.served.by(permit.account()));
-    let mut transacting = None;
+    let (mut terms, mut commands, mut is_indexed) = (Terms::default(), Vec::with_capacity(parts.len()), false);
     for pb::Part { table, mutations, gets } in parts {
         let table = find(&served, &table).await?;
         let command = writes::conditional(table.id, mutations, gets)?;
-        transacting = Some(match transacting {
-            None => {
-                let attachments = writes::attachments(&frontend, &permit, &table, (&id, &fence))?;
-                let first = served.transact(command).with_all(attachments);
-                match &fence {
-                    // A higher token may have been shown only to another part's shard.
-                    Some(lock) => first.guarding_others(ShardLocal(writes::fence(table.id, lock))),
-                    None => first,
-                }
-            }
-            Some(earlier) => Transacting::and(earlier, command),
-        });
+        if commands.is_empty() {
+            terms = Terms {
+                attachments: writes::attachments(&frontend, &permit, &table, (&id, &fence))?,
+                fence: fence.as_ref().map(|lock| writes::fence(table.id, lock)),
+                // A fence is of the first part's table, so that must stay first.
+                may_reorder: may_reorder && fence.is_none(),
+            };
+        }
+        is_indexed |= minds(&global::indexes_of(&table), &command);
+        commands.push(command);
     }
-    let transacting = transacting.expect("it was checked to have a part");
-    // A fence is of the first part's table, so that must stay first.
-    response(transacting.may_reorder(may_reorder && fence.is_none()).await.map_err(translate)?)
+    let transacted = match is_indexed {
+        true => Box::pin(frontend.tables.by(permit.account()).transact(commands, terms)).await,
+        false => terms.begin(&served, commands).await,
+    };
+    response(transacted.map_err(translate)?)
 }
 
 fn response(transacted: Transacted<Table>) -> Result<TransactResponse, Failure> {
@@ -56,6 +56,9 @@ fn response(transacted: Transacted<Table>) -> Result<TransactResponse, Failure> 
             let unmet = Some(Unmet { mutation: mutation as u32, row });
             TransactResponse { failed_part: part as u32, unmet, ..not_applied }
         }
+        Transacted::Rejected {
+            rejection: whole @ (Rejection::Duplicate(_) | Rejection::TooManyEntries), ..
+        } => return Err(Code::Invalid.because(whole.to_string())),
         Transacted::Rejected { part, rejection } => {
             return Err(Code::Invalid.because(format!("in part {part}, {rejection}")));
         }

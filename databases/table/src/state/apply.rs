@@ -17,6 +17,8 @@ use stratum_table_api::pb::{Value, value::Kind};
 use super::cells::{Cells, Malformed};
 use super::command::Borrowed;
 use super::features::{self, Followers};
+use super::global::moves::{OldRows, Plan};
+use super::global::{self, build, entries};
 use super::head::{Head, Mode};
 use super::keys::Space;
 use super::{
@@ -58,8 +60,16 @@ impl Database for Table {
             Some(Borrowed::Write { table, partition, mutations }) => {
                 (table, partition, mutations, None)
             }
-            Some(Borrowed::WriteIf { table, partition, mutations, gets, .. }) => {
+            Some(Borrowed::WriteIf { table, partition, mutations, gets, .. } | Borrowed::PlannedWrite { table, partition, mutations, gets, .. }) => {
                 (table, partition, mutations, Some(gets))
+            }
+            Some(Borrowed::EditEntries { place, edits }) => {
+                edits.iter().all(|edit| command.will_get(&edit.key(place.dataset)));
+                return;
+            }
+            Some(Borrowed::Confirm { table, address, .. }) => {
+                command.will_get(&Space::Rows.key(table, &[&address]));
+                return;
             }
             _ => return,
         };
@@ -78,9 +88,14 @@ impl Database for Table {
 
     /// New settings are taken even if they ask for an index. That is built once there is room.
     fn describe(command: &Command) -> Description {
-        let (Command::Write { mutations, .. } | Command::WriteIf { mutations, .. }) = command
-        else {
-            return Description { priority: Priority::Cleanup, ..Description::default() };
+        let mutations = match command {
+            Command::Write { mutations, .. }
+            | Command::WriteIf { mutations, .. }
+            | Command::PlannedWrite { mutations, .. } => mutations,
+            Command::EditEntries { edits, .. } if edits.iter().any(entries::Edit::adds) => {
+                return Description::default();
+            }
+            _ => return Description { priority: Priority::Cleanup, ..Description::default() },
         };
         let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
         let has_ttl = |it: &Mutation| {
@@ -97,11 +112,11 @@ impl Database for Table {
         let kind = match &mutations[..] {
             [Mutation { if_version: Some(_), .. }]
             | [Mutation { change: Some(Change::Add { .. } | Change::Update { .. }), .. }] => 1,
-            [_] => u8::from(matches!(command, Command::WriteIf { .. })),
+            [_] => u8::from(!matches!(command, Command::Write { .. })),
             _ => 2,
         };
         // Sessions keep the rows that are returned.
-        let has_gets = matches!(command, Command::WriteIf { gets, .. } if !gets.is_empty());
+        let has_gets = matches!(command, Command::WriteIf { gets, .. } | Command::PlannedWrite { gets, .. } if !gets.is_empty());
         Description {
             priority: if has_gets || mutations.iter().any(adds) {
                 Priority::Data
@@ -110,6 +125,7 @@ impl Database for Table {
             },
             kind,
             needs_clock_poll: mutations.iter().any(has_ttl),
+            digest: if let Command::PlannedWrite { plan, .. } = command { Some(plan.request) } else { None },
             ..Description::default()
         }
     }
@@ -121,7 +137,7 @@ impl Database for Table {
                 features::skip_versions(txn, table, floor)?;
             }
         }
-        Ok(())
+        if txn.is_behind_others() { global::note_loss(txn, floor, tables) } else { Ok(()) }
     }
 
     fn begin_above(table: DatasetId, floor: u64) -> Option<Command> {
@@ -165,7 +181,7 @@ fn apply<B: AsRef<[u8]>>(
 ) -> Step<Written> {
     match command {
         Command::Write { table, partition, mutations } => {
-            return write(txn, table, partition.as_ref(), mutations.as_ref(), None);
+            return write(txn, table, partition.as_ref(), mutations.as_ref(), None, None);
         }
         Command::WriteIf { table, partition, mutations, conditions, gets } => {
             return write(
@@ -174,7 +190,19 @@ fn apply<B: AsRef<[u8]>>(
                 partition.as_ref(),
                 mutations.as_ref(),
                 Some((&conditions, &gets)),
+                None,
             );
+        }
+        Command::PlannedWrite { table, partition, mutations, conditions, gets, plan } => {
+            let (partition, mutations) = (partition.as_ref(), mutations.as_ref());
+            return write(txn, table, partition, mutations, Some((&conditions, &gets)), Some(&plan));
+        }
+        Command::EditEntries { place, edits } => entries::edit(txn, place.dataset, &edits)?,
+        Command::Confirm { table, index, address, value } => {
+            build::confirm(txn, table, index, (&address, value))?;
+        }
+        Command::NoteFilled { place, index, next, obstacle } => {
+            build::note_filled(txn, place.dataset, index, (next, obstacle))?;
         }
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
@@ -195,6 +223,7 @@ fn write(
     partition: &[u8],
     mutations: &[Mutation<impl AsRef<[u8]>>],
     conditions_and_gets: Option<(&[Conditions], &[Bytes])>,
+    plan: Option<&Plan>,
 ) -> Step<Written> {
     let (conditions, gets) = conditions_and_gets.unwrap_or_default();
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
@@ -217,8 +246,17 @@ fn write(
     if mutations.iter().any(|mutation| mutation.change.is_some()) {
         write.written.version = head.next_version(write.txn, table);
     }
+    let indexes = write.followers.as_ref().map_or(&[][..], |it| it.global_indexes());
+    let old_rows = match plan.is_some() || !indexes.is_empty() {
+        true => Some(OldRows::read(write.txn, indexes, &write.partition, mutations)?),
+        false => None,
+    };
     for (index, mutation) in mutations.iter().enumerate() {
         write.change(index, mutation)?;
+    }
+    if let Some(old_rows) = old_rows {
+        let indexes = write.followers.as_ref().map_or(&[][..], |it| it.global_indexes());
+        old_rows.check(write.txn, indexes, &write.partition, plan)?;
     }
     if let Some(followers) = write.followers {
         followers.follow(write.txn, &write.partition, write.written.version)?;

@@ -46,10 +46,18 @@ impl<'a> Cells<'a> {
         self,
         names: impl Iterator<Item = &'n str>,
     ) -> impl Iterator<Item = Option<Kind>> {
+        self.pick_encoded(names).map(|value| pb::Value::decode(value?).ok()?.kind)
+    }
+
+    /// The same, as `Value` messages.
+    pub fn pick_encoded<'n>(
+        self,
+        names: impl Iterator<Item = &'n str>,
+    ) -> impl Iterator<Item = Option<&'a [u8]>> {
         let mut cells = self.map_while(Result::ok).peekable();
         names.map(str::as_bytes).map(move |name| {
             while cells.next_if(|cell| cell.name < name).is_some() {}
-            cells.next_if(|cell| cell.name == name)?.kind().ok()?
+            cells.next_if(|cell| cell.name == name).map(|cell| cell.value)
         })
     }
 

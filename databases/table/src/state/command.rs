@@ -2,11 +2,16 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_serving::PARTS_MAX;
 use stratum_stack::{DatasetId, Place};
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHANGES_BYTES_MAX};
 use stratum_table_api::partition_hash;
+use stratum_table_api::pb::Failure;
 use stratum_types::wire::Few;
 
+use super::global::GlobalIndexId;
+use super::global::entries::{Edit, ValueId};
+use super::global::moves::Plan;
 use super::index::IndexId;
 use super::{ColumnNames, Columns, Conditions, Settings};
 
@@ -37,18 +42,67 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
         /// The sort keys of rows to return as they were. Only a transaction's part has any.
         gets: Vec<Bytes>,
     },
+    /// A `WriteIf`, or with no `conditions` a `Write`, that may change global indexes as its `plan` says. This and
+    /// all that follow are from format 8 on.
+    PlannedWrite {
+        table: DatasetId,
+        partition: B,
+        mutations: M,
+        conditions: Vec<Conditions>,
+        gets: Vec<Bytes>,
+        plan: Plan,
+    },
+    /// Changes entries of global indexes, in the transaction of their rows.
+    EditEntries { place: Place, edits: Vec<Edit> },
+    /// Is accepted if the row has this value in a global index.
+    Confirm { table: DatasetId, index: GlobalIndexId, address: Bytes, value: ValueId },
+    /// Says how far the shard with this place has built a global index.
+    NoteFilled { place: Place, index: GlobalIndexId, next: Option<Bytes>, obstacle: String },
 }
 
 /// A command whose bytes are still those of its entry.
 pub(super) type Borrowed<'a> = Command<&'a [u8], Few<Mutation<&'a [u8]>>>;
 
 impl<B: AsRef<[u8]>, M> Command<B, M> {
-    pub(super) fn place(&self) -> Option<Place> {
-        let (Self::Write { table, partition, .. } | Self::WriteIf { table, partition, .. }) = self
-        else {
-            return None;
-        };
-        Some(Place { dataset: *table, hash: partition_hash(partition.as_ref()) })
+    pub(crate) fn place(&self) -> Option<Place> {
+        match self {
+            Self::Write { table, partition, .. }
+            | Self::WriteIf { table, partition, .. }
+            | Self::PlannedWrite { table, partition, .. } => {
+                Some(Place { dataset: *table, hash: partition_hash(partition.as_ref()) })
+            }
+            Self::EditEntries { place, .. } | Self::NoteFilled { place, .. } => Some(*place),
+            Self::Confirm { table, address, .. } => {
+                Some(Place { dataset: *table, hash: u64::from_be_bytes(*address.first_chunk()?) })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Command {
+    /// It has none unless it is a write.
+    pub(crate) fn mutations(&self) -> &[Mutation] {
+        match self {
+            Self::Write { mutations, .. }
+            | Self::WriteIf { mutations, .. }
+            | Self::PlannedWrite { mutations, .. } => mutations,
+            _ => &[],
+        }
+    }
+
+    /// For a write.
+    pub(crate) fn planned(self, plan: Plan) -> Self {
+        match self {
+            Self::Write { table, partition, mutations } => {
+                let (conditions, gets) = Default::default();
+                Self::PlannedWrite { table, partition, mutations, conditions, gets, plan }
+            }
+            Self::WriteIf { table, partition, mutations, conditions, gets } => {
+                Self::PlannedWrite { table, partition, mutations, conditions, gets, plan }
+            }
+            other => other,
+        }
     }
 }
 
@@ -123,4 +177,13 @@ pub enum Rejection {
     Unmet { mutation: usize, row: Bytes },
     #[error("the gets return over {WRITE_ANSWER_BYTES_MAX} bytes of rows; ask for fewer")]
     FoundTooLarge,
+    #[error("{}: another row has the same {}, and its index is unique", Failure::DUPLICATE, .0.join(" and "))]
+    Duplicate(Vec<String>),
+    #[error(
+        "a write or a transaction may have {PARTS_MAX} partitions and entries of global indexes \
+         together, and an entry that moves counts twice; split it"
+    )]
+    TooManyEntries,
+    #[error("a row in a global index can have no time to live; leave that out, or an indexed column")]
+    IndexedRowExpires,
 }

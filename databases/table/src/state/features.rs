@@ -9,6 +9,7 @@ use stratum_stack::{DatasetId, Fault, Feature, Read, Txn};
 use super::apply::{ROW_ALLOWANCE, Step};
 use super::chores::Chores;
 use super::feed;
+use super::global::{self, GlobalIndex, ShardIndex};
 use super::head::{Head, Mode};
 use super::index::{self, IndexId, Indexed};
 use super::keys::{self, PREFIX_BYTES, Space};
@@ -21,6 +22,8 @@ pub struct Settings {
     pub indexes: BTreeSet<String>,
     /// Zero for no feed.
     pub feed_retention_ms: u64,
+    /// From format 8 on.
+    pub global_indexes: Vec<GlobalIndex>,
 }
 
 /// What one shard has made of a table's [`Settings`].
@@ -34,6 +37,7 @@ pub struct Features {
     pub building: BTreeMap<IndexId, Bytes>,
     /// Until there was one, no write looks for any.
     pub has_reverse_entries: bool,
+    pub global: Vec<ShardIndex>,
 }
 
 impl Features {
@@ -86,7 +90,8 @@ pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Resul
             features.last_index_id
         });
     }
-    let is_followed = features.has_feed() || !features.indexes.is_empty();
+    global::configure(txn, (table, &head), (&mut features, &mut chores), new.global_indexes)?;
+    let is_followed = features.has_feed() || !features.indexes.is_empty() || !features.global.is_empty();
     head.mode = if is_followed { Mode::Followed } else { Mode::Plain };
     head.write(txn, table);
     features.write(txn, table);
@@ -103,6 +108,9 @@ pub(super) fn discard(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
     let mut chores = Chores::read(txn, table)?;
     chores.sweep(&Space::Head.of(table), &Space::Features.end(table));
     chores.sweep(&Space::Index.of(table), &Space::Expiry.end(table));
+    if txn.has(Feature::GlobalIndexes) && !Features::read(txn, table)?.global.is_empty() {
+        chores.sweep(&Space::Entries.of(table), &Space::Entries.end(table));
+    }
     chores.run_by(txn, table, txn.now());
     Ok(())
 }
@@ -138,6 +146,10 @@ impl Followers {
         Ok(Some(Box::new(Self { table, features, touched: BTreeMap::new(), is_expiry: false })))
     }
 
+    pub fn global_indexes(&self) -> &[ShardIndex] {
+        &self.features.global
+    }
+
     /// For a row that is about to change. It is read only if the indexes need that. Gives what its
     /// reverse entries say, if those were read in its place.
     pub fn look_up(
@@ -168,6 +180,9 @@ impl Followers {
     /// Comes after the write's last change.
     pub fn follow(self, txn: &mut Txn, partition: &Partition, version: u64) -> Step {
         let Self { table, mut features, touched, is_expiry } = self;
+        if features.indexes.is_empty() && !features.has_feed() {
+            return Ok(());
+        }
         let mut changes = Vec::with_capacity(touched.len());
         for (sort, old) in touched {
             txn.begin_part(ROW_ALLOWANCE + features.indexes.len() as u64 * INDEX_ALLOWANCE);

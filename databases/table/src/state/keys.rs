@@ -8,8 +8,11 @@
 //! table 10 index value address           an index entry
 //! table 10 index 255 0 address           a reverse entry: a large row's value in that index
 //! table 11 time address                  a row that may expire then
+//! table 12 index hash digest             a unique global index's claim on a value
+//! table 12 index hash digest address     an entry of another global index
 //! 0                                      the end of the last pause of expiry, in any table
 //! 1                                      the highest version of any table that was dropped
+//! 2                                      the floor of the last loss that left this shard behind others
 //!
 //! address = hash length partition sort
 //! ```
@@ -31,6 +34,7 @@ pub const PREFIX_BYTES: usize = 5;
 /// These are too short to be any table's.
 pub const EXPIRY_PACE: &[u8] = &[0];
 pub const HIGHEST_DROPPED: &[u8] = &[1];
+pub const LAST_LOSS: &[u8] = &[2];
 
 #[derive(Clone, Copy)]
 #[repr(u8)]
@@ -41,6 +45,7 @@ pub enum Space {
     Chores = 9,
     Index = 10,
     Expiry = 11,
+    Entries = 12,
 }
 
 impl Space {
@@ -69,6 +74,8 @@ pub fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         PREFIX_BYTES
     } else if is_in(Space::Expiry) {
         PREFIX_BYTES + size_of::<u64>()
+    } else if is_in(Space::Entries) {
+        super::global::entries::HASH_START
     } else {
         super::index::address_start(key).filter(|_| is_in(Space::Index))?
     };

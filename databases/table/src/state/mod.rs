@@ -2,7 +2,8 @@
 //!
 //! `apply` changes the rows of a `partition`. A table with `features` also keeps an `index` or a
 //! `feed` in the same transaction, and a row with a time to live has an entry in `expiry`. What is
-//! too much for one entry of the log is left to `chores`. `keys` says where all of it is kept.
+//! too much for one entry of the log is left to `chores`. A `global` index has
+//! its entries on other shards. `keys` says where all of it is kept.
 
 pub(crate) mod all_rows;
 mod apply;
@@ -13,6 +14,7 @@ mod condition;
 mod expiry;
 pub(crate) mod features;
 mod feed;
+pub(crate) mod global;
 mod head;
 pub(crate) mod index;
 pub(crate) mod keys;

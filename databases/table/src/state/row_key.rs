@@ -30,6 +30,12 @@ impl RowKey {
         Self { bytes, sort_at }
     }
 
+    /// No row has it.
+    pub fn at(Place { dataset, hash }: Place) -> Self {
+        let bytes = Space::Rows.key(dataset, &[&hash.to_be_bytes(), &[0; 2]]);
+        Self { bytes, sort_at: PARTITION_AT }
+    }
+
     pub fn place(&self) -> Place {
         let [a, b, c, d, _space, hash @ ..]: [u8; LENGTH_AT] =
             *self.bytes.first_chunk().expect("it begins with these");

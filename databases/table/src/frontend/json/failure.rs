@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value as Json, json};
-use stratum_table_api::pb::Code;
+use stratum_table_api::pb::{Code, Failure};
 use tonic::Status;
 
 pub(super) struct Failed {
@@ -30,6 +30,7 @@ impl Failed {
 impl From<Status> for Failed {
     fn from(failure: Status) -> Self {
         let (status, code) = match Code::standing_for(failure.code()) {
+            Some(Code::Invalid) if failure.message().starts_with(Failure::DUPLICATE) => (StatusCode::CONFLICT, "duplicate"),
             Some(Code::Invalid) => (StatusCode::BAD_REQUEST, "invalid"),
             Some(Code::Denied) => (StatusCode::FORBIDDEN, "denied"),
             Some(Code::NoSuchTable) => (StatusCode::NOT_FOUND, "no_such_table"),

@@ -98,6 +98,9 @@ async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer 
         ("PUT", _, Some(["indexes", column])) => tables::create_index(call, text(column)?).await,
         ("DELETE", _, Some(["indexes", column])) => tables::drop_index(call, text(column)?).await,
         ("GET", _, Some(["indexes", column, "rows"])) => reads::query(call, text(column)?).await,
+        ("PUT", _, Some(["global-indexes", columns @ ..])) => tables::create_global_index(call, texts(columns)?).await,
+        ("DELETE", _, Some(["global-indexes", columns @ ..])) => tables::drop_global_index(call, texts(columns)?).await,
+        ("POST", _, Some(["lookup"])) => reads::look_up(call).await,
         ("GET", _, Some(["watch"])) => watch::watch(call).await,
         ("POST", _, Some(["watch"])) => watch::resume(call).await,
         ("POST", _, Some(["get"])) => reads::get_many(call).await,
@@ -121,6 +124,10 @@ fn bytes(escaped: &str) -> bytes::Bytes {
 fn text(escaped: &str) -> Result<String, Failed> {
     String::from_utf8(bytes(escaped).into())
         .map_err(|_| invalid(format!("{escaped} is not UTF-8; only keys may be other bytes")))
+}
+
+fn texts(escaped: &[&str]) -> Result<Vec<String>, Failed> {
+    escaped.iter().copied().map(text).collect()
 }
 
 fn reply(json: impl Serialize) -> Answer {

@@ -1,6 +1,7 @@
 //! Making, describing, changing and dropping tables.
 
 use serde_json::json;
+use stratum_table_api::json::global_index;
 use stratum_table_api::{pb, shallow::table_store_server::TableStore};
 
 use super::{Answer, Call, invalid, reply};
@@ -22,12 +23,16 @@ pub(super) async fn describe(call: Call) -> Answer {
     let request = call.request(pb::DescribeTableRequest { table: call.table.clone() })?;
     let table = call.service.describe_table(request).await?.into_inner();
     let indexes = table.indexes.iter().map(|it| json!({ "column": it.column, "ready": it.ready }));
-    reply(json!({
+    let mut described = json!({
         "id": table.id,
         "shards": table.shards,
         "indexes": Vec::from_iter(indexes),
         "feed_retention_ms": table.feed_retention_ms,
-    }))
+    });
+    if !table.global_indexes.is_empty() {
+        described["global_indexes"] = table.global_indexes.into_iter().map(global_index).collect();
+    }
+    reply(described)
 }
 
 pub(super) async fn drop(mut call: Call) -> Answer {
@@ -58,6 +63,20 @@ pub(super) async fn drop_index(mut call: Call, column: String) -> Answer {
     let (table, if_revision) = (call.table.clone(), call.number("if_revision")?);
     let request = call.request(pb::DropIndexRequest { table, column, if_revision })?;
     let done = call.service.drop_index(request).await?.into_inner();
+    reply_unless(done.other_revision, json!({ "dropped": done.dropped }))
+}
+
+pub(super) async fn create_global_index(mut call: Call, columns: Vec<String>) -> Answer {
+    let (table, unique, if_revision) = (call.table.clone(), call.flag("unique")?, call.number("if_revision")?);
+    let request = call.request(pb::CreateGlobalIndexRequest { table, columns, unique, if_revision })?;
+    let done = call.service.create_global_index(request).await?.into_inner();
+    reply_unless(done.other_revision, json!({ "created": done.created }))
+}
+
+pub(super) async fn drop_global_index(mut call: Call, columns: Vec<String>) -> Answer {
+    let (table, if_revision) = (call.table.clone(), call.number("if_revision")?);
+    let request = call.request(pb::DropGlobalIndexRequest { table, columns, if_revision })?;
+    let done = call.service.drop_global_index(request).await?.into_inner();
     reply_unless(done.other_revision, json!({ "dropped": done.dropped }))
 }
 

@@ -1,0 +1,185 @@
+//! Finding rows by their values in a global index.
+//!
+//! One read gives the entries, and a get gives each row, which counts only if it still has the values. The
+//! usual look-up, of one row, makes both among its stream's other reads. The rest have a future each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use prost::Message;
+use stratum_access::{Keys, Permit};
+use stratum_serving::PATIENCE;
+use stratum_stack::{Dataset, DatasetId};
+use stratum_table_api::pb::{self, Code, Failure, Value};
+use stratum_table_api::shallow::RowsPage;
+
+use crate::frontend::reads::{Found, Read};
+use crate::frontend::{Frontend, batch_get, checks, rights, translate};
+use crate::state::cells::Cells;
+use crate::state::global::entries::{Entries, ValueId, Wanted, join};
+use crate::state::keys::Address;
+
+/// After a unique value's row has changed twice between the two reads.
+const PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(Clone)]
+pub(crate) struct LookUp {
+    pub table: DatasetId,
+    pub wanted: Wanted,
+    /// Only the node that the client called has these.
+    name: String,
+    values: Vec<u8>,
+}
+
+/// What a look-up does after a read that did not answer it.
+pub(crate) enum Next {
+    Get(Read),
+    Finish(BoxFuture<'static, Result<RowsPage, Failure>>),
+}
+
+impl LookUp {
+    /// The request must have passed [`checks::request`].
+    pub fn new(table: &Dataset, request: pb::LookUpRequest) -> Result<Self, Failure> {
+        let pb::LookUpRequest { table: name, values, page: from, limit } = request;
+        let (columns, values) = encode(values);
+        let value = ValueId::of(&values);
+        let wanted = Wanted { columns, value, from: Bytes::new(), last_hash: 0, limit };
+        let mut look_up = Self { table: table.id, wanted, name, values };
+        look_up.go_to(table, from);
+        let is_sound = (value.hash..=value.last_hash()).contains(&look_up.wanted.first_hash())
+            && !(1..size_of::<u64>()).contains(&look_up.wanted.from.len());
+        if is_sound { Ok(look_up) } else { Err(checks::not_a_page()) }
+    }
+
+    /// As another node has it.
+    pub fn forwarded(table: DatasetId, wanted: Wanted) -> Self {
+        Self { table, wanted, name: String::new(), values: Vec::new() }
+    }
+
+    fn go_to(&mut self, table: &Dataset, from: Bytes) {
+        self.wanted.from = from;
+        let last_hash = table.range_of(self.wanted.first_hash()).last_hash;
+        self.wanted.last_hash = last_hash.min(self.wanted.value.last_hash());
+    }
+
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.values.len() + self.wanted.from.len()
+    }
+
+    /// For a stored row, or a `Row` message.
+    pub fn matches(&self, row: &[u8]) -> bool {
+        let columns = self.wanted.columns.iter().map(String::as_str);
+        join(Cells::of(row).pick_encoded(columns)).is_some_and(|values| values == self.values)
+    }
+
+    /// It has no `entries` if the row of its one entry has changed.
+    pub(in crate::frontend) fn next(
+        self: Arc<Self>,
+        frontend: &Arc<Frontend>,
+        permit: &Permit,
+        entries: Option<Entries>,
+    ) -> Next {
+        let only = match &entries {
+            Some(Entries::Unique(address)) => address.as_ref(),
+            Some(Entries::Page { addresses, next: None }) if addresses.len() == 1 => addresses.first(),
+            _ => None,
+        };
+        match only.and_then(|address| self.readable(permit, address)) {
+            Some(Address { partition, sort, .. }) => Next::Get(Read::holder(self, partition, sort)),
+            None => Next::Finish(Box::pin(self.finish(frontend.clone(), permit.clone(), entries))),
+        }
+    }
+
+    fn readable<'a>(&self, permit: &Permit, address: &'a [u8]) -> Option<Address<'a>> {
+        let may_read = |it: &Address| rights::may_read(permit, &self.name, Keys::One(it.partition));
+        Address::parse(address).ok().filter(may_read)
+    }
+
+    async fn finish(
+        mut self: Arc<Self>,
+        frontend: Arc<Frontend>,
+        permit: Permit,
+        mut entries: Option<Entries>,
+    ) -> Result<RowsPage, Failure> {
+        let (served, host) = (frontend.served.by(permit.account()), &frontend.host);
+        let (deadline, columns) = (host.now() + PATIENCE / 2, self.wanted.columns.clone());
+        while host.now() < deadline {
+            let found = match entries.take() {
+                Some(entries) => Found::Entries(Box::new(entries)),
+                None => served.read(Read::entries(self.clone())).await.map_err(translate)?,
+            };
+            let Found::Entries(found) = found else { break };
+            match *found {
+                Entries::NoIndex => {
+                    let why = format!("the table has no global index on just {columns:?}; create one");
+                    return Err(Code::Invalid.because(why));
+                }
+                Entries::NotReady => {
+                    let why = format!("the global index on {columns:?} is being built; retry later");
+                    return Err(Code::Refused.because(why));
+                }
+                Entries::Unique(address) => {
+                    let (rows, asked) = self.get(&frontend, &permit, address.as_slice()).await?;
+                    if rows.len() == asked.count {
+                        return Ok(RowsPage { rows: rows.into_values().collect(), next: None });
+                    }
+                    // Another row may have been given the value in the same transaction.
+                    host.mark("global_index.looked_again");
+                    host.sleep(PAUSE).await;
+                }
+                Entries::Page { addresses, next } => {
+                    let (rows, asked) = self.get(&frontend, &permit, &addresses).await?;
+                    let after = |at: usize| self.position_after(&addresses[at]);
+                    let next = asked.rest.map(|at| after(at - 1)).or(next);
+                    // A page's token is made from a row in it, so it tells of none that is hidden.
+                    let last = rows.last_key_value().map(|(&at, _)| after(at));
+                    let (Some(from), None) = (next.clone(), &last) else {
+                        let next = next.and(last);
+                        return Ok(RowsPage { rows: rows.into_values().collect(), next });
+                    };
+                    let table = served.find_by_id(self.table).await.map_err(translate)?;
+                    Arc::make_mut(&mut self).go_to(&table, from);
+                }
+            }
+        }
+        Err(Code::Refused.because("the look-up found only rows that had changed or are hidden; retry"))
+    }
+
+    fn position_after(&self, address: &[u8]) -> Bytes {
+        [self.wanted.value.position_for(address), vec![0]].concat().into()
+    }
+
+    /// Those of the first rows that the caller may read and that still match, by their places in `addresses`.
+    async fn get(
+        &self,
+        frontend: &Arc<Frontend>,
+        permit: &Permit,
+        addresses: &[Bytes],
+    ) -> Result<(BTreeMap<usize, Bytes>, Asked), Failure> {
+        let key = |(at, address): (usize, &Bytes)| {
+            let Address { partition, sort, .. } = self.readable(permit, address)?;
+            Some((at, pb::Key { partition: address.slice_ref(partition), sort: address.slice_ref(sort) }))
+        };
+        let (places, keys): (Vec<_>, _) = addresses.iter().enumerate().filter_map(key).unzip();
+        let request = pb::BatchGetRequest { table: self.name.clone(), keys };
+        let results = batch_get::answer(frontend.clone(), permit.clone(), request).await?.results;
+        let asked = Asked { count: results.len(), rest: places.get(results.len()).copied() };
+        let rows = places.into_iter().zip(results.into_iter().map(|result| result.row));
+        Ok((rows.filter(|(_, row)| self.matches(row)).collect(), asked))
+    }
+}
+
+struct Asked {
+    count: usize,
+    /// The first that there was no room for. It is never the first of all.
+    rest: Option<usize>,
+}
+
+fn encode(values: BTreeMap<String, Value>) -> (Vec<String>, Vec<u8>) {
+    let joined = join(values.values().map(|value| Some(value.encode_to_vec())));
+    (values.into_keys().collect(), joined.unwrap_or_default())
+}

@@ -1,0 +1,108 @@
+//! Global indexes. An entry lives where its *value* hashes to, so a look-up asks one shard for it.
+//!
+//! A write that changes indexed values makes [`moves`], and is refused unless it comes with a plan for just
+//! those. The frontend then sends it in one transaction with the edits of their [`entries`]. So no write goes
+//! around an index. A new index is given the older rows by a [`build`]. `testing/models/src/global_index`
+//! checks these rules, and shows what breaks without each.
+
+pub(crate) mod build;
+pub(crate) mod entries;
+pub(crate) mod moves;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_stack::{DatasetId, Fault, Read, Txn};
+
+use super::chores::Chores;
+use super::features::Features;
+use super::head::Head;
+use super::keys;
+
+/// It is random, so that none is used twice even if the map goes back.
+pub type GlobalIndexId = u64;
+
+/// As a table's settings have it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GlobalIndex {
+    pub id: GlobalIndexId,
+    /// In the order of their names. They tell it from the table's others.
+    pub columns: Vec<String>,
+    pub is_unique: bool,
+    /// Every shard has given it all of its rows.
+    pub is_ready: bool,
+    /// It replaces one that was ready before a loss.
+    pub is_rebuilt: bool,
+    /// The latest [loss](last_loss) that any of the table's shards had had before it was defined.
+    pub last_loss: u64,
+}
+
+/// What one shard has made of a [`GlobalIndex`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardIndex {
+    pub definition: GlobalIndex,
+    /// The address of the first of this shard's rows that may lack an entry.
+    pub unfilled: Option<Bytes>,
+    /// Why the build cannot pass that row, if it cannot.
+    pub obstacle: String,
+    /// The shard has lost writes since the index was defined, so that must be built anew.
+    pub is_suspect: bool,
+}
+
+impl ShardIndex {
+    /// A unique index that was ready must not let in a value that it cannot check.
+    fn takes_new_values(&self) -> bool {
+        let GlobalIndex { is_unique, is_ready, is_rebuilt, .. } = self.definition;
+        !is_unique || !self.is_suspect && (is_ready || !is_rebuilt)
+    }
+}
+
+impl Features {
+    pub(crate) fn global_index(&self, id: GlobalIndexId) -> Option<&ShardIndex> {
+        self.global.iter().find(|index| index.definition.id == id)
+    }
+}
+
+pub(super) fn configure(
+    txn: &Txn,
+    (table, head): (DatasetId, &Head),
+    (features, chores): (&mut Features, &mut Chores),
+    wanted: Vec<GlobalIndex>,
+) -> Result<(), Fault> {
+    let mut old = std::mem::take(&mut features.global);
+    for definition in wanted {
+        let kept = old.extract_if(.., |it| it.definition.id == definition.id).next();
+        features.global.push(match kept {
+            Some(kept) => ShardIndex { definition, ..kept },
+            None => ShardIndex {
+                unfilled: (!head.is_unwritten()).then(Bytes::new),
+                obstacle: String::new(),
+                // The loss may have taken the shard back to before the index, with its entries.
+                is_suspect: last_loss(txn)? > definition.last_loss || definition.is_ready,
+                definition,
+            },
+        });
+    }
+    for dropped in old {
+        let entries = entries::prefix(table, dropped.definition.id);
+        chores.sweep(&entries, &keys::after(&entries));
+    }
+    Ok(())
+}
+
+/// The token floor of the last loss that left this shard behind others, or zero. A later loss has a higher one.
+pub(crate) fn last_loss(state: &impl Read) -> Result<u64, Fault> {
+    Ok(state.get_value(keys::LAST_LOSS)?.unwrap_or(0))
+}
+
+/// Rows here may lack their entries elsewhere, and entries here their rows.
+pub(super) fn note_loss(txn: &mut Txn, floor: u64, tables: &[DatasetId]) -> Result<(), Fault> {
+    txn.put_value(keys::LAST_LOSS, &floor);
+    for &table in tables {
+        let mut features = Features::read(txn, table)?;
+        if !features.global.is_empty() && !txn.ownership().has_dropped(table) {
+            features.global.iter_mut().for_each(|index| index.is_suspect = true);
+            features.write(txn, table);
+        }
+    }
+    Ok(())
+}

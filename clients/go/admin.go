@@ -23,6 +23,8 @@ type Description struct {
 	Indexes map[string]bool
 	// FeedRetention is how long its change feed keeps a change. It is zero if there is none.
 	FeedRetention time.Duration
+	// GlobalIndexes has those that are sharded by value, unique or not.
+	GlobalIndexes []GlobalIndex
 }
 
 // CreateTable does nothing if the table is there already. With zero shards, the cluster chooses.
@@ -65,8 +67,12 @@ func (t *Table) Describe(ctx context.Context) (Description, error) {
 	for _, index := range it.Indexes {
 		indexes[index.Column] = index.Ready
 	}
+	var global []GlobalIndex
+	for _, index := range it.GlobalIndexes {
+		global = append(global, GlobalIndex{index.Columns, index.Unique, index.Ready, index.Obstacle})
+	}
 	retention := time.Duration(min(it.FeedRetentionMs, uint64(math.MaxInt64/time.Millisecond))) * time.Millisecond
-	return Description{it.Id, int(it.Shards), indexes, retention}, nil
+	return Description{it.Id, int(it.Shards), indexes, retention, global}, nil
 }
 
 // CreateIndex starts to index a column, while writes go on. It does nothing if there is an index.

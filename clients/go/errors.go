@@ -25,7 +25,7 @@ var (
 	ErrInvalid = errors.New("stratum: invalid call")
 	// ErrNoSuchTable means that the table was never created, or has been dropped.
 	ErrNoSuchTable = errors.New("stratum: no such table")
-	// ErrNoSuchRow is what [Table.Get] says of a row that is not there.
+	// ErrNoSuchRow is what [Table.Get] or [Table.LookUpOne] says of a row that is not there.
 	ErrNoSuchRow = errors.New("stratum: no such row")
 	// ErrDenied means that this client lacks a right.
 	ErrDenied = errors.New("stratum: permission denied")
@@ -34,12 +34,17 @@ var (
 	// ErrConditionFailed means that a write had conditions, and that one of them or a version did not
 	// hold. The error is a [ConditionError].
 	ErrConditionFailed = errors.New("stratum: a condition does not hold")
+	// ErrDuplicate means that the write would give two rows the same values in a unique index.
+	ErrDuplicate = errors.New("stratum: " + duplicate)
 	// ErrFenced means that a later holder of the lock of [Table.Fenced] has written.
 	ErrFenced = errors.New("stratum: the write was fenced off")
 	// ErrCursorTooOld means that the feed cannot go on from a watch's cursor. Forget what was
 	// read, and watch again with the rows.
 	ErrCursorTooOld = errors.New("stratum: the cursor is too old")
 )
+
+// duplicate begins the message of such a failure.
+const duplicate = "duplicate value"
 
 // finalErrors has the failures after which another attempt is of no use.
 var finalErrors = map[pb.Code]error{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	pb "stratum.example/stratum/tablepb"
@@ -98,6 +99,10 @@ func (r *retry) check() error {
 // after waits until it is time for another attempt, or says why there will be none.
 func (r *retry) after(node *node, failure *pb.Failure) error {
 	why := node.address + ": " + failure.Message
+	// It is the answer that the session keeps, so it speaks of every attempt.
+	if rest, isDuplicate := strings.CutPrefix(failure.Message, duplicate); isDuplicate && failure.Code == pb.Code_CODE_INVALID {
+		return fmt.Errorf("%w%s", ErrDuplicate, rest)
+	}
 	if final := finalErrors[failure.Code]; final != nil {
 		return fmt.Errorf("%w: %s", r.verdict(final), failure.Message)
 	}

@@ -213,6 +213,7 @@ func (t *Table) call(r *retry, partition []byte, request *pb.Call, session *sess
 func fits(request *pb.Call, reply *pb.Reply) bool {
 	return request.GetGet() != nil && reply.GetGet() != nil ||
 		request.GetScan() != nil && reply.GetScan() != nil ||
+		request.GetLookUp() != nil && reply.GetLookUp() != nil ||
 		request.GetTransact() != nil && reply.GetTransact() != nil ||
 		(request.GetWrite() != nil || request.GetConditionalWrite() != nil) && reply.GetWrite() != nil
 }

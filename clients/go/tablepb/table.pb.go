@@ -28,7 +28,8 @@ type Code int32
 const (
 	// DEADLINE_EXCEEDED. The write may or may not take effect: retry it with the same WriteId.
 	Code_CODE_OUTCOME_UNKNOWN Code = 0
-	// INVALID_ARGUMENT. Nothing changed; do not retry.
+	// INVALID_ARGUMENT. Nothing changed; do not retry. If the write would repeat a value of a unique
+	// index, the message begins with "duplicate value", and no earlier attempt with its ID has had effect.
 	Code_CODE_INVALID Code = 1
 	// NOT_FOUND. Nothing changed.
 	Code_CODE_NO_SUCH_TABLE Code = 2
@@ -221,7 +222,7 @@ func (x RowChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RowChange_Kind.Descriptor instead.
 func (RowChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{50, 0}
+	return file_stratum_table_proto_rawDescGZIP(), []int{54, 0}
 }
 
 // Rows with the same partition live on one shard, ordered by `sort`, bytewise.
@@ -1931,6 +1932,7 @@ type Call struct {
 	//	*Call_Write
 	//	*Call_ConditionalWrite
 	//	*Call_Transact
+	//	*Call_LookUp
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2025,6 +2027,15 @@ func (x *Call) GetTransact() *TransactRequest {
 	return nil
 }
 
+func (x *Call) GetLookUp() *LookUpRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_LookUp); ok {
+			return x.LookUp
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -2049,6 +2060,10 @@ type Call_Transact struct {
 	Transact *TransactRequest `protobuf:"bytes,6,opt,name=transact,proto3,oneof"`
 }
 
+type Call_LookUp struct {
+	LookUp *LookUpRequest `protobuf:"bytes,7,opt,name=look_up,json=lookUp,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Scan) isCall_Request() {}
@@ -2058,6 +2073,8 @@ func (*Call_Write) isCall_Request() {}
 func (*Call_ConditionalWrite) isCall_Request() {}
 
 func (*Call_Transact) isCall_Request() {}
+
+func (*Call_LookUp) isCall_Request() {}
 
 type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2113,6 +2130,7 @@ type Reply struct {
 	//	*Reply_Write
 	//	*Reply_Failure
 	//	*Reply_Transact
+	//	*Reply_LookUp
 	Response      isReply_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2207,6 +2225,15 @@ func (x *Reply) GetTransact() *TransactResponse {
 	return nil
 }
 
+func (x *Reply) GetLookUp() *RowsPage {
+	if x != nil {
+		if x, ok := x.Response.(*Reply_LookUp); ok {
+			return x.LookUp
+		}
+	}
+	return nil
+}
+
 type isReply_Response interface {
 	isReply_Response()
 }
@@ -2231,6 +2258,10 @@ type Reply_Transact struct {
 	Transact *TransactResponse `protobuf:"bytes,6,opt,name=transact,proto3,oneof"`
 }
 
+type Reply_LookUp struct {
+	LookUp *RowsPage `protobuf:"bytes,7,opt,name=look_up,json=lookUp,proto3,oneof"`
+}
+
 func (*Reply_Get) isReply_Response() {}
 
 func (*Reply_Scan) isReply_Response() {}
@@ -2240,6 +2271,8 @@ func (*Reply_Write) isReply_Response() {}
 func (*Reply_Failure) isReply_Response() {}
 
 func (*Reply_Transact) isReply_Response() {}
+
+func (*Reply_LookUp) isReply_Response() {}
 
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2424,6 +2457,7 @@ type DescribeTableResponse struct {
 	Indexes         []*Index               `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	FeedRetentionMs uint64                 `protobuf:"varint,4,opt,name=feed_retention_ms,json=feedRetentionMs,proto3" json:"feed_retention_ms,omitempty"` // 0: it has no change feed
 	TakesRowEnds    bool                   `protobuf:"varint,5,opt,name=takes_row_ends,json=takesRowEnds,proto3" json:"takes_row_ends,omitempty"`          // every node knows `Put.expires_at_ms`
+	GlobalIndexes   []*GlobalIndex         `protobuf:"bytes,6,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2493,6 +2527,13 @@ func (x *DescribeTableResponse) GetTakesRowEnds() bool {
 	return false
 }
 
+func (x *DescribeTableResponse) GetGlobalIndexes() []*GlobalIndex {
+	if x != nil {
+		return x.GlobalIndexes
+	}
+	return nil
+}
+
 type Index struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Column        string                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
@@ -2545,6 +2586,74 @@ func (x *Index) GetReady() bool {
 	return false
 }
 
+type GlobalIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Columns       []string               `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty"` // in the order of their names
+	Unique        bool                   `protobuf:"varint,2,opt,name=unique,proto3" json:"unique,omitempty"`
+	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`      // false: it is still being built, and look-ups are refused
+	Obstacle      string                 `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"` // not empty: what the build waits for a person to mend, such as a duplicate
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlobalIndex) Reset() {
+	*x = GlobalIndex{}
+	mi := &file_stratum_table_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalIndex) ProtoMessage() {}
+
+func (x *GlobalIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalIndex.ProtoReflect.Descriptor instead.
+func (*GlobalIndex) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *GlobalIndex) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *GlobalIndex) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+func (x *GlobalIndex) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *GlobalIndex) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 // Once this is answered no node reads or writes the table, and its name is free. The space comes
 // back in the background. A drop that fails with OUTCOME_UNKNOWN is finished by the cluster.
 type DropTableRequest struct {
@@ -2557,7 +2666,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[35]
+	mi := &file_stratum_table_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2678,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[35]
+	mi := &file_stratum_table_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2691,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{35}
+	return file_stratum_table_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -2608,7 +2717,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_stratum_table_proto_msgTypes[36]
+	mi := &file_stratum_table_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2729,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[36]
+	mi := &file_stratum_table_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2742,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{36}
+	return file_stratum_table_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DropTableResponse) GetDropped() bool {
@@ -2656,7 +2765,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[37]
+	mi := &file_stratum_table_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2777,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[37]
+	mi := &file_stratum_table_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2790,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{37}
+	return file_stratum_table_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateIndexRequest) GetTable() string {
@@ -2715,7 +2824,7 @@ type CreateIndexResponse struct {
 
 func (x *CreateIndexResponse) Reset() {
 	*x = CreateIndexResponse{}
-	mi := &file_stratum_table_proto_msgTypes[38]
+	mi := &file_stratum_table_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2836,7 @@ func (x *CreateIndexResponse) String() string {
 func (*CreateIndexResponse) ProtoMessage() {}
 
 func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[38]
+	mi := &file_stratum_table_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2849,7 @@ func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexResponse.ProtoReflect.Descriptor instead.
 func (*CreateIndexResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{38}
+	return file_stratum_table_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateIndexResponse) GetCreated() bool {
@@ -2768,7 +2877,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[39]
+	mi := &file_stratum_table_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2889,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[39]
+	mi := &file_stratum_table_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2902,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{39}
+	return file_stratum_table_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DropIndexRequest) GetTable() string {
@@ -2827,7 +2936,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_stratum_table_proto_msgTypes[40]
+	mi := &file_stratum_table_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2948,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[40]
+	mi := &file_stratum_table_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2961,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{40}
+	return file_stratum_table_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DropIndexResponse) GetDropped() bool {
@@ -2869,6 +2978,207 @@ func (x *DropIndexResponse) GetOtherRevision() uint64 {
 	return 0
 }
 
+// Indexes the rows that have all of these columns, on the shards that their values hash to. Writes go
+// on while the rows that are there already are indexed; `DescribeTable` says when that is done.
+type CreateGlobalIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Columns       []string               `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`                                // 1 to 8, in any order
+	Unique        bool                   `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`                                 // a write fails if it would give two rows the same values
+	IfRevision    *uint64                `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"` // as in CreateTableRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateGlobalIndexRequest) Reset() {
+	*x = CreateGlobalIndexRequest{}
+	mi := &file_stratum_table_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateGlobalIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateGlobalIndexRequest) ProtoMessage() {}
+
+func (x *CreateGlobalIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateGlobalIndexRequest.ProtoReflect.Descriptor instead.
+func (*CreateGlobalIndexRequest) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *CreateGlobalIndexRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *CreateGlobalIndexRequest) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *CreateGlobalIndexRequest) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+func (x *CreateGlobalIndexRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+type DropGlobalIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Columns       []string               `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	IfRevision    *uint64                `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"` // as in CreateTableRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropGlobalIndexRequest) Reset() {
+	*x = DropGlobalIndexRequest{}
+	mi := &file_stratum_table_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropGlobalIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropGlobalIndexRequest) ProtoMessage() {}
+
+func (x *DropGlobalIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropGlobalIndexRequest.ProtoReflect.Descriptor instead.
+func (*DropGlobalIndexRequest) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *DropGlobalIndexRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DropGlobalIndexRequest) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *DropGlobalIndexRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+// The rows that have these values and that the caller may read, in no useful order. In a unique index
+// it is linearizable. In another, a row that has the values throughout comes exactly once.
+// It is routed as a partition would be whose key is the encoded values, in the order of their names.
+type LookUpRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Values        map[string]*Value      `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // one for each column of a global index
+	Page          []byte                 `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`                                                                               // empty: the first
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`                                                                            // 0: the server's page size
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpRequest) Reset() {
+	*x = LookUpRequest{}
+	mi := &file_stratum_table_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpRequest) ProtoMessage() {}
+
+func (x *LookUpRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_stratum_table_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpRequest.ProtoReflect.Descriptor instead.
+func (*LookUpRequest) Descriptor() ([]byte, []int) {
+	return file_stratum_table_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *LookUpRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LookUpRequest) GetValues() map[string]*Value {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *LookUpRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *LookUpRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // A table has no change feed until it is given one, since each write then stores a second copy.
 type ConfigureFeedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2881,7 +3191,7 @@ type ConfigureFeedRequest struct {
 
 func (x *ConfigureFeedRequest) Reset() {
 	*x = ConfigureFeedRequest{}
-	mi := &file_stratum_table_proto_msgTypes[41]
+	mi := &file_stratum_table_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3203,7 @@ func (x *ConfigureFeedRequest) String() string {
 func (*ConfigureFeedRequest) ProtoMessage() {}
 
 func (x *ConfigureFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[41]
+	mi := &file_stratum_table_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3216,7 @@ func (x *ConfigureFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureFeedRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{41}
+	return file_stratum_table_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConfigureFeedRequest) GetTable() string {
@@ -2939,7 +3249,7 @@ type ConfigureFeedResponse struct {
 
 func (x *ConfigureFeedResponse) Reset() {
 	*x = ConfigureFeedResponse{}
-	mi := &file_stratum_table_proto_msgTypes[42]
+	mi := &file_stratum_table_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3261,7 @@ func (x *ConfigureFeedResponse) String() string {
 func (*ConfigureFeedResponse) ProtoMessage() {}
 
 func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[42]
+	mi := &file_stratum_table_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3274,7 @@ func (x *ConfigureFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureFeedResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureFeedResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{42}
+	return file_stratum_table_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConfigureFeedResponse) GetOtherRevision() uint64 {
@@ -2985,7 +3295,7 @@ type BatchGetRequest struct {
 
 func (x *BatchGetRequest) Reset() {
 	*x = BatchGetRequest{}
-	mi := &file_stratum_table_proto_msgTypes[43]
+	mi := &file_stratum_table_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3307,7 @@ func (x *BatchGetRequest) String() string {
 func (*BatchGetRequest) ProtoMessage() {}
 
 func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[43]
+	mi := &file_stratum_table_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3320,7 @@ func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
 func (*BatchGetRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{43}
+	return file_stratum_table_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BatchGetRequest) GetTable() string {
@@ -3038,7 +3348,7 @@ type BatchGetResponse struct {
 
 func (x *BatchGetResponse) Reset() {
 	*x = BatchGetResponse{}
-	mi := &file_stratum_table_proto_msgTypes[44]
+	mi := &file_stratum_table_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3360,7 @@ func (x *BatchGetResponse) String() string {
 func (*BatchGetResponse) ProtoMessage() {}
 
 func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[44]
+	mi := &file_stratum_table_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3373,7 @@ func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchGetResponse.ProtoReflect.Descriptor instead.
 func (*BatchGetResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{44}
+	return file_stratum_table_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BatchGetResponse) GetResults() []*GetResponse {
@@ -3086,7 +3396,7 @@ type ScanTableRequest struct {
 
 func (x *ScanTableRequest) Reset() {
 	*x = ScanTableRequest{}
-	mi := &file_stratum_table_proto_msgTypes[45]
+	mi := &file_stratum_table_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3408,7 @@ func (x *ScanTableRequest) String() string {
 func (*ScanTableRequest) ProtoMessage() {}
 
 func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[45]
+	mi := &file_stratum_table_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3421,7 @@ func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanTableRequest.ProtoReflect.Descriptor instead.
 func (*ScanTableRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{45}
+	return file_stratum_table_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ScanTableRequest) GetTable() string {
@@ -3152,7 +3462,7 @@ type QueryIndexRequest struct {
 
 func (x *QueryIndexRequest) Reset() {
 	*x = QueryIndexRequest{}
-	mi := &file_stratum_table_proto_msgTypes[46]
+	mi := &file_stratum_table_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3474,7 @@ func (x *QueryIndexRequest) String() string {
 func (*QueryIndexRequest) ProtoMessage() {}
 
 func (x *QueryIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[46]
+	mi := &file_stratum_table_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3487,7 @@ func (x *QueryIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryIndexRequest.ProtoReflect.Descriptor instead.
 func (*QueryIndexRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{46}
+	return file_stratum_table_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *QueryIndexRequest) GetTable() string {
@@ -3239,7 +3549,7 @@ type RowsPage struct {
 
 func (x *RowsPage) Reset() {
 	*x = RowsPage{}
-	mi := &file_stratum_table_proto_msgTypes[47]
+	mi := &file_stratum_table_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3561,7 @@ func (x *RowsPage) String() string {
 func (*RowsPage) ProtoMessage() {}
 
 func (x *RowsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[47]
+	mi := &file_stratum_table_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3574,7 @@ func (x *RowsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsPage.ProtoReflect.Descriptor instead.
 func (*RowsPage) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{47}
+	return file_stratum_table_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RowsPage) GetRows() []*Row {
@@ -3298,7 +3608,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_stratum_table_proto_msgTypes[48]
+	mi := &file_stratum_table_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3620,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[48]
+	mi := &file_stratum_table_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3633,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{48}
+	return file_stratum_table_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -3374,7 +3684,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_stratum_table_proto_msgTypes[49]
+	mi := &file_stratum_table_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3696,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[49]
+	mi := &file_stratum_table_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3709,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{49}
+	return file_stratum_table_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchResponse) GetChanges() []*RowChange {
@@ -3434,7 +3744,7 @@ type RowChange struct {
 
 func (x *RowChange) Reset() {
 	*x = RowChange{}
-	mi := &file_stratum_table_proto_msgTypes[50]
+	mi := &file_stratum_table_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3756,7 @@ func (x *RowChange) String() string {
 func (*RowChange) ProtoMessage() {}
 
 func (x *RowChange) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[50]
+	mi := &file_stratum_table_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3769,7 @@ func (x *RowChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
 func (*RowChange) Descriptor() ([]byte, []int) {
-	return file_stratum_table_proto_rawDescGZIP(), []int{50}
+	return file_stratum_table_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RowChange) GetKind() RowChange_Kind {
@@ -3495,7 +3805,7 @@ type Mutation_Put struct {
 
 func (x *Mutation_Put) Reset() {
 	*x = Mutation_Put{}
-	mi := &file_stratum_table_proto_msgTypes[52]
+	mi := &file_stratum_table_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3817,7 @@ func (x *Mutation_Put) String() string {
 func (*Mutation_Put) ProtoMessage() {}
 
 func (x *Mutation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[52]
+	mi := &file_stratum_table_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3864,7 @@ type Mutation_Add struct {
 
 func (x *Mutation_Add) Reset() {
 	*x = Mutation_Add{}
-	mi := &file_stratum_table_proto_msgTypes[53]
+	mi := &file_stratum_table_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3876,7 @@ func (x *Mutation_Add) String() string {
 func (*Mutation_Add) ProtoMessage() {}
 
 func (x *Mutation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[53]
+	mi := &file_stratum_table_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3914,7 @@ type Mutation_Delete struct {
 
 func (x *Mutation_Delete) Reset() {
 	*x = Mutation_Delete{}
-	mi := &file_stratum_table_proto_msgTypes[54]
+	mi := &file_stratum_table_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3926,7 @@ func (x *Mutation_Delete) String() string {
 func (*Mutation_Delete) ProtoMessage() {}
 
 func (x *Mutation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[54]
+	mi := &file_stratum_table_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3954,7 @@ type Mutation_Update struct {
 
 func (x *Mutation_Update) Reset() {
 	*x = Mutation_Update{}
-	mi := &file_stratum_table_proto_msgTypes[55]
+	mi := &file_stratum_table_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3966,7 @@ func (x *Mutation_Update) String() string {
 func (*Mutation_Update) ProtoMessage() {}
 
 func (x *Mutation_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_stratum_table_proto_msgTypes[55]
+	mi := &file_stratum_table_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,24 +4161,26 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x03(\v2\x15.stratum.table.v1.RowR\x04rows\x121\n" +
 	"\x04gets\x18\x03 \x03(\v2\x1d.stratum.table.v1.GetResponseR\x04gets\"5\n" +
 	"\x05Calls\x12,\n" +
-	"\x05calls\x18\x01 \x03(\v2\x16.stratum.table.v1.CallR\x05calls\"\xd2\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x16.stratum.table.v1.CallR\x05calls\"\x8e\x03\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\x03get\x18\x02 \x01(\v2\x1c.stratum.table.v1.GetRequestH\x00R\x03get\x123\n" +
 	"\x04scan\x18\x03 \x01(\v2\x1d.stratum.table.v1.ScanRequestH\x00R\x04scan\x126\n" +
 	"\x05write\x18\x04 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x05write\x12M\n" +
 	"\x11conditional_write\x18\x05 \x01(\v2\x1e.stratum.table.v1.WriteRequestH\x00R\x10conditionalWrite\x12?\n" +
-	"\btransact\x18\x06 \x01(\v2!.stratum.table.v1.TransactRequestH\x00R\btransactB\t\n" +
+	"\btransact\x18\x06 \x01(\v2!.stratum.table.v1.TransactRequestH\x00R\btransact\x12:\n" +
+	"\alook_up\x18\a \x01(\v2\x1f.stratum.table.v1.LookUpRequestH\x00R\x06lookUpB\t\n" +
 	"\arequest\"<\n" +
 	"\aReplies\x121\n" +
-	"\areplies\x18\x01 \x03(\v2\x17.stratum.table.v1.ReplyR\areplies\"\xc0\x02\n" +
+	"\areplies\x18\x01 \x03(\v2\x17.stratum.table.v1.ReplyR\areplies\"\xf7\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
 	"\x03get\x18\x02 \x01(\v2\x1d.stratum.table.v1.GetResponseH\x00R\x03get\x124\n" +
 	"\x04scan\x18\x03 \x01(\v2\x1e.stratum.table.v1.ScanResponseH\x00R\x04scan\x127\n" +
 	"\x05write\x18\x04 \x01(\v2\x1f.stratum.table.v1.WriteResponseH\x00R\x05write\x125\n" +
 	"\afailure\x18\x05 \x01(\v2\x19.stratum.table.v1.FailureH\x00R\afailure\x12@\n" +
-	"\btransact\x18\x06 \x01(\v2\".stratum.table.v1.TransactResponseH\x00R\btransactB\n" +
+	"\btransact\x18\x06 \x01(\v2\".stratum.table.v1.TransactResponseH\x00R\btransact\x125\n" +
+	"\alook_up\x18\a \x01(\v2\x1a.stratum.table.v1.RowsPageH\x00R\x06lookUpB\n" +
 	"\n" +
 	"\bresponse\"O\n" +
 	"\aFailure\x12*\n" +
@@ -3878,16 +4190,22 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\",\n" +
 	"\x14DescribeTableRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xc4\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\x8a\x02\n" +
 	"\x15DescribeTableResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x121\n" +
 	"\aindexes\x18\x03 \x03(\v2\x17.stratum.table.v1.IndexR\aindexes\x12*\n" +
 	"\x11feed_retention_ms\x18\x04 \x01(\x04R\x0ffeedRetentionMs\x12$\n" +
-	"\x0etakes_row_ends\x18\x05 \x01(\bR\ftakesRowEnds\"5\n" +
+	"\x0etakes_row_ends\x18\x05 \x01(\bR\ftakesRowEnds\x12D\n" +
+	"\x0eglobal_indexes\x18\x06 \x03(\v2\x1d.stratum.table.v1.GlobalIndexR\rglobalIndexes\"5\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x14\n" +
-	"\x05ready\x18\x02 \x01(\bR\x05ready\"L\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\"q\n" +
+	"\vGlobalIndex\x12\x18\n" +
+	"\acolumns\x18\x01 \x03(\tR\acolumns\x12\x16\n" +
+	"\x06unique\x18\x02 \x01(\bR\x06unique\x12\x14\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x1a\n" +
+	"\bobstacle\x18\x04 \x01(\tR\bobstacle\"L\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
 	"\x05if_id\x18\x02 \x01(\rH\x00R\x04ifId\x88\x01\x01B\b\n" +
@@ -3911,7 +4229,28 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\f_if_revision\"T\n" +
 	"\x11DropIndexResponse\x12\x18\n" +
 	"\adropped\x18\x01 \x01(\bR\adropped\x12%\n" +
-	"\x0eother_revision\x18\b \x01(\x04R\rotherRevision\"\x85\x01\n" +
+	"\x0eother_revision\x18\b \x01(\x04R\rotherRevision\"\x98\x01\n" +
+	"\x18CreateGlobalIndexRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns\x12\x16\n" +
+	"\x06unique\x18\x03 \x01(\bR\x06unique\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"~\n" +
+	"\x16DropGlobalIndexRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"\xe8\x01\n" +
+	"\rLookUpRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12C\n" +
+	"\x06values\x18\x02 \x03(\v2+.stratum.table.v1.LookUpRequest.ValuesEntryR\x06values\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x1aR\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.stratum.table.v1.ValueR\x05value:\x028\x01\"\x85\x01\n" +
 	"\x14ConfigureFeedRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12$\n" +
@@ -3969,7 +4308,7 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x14CODE_SESSION_EXPIRED\x10\x05\x12\x0f\n" +
 	"\vCODE_FENCED\x10\x0f\x12\x0f\n" +
 	"\vCODE_DENIED\x10\x0e\x12\x17\n" +
-	"\x13CODE_CURSOR_TOO_OLD\x10\x062\xb2\f\n" +
+	"\x13CODE_CURSOR_TOO_OLD\x10\x062\xc3\x0e\n" +
 	"\n" +
 	"TableStore\x12Z\n" +
 	"\vCreateTable\x12$.stratum.table.v1.CreateTableRequest\x1a%.stratum.table.v1.CreateTableResponse\x12Z\n" +
@@ -3979,14 +4318,17 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x04Scan\x12\x1d.stratum.table.v1.ScanRequest\x1a\x1e.stratum.table.v1.ScanResponse\x12H\n" +
 	"\x05Write\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12S\n" +
 	"\x10ConditionalWrite\x12\x1e.stratum.table.v1.WriteRequest\x1a\x1f.stratum.table.v1.WriteResponse\x12Q\n" +
-	"\bTransact\x12!.stratum.table.v1.TransactRequest\x1a\".stratum.table.v1.TransactResponse\x12B\n" +
+	"\bTransact\x12!.stratum.table.v1.TransactRequest\x1a\".stratum.table.v1.TransactResponse\x12E\n" +
+	"\x06LookUp\x12\x1f.stratum.table.v1.LookUpRequest\x1a\x1a.stratum.table.v1.RowsPage\x12B\n" +
 	"\bPipeline\x12\x17.stratum.table.v1.Calls\x1a\x19.stratum.table.v1.Replies(\x010\x01\x12W\n" +
 	"\n" +
 	"ListTables\x12#.stratum.table.v1.ListTablesRequest\x1a$.stratum.table.v1.ListTablesResponse\x12`\n" +
 	"\rDescribeTable\x12&.stratum.table.v1.DescribeTableRequest\x1a'.stratum.table.v1.DescribeTableResponse\x12T\n" +
 	"\tDropTable\x12\".stratum.table.v1.DropTableRequest\x1a#.stratum.table.v1.DropTableResponse\x12Z\n" +
 	"\vCreateIndex\x12$.stratum.table.v1.CreateIndexRequest\x1a%.stratum.table.v1.CreateIndexResponse\x12T\n" +
-	"\tDropIndex\x12\".stratum.table.v1.DropIndexRequest\x1a#.stratum.table.v1.DropIndexResponse\x12`\n" +
+	"\tDropIndex\x12\".stratum.table.v1.DropIndexRequest\x1a#.stratum.table.v1.DropIndexResponse\x12f\n" +
+	"\x11CreateGlobalIndex\x12*.stratum.table.v1.CreateGlobalIndexRequest\x1a%.stratum.table.v1.CreateIndexResponse\x12`\n" +
+	"\x0fDropGlobalIndex\x12(.stratum.table.v1.DropGlobalIndexRequest\x1a#.stratum.table.v1.DropIndexResponse\x12`\n" +
 	"\rConfigureFeed\x12&.stratum.table.v1.ConfigureFeedRequest\x1a'.stratum.table.v1.ConfigureFeedResponse\x12Q\n" +
 	"\bBatchGet\x12!.stratum.table.v1.BatchGetRequest\x1a\".stratum.table.v1.BatchGetResponse\x12K\n" +
 	"\tScanTable\x12\".stratum.table.v1.ScanTableRequest\x1a\x1a.stratum.table.v1.RowsPage\x12M\n" +
@@ -4009,73 +4351,78 @@ func file_stratum_table_proto_rawDescGZIP() []byte {
 }
 
 var file_stratum_table_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_stratum_table_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_stratum_table_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_stratum_table_proto_goTypes = []any{
-	(Code)(0),                     // 0: stratum.table.v1.Code
-	(Condition_Test)(0),           // 1: stratum.table.v1.Condition.Test
-	(RowChange_Kind)(0),           // 2: stratum.table.v1.RowChange.Kind
-	(*Key)(nil),                   // 3: stratum.table.v1.Key
-	(*Value)(nil),                 // 4: stratum.table.v1.Value
-	(*Row)(nil),                   // 5: stratum.table.v1.Row
-	(*CreateTableRequest)(nil),    // 6: stratum.table.v1.CreateTableRequest
-	(*CreateTableResponse)(nil),   // 7: stratum.table.v1.CreateTableResponse
-	(*OpenSessionRequest)(nil),    // 8: stratum.table.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),   // 9: stratum.table.v1.OpenSessionResponse
-	(*RoutesRequest)(nil),         // 10: stratum.table.v1.RoutesRequest
-	(*RoutesResponse)(nil),        // 11: stratum.table.v1.RoutesResponse
-	(*Route)(nil),                 // 12: stratum.table.v1.Route
-	(*GetRequest)(nil),            // 13: stratum.table.v1.GetRequest
-	(*GetResponse)(nil),           // 14: stratum.table.v1.GetResponse
-	(*ScanRequest)(nil),           // 15: stratum.table.v1.ScanRequest
-	(*ScanResponse)(nil),          // 16: stratum.table.v1.ScanResponse
-	(*WriteRequest)(nil),          // 17: stratum.table.v1.WriteRequest
-	(*Fence)(nil),                 // 18: stratum.table.v1.Fence
-	(*WriteResponse)(nil),         // 19: stratum.table.v1.WriteResponse
-	(*Unmet)(nil),                 // 20: stratum.table.v1.Unmet
-	(*WriteId)(nil),               // 21: stratum.table.v1.WriteId
-	(*Mutation)(nil),              // 22: stratum.table.v1.Mutation
-	(*Condition)(nil),             // 23: stratum.table.v1.Condition
-	(*TransactRequest)(nil),       // 24: stratum.table.v1.TransactRequest
-	(*Part)(nil),                  // 25: stratum.table.v1.Part
-	(*TransactResponse)(nil),      // 26: stratum.table.v1.TransactResponse
-	(*PartResult)(nil),            // 27: stratum.table.v1.PartResult
-	(*Calls)(nil),                 // 28: stratum.table.v1.Calls
-	(*Call)(nil),                  // 29: stratum.table.v1.Call
-	(*Replies)(nil),               // 30: stratum.table.v1.Replies
-	(*Reply)(nil),                 // 31: stratum.table.v1.Reply
-	(*Failure)(nil),               // 32: stratum.table.v1.Failure
-	(*ListTablesRequest)(nil),     // 33: stratum.table.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 34: stratum.table.v1.ListTablesResponse
-	(*DescribeTableRequest)(nil),  // 35: stratum.table.v1.DescribeTableRequest
-	(*DescribeTableResponse)(nil), // 36: stratum.table.v1.DescribeTableResponse
-	(*Index)(nil),                 // 37: stratum.table.v1.Index
-	(*DropTableRequest)(nil),      // 38: stratum.table.v1.DropTableRequest
-	(*DropTableResponse)(nil),     // 39: stratum.table.v1.DropTableResponse
-	(*CreateIndexRequest)(nil),    // 40: stratum.table.v1.CreateIndexRequest
-	(*CreateIndexResponse)(nil),   // 41: stratum.table.v1.CreateIndexResponse
-	(*DropIndexRequest)(nil),      // 42: stratum.table.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),     // 43: stratum.table.v1.DropIndexResponse
-	(*ConfigureFeedRequest)(nil),  // 44: stratum.table.v1.ConfigureFeedRequest
-	(*ConfigureFeedResponse)(nil), // 45: stratum.table.v1.ConfigureFeedResponse
-	(*BatchGetRequest)(nil),       // 46: stratum.table.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),      // 47: stratum.table.v1.BatchGetResponse
-	(*ScanTableRequest)(nil),      // 48: stratum.table.v1.ScanTableRequest
-	(*QueryIndexRequest)(nil),     // 49: stratum.table.v1.QueryIndexRequest
-	(*RowsPage)(nil),              // 50: stratum.table.v1.RowsPage
-	(*WatchRequest)(nil),          // 51: stratum.table.v1.WatchRequest
-	(*WatchResponse)(nil),         // 52: stratum.table.v1.WatchResponse
-	(*RowChange)(nil),             // 53: stratum.table.v1.RowChange
-	nil,                           // 54: stratum.table.v1.Row.ColumnsEntry
-	(*Mutation_Put)(nil),          // 55: stratum.table.v1.Mutation.Put
-	(*Mutation_Add)(nil),          // 56: stratum.table.v1.Mutation.Add
-	(*Mutation_Delete)(nil),       // 57: stratum.table.v1.Mutation.Delete
-	(*Mutation_Update)(nil),       // 58: stratum.table.v1.Mutation.Update
-	nil,                           // 59: stratum.table.v1.Mutation.Put.ColumnsEntry
-	nil,                           // 60: stratum.table.v1.Mutation.Update.ColumnsEntry
+	(Code)(0),                        // 0: stratum.table.v1.Code
+	(Condition_Test)(0),              // 1: stratum.table.v1.Condition.Test
+	(RowChange_Kind)(0),              // 2: stratum.table.v1.RowChange.Kind
+	(*Key)(nil),                      // 3: stratum.table.v1.Key
+	(*Value)(nil),                    // 4: stratum.table.v1.Value
+	(*Row)(nil),                      // 5: stratum.table.v1.Row
+	(*CreateTableRequest)(nil),       // 6: stratum.table.v1.CreateTableRequest
+	(*CreateTableResponse)(nil),      // 7: stratum.table.v1.CreateTableResponse
+	(*OpenSessionRequest)(nil),       // 8: stratum.table.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),      // 9: stratum.table.v1.OpenSessionResponse
+	(*RoutesRequest)(nil),            // 10: stratum.table.v1.RoutesRequest
+	(*RoutesResponse)(nil),           // 11: stratum.table.v1.RoutesResponse
+	(*Route)(nil),                    // 12: stratum.table.v1.Route
+	(*GetRequest)(nil),               // 13: stratum.table.v1.GetRequest
+	(*GetResponse)(nil),              // 14: stratum.table.v1.GetResponse
+	(*ScanRequest)(nil),              // 15: stratum.table.v1.ScanRequest
+	(*ScanResponse)(nil),             // 16: stratum.table.v1.ScanResponse
+	(*WriteRequest)(nil),             // 17: stratum.table.v1.WriteRequest
+	(*Fence)(nil),                    // 18: stratum.table.v1.Fence
+	(*WriteResponse)(nil),            // 19: stratum.table.v1.WriteResponse
+	(*Unmet)(nil),                    // 20: stratum.table.v1.Unmet
+	(*WriteId)(nil),                  // 21: stratum.table.v1.WriteId
+	(*Mutation)(nil),                 // 22: stratum.table.v1.Mutation
+	(*Condition)(nil),                // 23: stratum.table.v1.Condition
+	(*TransactRequest)(nil),          // 24: stratum.table.v1.TransactRequest
+	(*Part)(nil),                     // 25: stratum.table.v1.Part
+	(*TransactResponse)(nil),         // 26: stratum.table.v1.TransactResponse
+	(*PartResult)(nil),               // 27: stratum.table.v1.PartResult
+	(*Calls)(nil),                    // 28: stratum.table.v1.Calls
+	(*Call)(nil),                     // 29: stratum.table.v1.Call
+	(*Replies)(nil),                  // 30: stratum.table.v1.Replies
+	(*Reply)(nil),                    // 31: stratum.table.v1.Reply
+	(*Failure)(nil),                  // 32: stratum.table.v1.Failure
+	(*ListTablesRequest)(nil),        // 33: stratum.table.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),       // 34: stratum.table.v1.ListTablesResponse
+	(*DescribeTableRequest)(nil),     // 35: stratum.table.v1.DescribeTableRequest
+	(*DescribeTableResponse)(nil),    // 36: stratum.table.v1.DescribeTableResponse
+	(*Index)(nil),                    // 37: stratum.table.v1.Index
+	(*GlobalIndex)(nil),              // 38: stratum.table.v1.GlobalIndex
+	(*DropTableRequest)(nil),         // 39: stratum.table.v1.DropTableRequest
+	(*DropTableResponse)(nil),        // 40: stratum.table.v1.DropTableResponse
+	(*CreateIndexRequest)(nil),       // 41: stratum.table.v1.CreateIndexRequest
+	(*CreateIndexResponse)(nil),      // 42: stratum.table.v1.CreateIndexResponse
+	(*DropIndexRequest)(nil),         // 43: stratum.table.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),        // 44: stratum.table.v1.DropIndexResponse
+	(*CreateGlobalIndexRequest)(nil), // 45: stratum.table.v1.CreateGlobalIndexRequest
+	(*DropGlobalIndexRequest)(nil),   // 46: stratum.table.v1.DropGlobalIndexRequest
+	(*LookUpRequest)(nil),            // 47: stratum.table.v1.LookUpRequest
+	(*ConfigureFeedRequest)(nil),     // 48: stratum.table.v1.ConfigureFeedRequest
+	(*ConfigureFeedResponse)(nil),    // 49: stratum.table.v1.ConfigureFeedResponse
+	(*BatchGetRequest)(nil),          // 50: stratum.table.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),         // 51: stratum.table.v1.BatchGetResponse
+	(*ScanTableRequest)(nil),         // 52: stratum.table.v1.ScanTableRequest
+	(*QueryIndexRequest)(nil),        // 53: stratum.table.v1.QueryIndexRequest
+	(*RowsPage)(nil),                 // 54: stratum.table.v1.RowsPage
+	(*WatchRequest)(nil),             // 55: stratum.table.v1.WatchRequest
+	(*WatchResponse)(nil),            // 56: stratum.table.v1.WatchResponse
+	(*RowChange)(nil),                // 57: stratum.table.v1.RowChange
+	nil,                              // 58: stratum.table.v1.Row.ColumnsEntry
+	(*Mutation_Put)(nil),             // 59: stratum.table.v1.Mutation.Put
+	(*Mutation_Add)(nil),             // 60: stratum.table.v1.Mutation.Add
+	(*Mutation_Delete)(nil),          // 61: stratum.table.v1.Mutation.Delete
+	(*Mutation_Update)(nil),          // 62: stratum.table.v1.Mutation.Update
+	nil,                              // 63: stratum.table.v1.Mutation.Put.ColumnsEntry
+	nil,                              // 64: stratum.table.v1.Mutation.Update.ColumnsEntry
+	nil,                              // 65: stratum.table.v1.LookUpRequest.ValuesEntry
 }
 var file_stratum_table_proto_depIdxs = []int32{
 	3,  // 0: stratum.table.v1.Row.key:type_name -> stratum.table.v1.Key
-	54, // 1: stratum.table.v1.Row.columns:type_name -> stratum.table.v1.Row.ColumnsEntry
+	58, // 1: stratum.table.v1.Row.columns:type_name -> stratum.table.v1.Row.ColumnsEntry
 	12, // 2: stratum.table.v1.RoutesResponse.routes:type_name -> stratum.table.v1.Route
 	3,  // 3: stratum.table.v1.GetRequest.key:type_name -> stratum.table.v1.Key
 	5,  // 4: stratum.table.v1.GetResponse.row:type_name -> stratum.table.v1.Row
@@ -4088,10 +4435,10 @@ var file_stratum_table_proto_depIdxs = []int32{
 	5,  // 11: stratum.table.v1.Unmet.row:type_name -> stratum.table.v1.Row
 	3,  // 12: stratum.table.v1.Mutation.key:type_name -> stratum.table.v1.Key
 	23, // 13: stratum.table.v1.Mutation.conditions:type_name -> stratum.table.v1.Condition
-	55, // 14: stratum.table.v1.Mutation.put:type_name -> stratum.table.v1.Mutation.Put
-	56, // 15: stratum.table.v1.Mutation.add:type_name -> stratum.table.v1.Mutation.Add
-	57, // 16: stratum.table.v1.Mutation.delete:type_name -> stratum.table.v1.Mutation.Delete
-	58, // 17: stratum.table.v1.Mutation.update:type_name -> stratum.table.v1.Mutation.Update
+	59, // 14: stratum.table.v1.Mutation.put:type_name -> stratum.table.v1.Mutation.Put
+	60, // 15: stratum.table.v1.Mutation.add:type_name -> stratum.table.v1.Mutation.Add
+	61, // 16: stratum.table.v1.Mutation.delete:type_name -> stratum.table.v1.Mutation.Delete
+	62, // 17: stratum.table.v1.Mutation.update:type_name -> stratum.table.v1.Mutation.Update
 	1,  // 18: stratum.table.v1.Condition.test:type_name -> stratum.table.v1.Condition.Test
 	4,  // 19: stratum.table.v1.Condition.value:type_name -> stratum.table.v1.Value
 	21, // 20: stratum.table.v1.TransactRequest.id:type_name -> stratum.table.v1.WriteId
@@ -4109,71 +4456,82 @@ var file_stratum_table_proto_depIdxs = []int32{
 	17, // 32: stratum.table.v1.Call.write:type_name -> stratum.table.v1.WriteRequest
 	17, // 33: stratum.table.v1.Call.conditional_write:type_name -> stratum.table.v1.WriteRequest
 	24, // 34: stratum.table.v1.Call.transact:type_name -> stratum.table.v1.TransactRequest
-	31, // 35: stratum.table.v1.Replies.replies:type_name -> stratum.table.v1.Reply
-	14, // 36: stratum.table.v1.Reply.get:type_name -> stratum.table.v1.GetResponse
-	16, // 37: stratum.table.v1.Reply.scan:type_name -> stratum.table.v1.ScanResponse
-	19, // 38: stratum.table.v1.Reply.write:type_name -> stratum.table.v1.WriteResponse
-	32, // 39: stratum.table.v1.Reply.failure:type_name -> stratum.table.v1.Failure
-	26, // 40: stratum.table.v1.Reply.transact:type_name -> stratum.table.v1.TransactResponse
-	0,  // 41: stratum.table.v1.Failure.code:type_name -> stratum.table.v1.Code
-	37, // 42: stratum.table.v1.DescribeTableResponse.indexes:type_name -> stratum.table.v1.Index
-	3,  // 43: stratum.table.v1.BatchGetRequest.keys:type_name -> stratum.table.v1.Key
-	14, // 44: stratum.table.v1.BatchGetResponse.results:type_name -> stratum.table.v1.GetResponse
-	4,  // 45: stratum.table.v1.QueryIndexRequest.equals:type_name -> stratum.table.v1.Value
-	4,  // 46: stratum.table.v1.QueryIndexRequest.from:type_name -> stratum.table.v1.Value
-	4,  // 47: stratum.table.v1.QueryIndexRequest.to:type_name -> stratum.table.v1.Value
-	5,  // 48: stratum.table.v1.RowsPage.rows:type_name -> stratum.table.v1.Row
-	53, // 49: stratum.table.v1.WatchResponse.changes:type_name -> stratum.table.v1.RowChange
-	2,  // 50: stratum.table.v1.RowChange.kind:type_name -> stratum.table.v1.RowChange.Kind
-	5,  // 51: stratum.table.v1.RowChange.row:type_name -> stratum.table.v1.Row
-	4,  // 52: stratum.table.v1.Row.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	59, // 53: stratum.table.v1.Mutation.Put.columns:type_name -> stratum.table.v1.Mutation.Put.ColumnsEntry
-	60, // 54: stratum.table.v1.Mutation.Update.columns:type_name -> stratum.table.v1.Mutation.Update.ColumnsEntry
-	4,  // 55: stratum.table.v1.Mutation.Put.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	4,  // 56: stratum.table.v1.Mutation.Update.ColumnsEntry.value:type_name -> stratum.table.v1.Value
-	6,  // 57: stratum.table.v1.TableStore.CreateTable:input_type -> stratum.table.v1.CreateTableRequest
-	8,  // 58: stratum.table.v1.TableStore.OpenSession:input_type -> stratum.table.v1.OpenSessionRequest
-	10, // 59: stratum.table.v1.TableStore.Routes:input_type -> stratum.table.v1.RoutesRequest
-	13, // 60: stratum.table.v1.TableStore.Get:input_type -> stratum.table.v1.GetRequest
-	15, // 61: stratum.table.v1.TableStore.Scan:input_type -> stratum.table.v1.ScanRequest
-	17, // 62: stratum.table.v1.TableStore.Write:input_type -> stratum.table.v1.WriteRequest
-	17, // 63: stratum.table.v1.TableStore.ConditionalWrite:input_type -> stratum.table.v1.WriteRequest
-	24, // 64: stratum.table.v1.TableStore.Transact:input_type -> stratum.table.v1.TransactRequest
-	28, // 65: stratum.table.v1.TableStore.Pipeline:input_type -> stratum.table.v1.Calls
-	33, // 66: stratum.table.v1.TableStore.ListTables:input_type -> stratum.table.v1.ListTablesRequest
-	35, // 67: stratum.table.v1.TableStore.DescribeTable:input_type -> stratum.table.v1.DescribeTableRequest
-	38, // 68: stratum.table.v1.TableStore.DropTable:input_type -> stratum.table.v1.DropTableRequest
-	40, // 69: stratum.table.v1.TableStore.CreateIndex:input_type -> stratum.table.v1.CreateIndexRequest
-	42, // 70: stratum.table.v1.TableStore.DropIndex:input_type -> stratum.table.v1.DropIndexRequest
-	44, // 71: stratum.table.v1.TableStore.ConfigureFeed:input_type -> stratum.table.v1.ConfigureFeedRequest
-	46, // 72: stratum.table.v1.TableStore.BatchGet:input_type -> stratum.table.v1.BatchGetRequest
-	48, // 73: stratum.table.v1.TableStore.ScanTable:input_type -> stratum.table.v1.ScanTableRequest
-	49, // 74: stratum.table.v1.TableStore.QueryIndex:input_type -> stratum.table.v1.QueryIndexRequest
-	51, // 75: stratum.table.v1.TableStore.Watch:input_type -> stratum.table.v1.WatchRequest
-	7,  // 76: stratum.table.v1.TableStore.CreateTable:output_type -> stratum.table.v1.CreateTableResponse
-	9,  // 77: stratum.table.v1.TableStore.OpenSession:output_type -> stratum.table.v1.OpenSessionResponse
-	11, // 78: stratum.table.v1.TableStore.Routes:output_type -> stratum.table.v1.RoutesResponse
-	14, // 79: stratum.table.v1.TableStore.Get:output_type -> stratum.table.v1.GetResponse
-	16, // 80: stratum.table.v1.TableStore.Scan:output_type -> stratum.table.v1.ScanResponse
-	19, // 81: stratum.table.v1.TableStore.Write:output_type -> stratum.table.v1.WriteResponse
-	19, // 82: stratum.table.v1.TableStore.ConditionalWrite:output_type -> stratum.table.v1.WriteResponse
-	26, // 83: stratum.table.v1.TableStore.Transact:output_type -> stratum.table.v1.TransactResponse
-	30, // 84: stratum.table.v1.TableStore.Pipeline:output_type -> stratum.table.v1.Replies
-	34, // 85: stratum.table.v1.TableStore.ListTables:output_type -> stratum.table.v1.ListTablesResponse
-	36, // 86: stratum.table.v1.TableStore.DescribeTable:output_type -> stratum.table.v1.DescribeTableResponse
-	39, // 87: stratum.table.v1.TableStore.DropTable:output_type -> stratum.table.v1.DropTableResponse
-	41, // 88: stratum.table.v1.TableStore.CreateIndex:output_type -> stratum.table.v1.CreateIndexResponse
-	43, // 89: stratum.table.v1.TableStore.DropIndex:output_type -> stratum.table.v1.DropIndexResponse
-	45, // 90: stratum.table.v1.TableStore.ConfigureFeed:output_type -> stratum.table.v1.ConfigureFeedResponse
-	47, // 91: stratum.table.v1.TableStore.BatchGet:output_type -> stratum.table.v1.BatchGetResponse
-	50, // 92: stratum.table.v1.TableStore.ScanTable:output_type -> stratum.table.v1.RowsPage
-	50, // 93: stratum.table.v1.TableStore.QueryIndex:output_type -> stratum.table.v1.RowsPage
-	52, // 94: stratum.table.v1.TableStore.Watch:output_type -> stratum.table.v1.WatchResponse
-	76, // [76:95] is the sub-list for method output_type
-	57, // [57:76] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	47, // 35: stratum.table.v1.Call.look_up:type_name -> stratum.table.v1.LookUpRequest
+	31, // 36: stratum.table.v1.Replies.replies:type_name -> stratum.table.v1.Reply
+	14, // 37: stratum.table.v1.Reply.get:type_name -> stratum.table.v1.GetResponse
+	16, // 38: stratum.table.v1.Reply.scan:type_name -> stratum.table.v1.ScanResponse
+	19, // 39: stratum.table.v1.Reply.write:type_name -> stratum.table.v1.WriteResponse
+	32, // 40: stratum.table.v1.Reply.failure:type_name -> stratum.table.v1.Failure
+	26, // 41: stratum.table.v1.Reply.transact:type_name -> stratum.table.v1.TransactResponse
+	54, // 42: stratum.table.v1.Reply.look_up:type_name -> stratum.table.v1.RowsPage
+	0,  // 43: stratum.table.v1.Failure.code:type_name -> stratum.table.v1.Code
+	37, // 44: stratum.table.v1.DescribeTableResponse.indexes:type_name -> stratum.table.v1.Index
+	38, // 45: stratum.table.v1.DescribeTableResponse.global_indexes:type_name -> stratum.table.v1.GlobalIndex
+	65, // 46: stratum.table.v1.LookUpRequest.values:type_name -> stratum.table.v1.LookUpRequest.ValuesEntry
+	3,  // 47: stratum.table.v1.BatchGetRequest.keys:type_name -> stratum.table.v1.Key
+	14, // 48: stratum.table.v1.BatchGetResponse.results:type_name -> stratum.table.v1.GetResponse
+	4,  // 49: stratum.table.v1.QueryIndexRequest.equals:type_name -> stratum.table.v1.Value
+	4,  // 50: stratum.table.v1.QueryIndexRequest.from:type_name -> stratum.table.v1.Value
+	4,  // 51: stratum.table.v1.QueryIndexRequest.to:type_name -> stratum.table.v1.Value
+	5,  // 52: stratum.table.v1.RowsPage.rows:type_name -> stratum.table.v1.Row
+	57, // 53: stratum.table.v1.WatchResponse.changes:type_name -> stratum.table.v1.RowChange
+	2,  // 54: stratum.table.v1.RowChange.kind:type_name -> stratum.table.v1.RowChange.Kind
+	5,  // 55: stratum.table.v1.RowChange.row:type_name -> stratum.table.v1.Row
+	4,  // 56: stratum.table.v1.Row.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	63, // 57: stratum.table.v1.Mutation.Put.columns:type_name -> stratum.table.v1.Mutation.Put.ColumnsEntry
+	64, // 58: stratum.table.v1.Mutation.Update.columns:type_name -> stratum.table.v1.Mutation.Update.ColumnsEntry
+	4,  // 59: stratum.table.v1.Mutation.Put.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	4,  // 60: stratum.table.v1.Mutation.Update.ColumnsEntry.value:type_name -> stratum.table.v1.Value
+	4,  // 61: stratum.table.v1.LookUpRequest.ValuesEntry.value:type_name -> stratum.table.v1.Value
+	6,  // 62: stratum.table.v1.TableStore.CreateTable:input_type -> stratum.table.v1.CreateTableRequest
+	8,  // 63: stratum.table.v1.TableStore.OpenSession:input_type -> stratum.table.v1.OpenSessionRequest
+	10, // 64: stratum.table.v1.TableStore.Routes:input_type -> stratum.table.v1.RoutesRequest
+	13, // 65: stratum.table.v1.TableStore.Get:input_type -> stratum.table.v1.GetRequest
+	15, // 66: stratum.table.v1.TableStore.Scan:input_type -> stratum.table.v1.ScanRequest
+	17, // 67: stratum.table.v1.TableStore.Write:input_type -> stratum.table.v1.WriteRequest
+	17, // 68: stratum.table.v1.TableStore.ConditionalWrite:input_type -> stratum.table.v1.WriteRequest
+	24, // 69: stratum.table.v1.TableStore.Transact:input_type -> stratum.table.v1.TransactRequest
+	47, // 70: stratum.table.v1.TableStore.LookUp:input_type -> stratum.table.v1.LookUpRequest
+	28, // 71: stratum.table.v1.TableStore.Pipeline:input_type -> stratum.table.v1.Calls
+	33, // 72: stratum.table.v1.TableStore.ListTables:input_type -> stratum.table.v1.ListTablesRequest
+	35, // 73: stratum.table.v1.TableStore.DescribeTable:input_type -> stratum.table.v1.DescribeTableRequest
+	39, // 74: stratum.table.v1.TableStore.DropTable:input_type -> stratum.table.v1.DropTableRequest
+	41, // 75: stratum.table.v1.TableStore.CreateIndex:input_type -> stratum.table.v1.CreateIndexRequest
+	43, // 76: stratum.table.v1.TableStore.DropIndex:input_type -> stratum.table.v1.DropIndexRequest
+	45, // 77: stratum.table.v1.TableStore.CreateGlobalIndex:input_type -> stratum.table.v1.CreateGlobalIndexRequest
+	46, // 78: stratum.table.v1.TableStore.DropGlobalIndex:input_type -> stratum.table.v1.DropGlobalIndexRequest
+	48, // 79: stratum.table.v1.TableStore.ConfigureFeed:input_type -> stratum.table.v1.ConfigureFeedRequest
+	50, // 80: stratum.table.v1.TableStore.BatchGet:input_type -> stratum.table.v1.BatchGetRequest
+	52, // 81: stratum.table.v1.TableStore.ScanTable:input_type -> stratum.table.v1.ScanTableRequest
+	53, // 82: stratum.table.v1.TableStore.QueryIndex:input_type -> stratum.table.v1.QueryIndexRequest
+	55, // 83: stratum.table.v1.TableStore.Watch:input_type -> stratum.table.v1.WatchRequest
+	7,  // 84: stratum.table.v1.TableStore.CreateTable:output_type -> stratum.table.v1.CreateTableResponse
+	9,  // 85: stratum.table.v1.TableStore.OpenSession:output_type -> stratum.table.v1.OpenSessionResponse
+	11, // 86: stratum.table.v1.TableStore.Routes:output_type -> stratum.table.v1.RoutesResponse
+	14, // 87: stratum.table.v1.TableStore.Get:output_type -> stratum.table.v1.GetResponse
+	16, // 88: stratum.table.v1.TableStore.Scan:output_type -> stratum.table.v1.ScanResponse
+	19, // 89: stratum.table.v1.TableStore.Write:output_type -> stratum.table.v1.WriteResponse
+	19, // 90: stratum.table.v1.TableStore.ConditionalWrite:output_type -> stratum.table.v1.WriteResponse
+	26, // 91: stratum.table.v1.TableStore.Transact:output_type -> stratum.table.v1.TransactResponse
+	54, // 92: stratum.table.v1.TableStore.LookUp:output_type -> stratum.table.v1.RowsPage
+	30, // 93: stratum.table.v1.TableStore.Pipeline:output_type -> stratum.table.v1.Replies
+	34, // 94: stratum.table.v1.TableStore.ListTables:output_type -> stratum.table.v1.ListTablesResponse
+	36, // 95: stratum.table.v1.TableStore.DescribeTable:output_type -> stratum.table.v1.DescribeTableResponse
+	40, // 96: stratum.table.v1.TableStore.DropTable:output_type -> stratum.table.v1.DropTableResponse
+	42, // 97: stratum.table.v1.TableStore.CreateIndex:output_type -> stratum.table.v1.CreateIndexResponse
+	44, // 98: stratum.table.v1.TableStore.DropIndex:output_type -> stratum.table.v1.DropIndexResponse
+	42, // 99: stratum.table.v1.TableStore.CreateGlobalIndex:output_type -> stratum.table.v1.CreateIndexResponse
+	44, // 100: stratum.table.v1.TableStore.DropGlobalIndex:output_type -> stratum.table.v1.DropIndexResponse
+	49, // 101: stratum.table.v1.TableStore.ConfigureFeed:output_type -> stratum.table.v1.ConfigureFeedResponse
+	51, // 102: stratum.table.v1.TableStore.BatchGet:output_type -> stratum.table.v1.BatchGetResponse
+	54, // 103: stratum.table.v1.TableStore.ScanTable:output_type -> stratum.table.v1.RowsPage
+	54, // 104: stratum.table.v1.TableStore.QueryIndex:output_type -> stratum.table.v1.RowsPage
+	56, // 105: stratum.table.v1.TableStore.Watch:output_type -> stratum.table.v1.WatchResponse
+	84, // [84:106] is the sub-list for method output_type
+	62, // [62:84] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_stratum_table_proto_init() }
@@ -4203,6 +4561,7 @@ func file_stratum_table_proto_init() {
 		(*Call_Write)(nil),
 		(*Call_ConditionalWrite)(nil),
 		(*Call_Transact)(nil),
+		(*Call_LookUp)(nil),
 	}
 	file_stratum_table_proto_msgTypes[28].OneofWrappers = []any{
 		(*Reply_Get)(nil),
@@ -4210,20 +4569,23 @@ func file_stratum_table_proto_init() {
 		(*Reply_Write)(nil),
 		(*Reply_Failure)(nil),
 		(*Reply_Transact)(nil),
+		(*Reply_LookUp)(nil),
 	}
-	file_stratum_table_proto_msgTypes[35].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[37].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[39].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[41].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[47].OneofWrappers = []any{}
-	file_stratum_table_proto_msgTypes[55].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[36].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[38].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[40].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[42].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[43].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[45].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[51].OneofWrappers = []any{}
+	file_stratum_table_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_stratum_table_proto_rawDesc), len(file_stratum_table_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   58,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

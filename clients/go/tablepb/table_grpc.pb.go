@@ -21,25 +21,28 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TableStore_CreateTable_FullMethodName      = "/stratum.table.v1.TableStore/CreateTable"
-	TableStore_OpenSession_FullMethodName      = "/stratum.table.v1.TableStore/OpenSession"
-	TableStore_Routes_FullMethodName           = "/stratum.table.v1.TableStore/Routes"
-	TableStore_Get_FullMethodName              = "/stratum.table.v1.TableStore/Get"
-	TableStore_Scan_FullMethodName             = "/stratum.table.v1.TableStore/Scan"
-	TableStore_Write_FullMethodName            = "/stratum.table.v1.TableStore/Write"
-	TableStore_ConditionalWrite_FullMethodName = "/stratum.table.v1.TableStore/ConditionalWrite"
-	TableStore_Transact_FullMethodName         = "/stratum.table.v1.TableStore/Transact"
-	TableStore_Pipeline_FullMethodName         = "/stratum.table.v1.TableStore/Pipeline"
-	TableStore_ListTables_FullMethodName       = "/stratum.table.v1.TableStore/ListTables"
-	TableStore_DescribeTable_FullMethodName    = "/stratum.table.v1.TableStore/DescribeTable"
-	TableStore_DropTable_FullMethodName        = "/stratum.table.v1.TableStore/DropTable"
-	TableStore_CreateIndex_FullMethodName      = "/stratum.table.v1.TableStore/CreateIndex"
-	TableStore_DropIndex_FullMethodName        = "/stratum.table.v1.TableStore/DropIndex"
-	TableStore_ConfigureFeed_FullMethodName    = "/stratum.table.v1.TableStore/ConfigureFeed"
-	TableStore_BatchGet_FullMethodName         = "/stratum.table.v1.TableStore/BatchGet"
-	TableStore_ScanTable_FullMethodName        = "/stratum.table.v1.TableStore/ScanTable"
-	TableStore_QueryIndex_FullMethodName       = "/stratum.table.v1.TableStore/QueryIndex"
-	TableStore_Watch_FullMethodName            = "/stratum.table.v1.TableStore/Watch"
+	TableStore_CreateTable_FullMethodName       = "/stratum.table.v1.TableStore/CreateTable"
+	TableStore_OpenSession_FullMethodName       = "/stratum.table.v1.TableStore/OpenSession"
+	TableStore_Routes_FullMethodName            = "/stratum.table.v1.TableStore/Routes"
+	TableStore_Get_FullMethodName               = "/stratum.table.v1.TableStore/Get"
+	TableStore_Scan_FullMethodName              = "/stratum.table.v1.TableStore/Scan"
+	TableStore_Write_FullMethodName             = "/stratum.table.v1.TableStore/Write"
+	TableStore_ConditionalWrite_FullMethodName  = "/stratum.table.v1.TableStore/ConditionalWrite"
+	TableStore_Transact_FullMethodName          = "/stratum.table.v1.TableStore/Transact"
+	TableStore_LookUp_FullMethodName            = "/stratum.table.v1.TableStore/LookUp"
+	TableStore_Pipeline_FullMethodName          = "/stratum.table.v1.TableStore/Pipeline"
+	TableStore_ListTables_FullMethodName        = "/stratum.table.v1.TableStore/ListTables"
+	TableStore_DescribeTable_FullMethodName     = "/stratum.table.v1.TableStore/DescribeTable"
+	TableStore_DropTable_FullMethodName         = "/stratum.table.v1.TableStore/DropTable"
+	TableStore_CreateIndex_FullMethodName       = "/stratum.table.v1.TableStore/CreateIndex"
+	TableStore_DropIndex_FullMethodName         = "/stratum.table.v1.TableStore/DropIndex"
+	TableStore_CreateGlobalIndex_FullMethodName = "/stratum.table.v1.TableStore/CreateGlobalIndex"
+	TableStore_DropGlobalIndex_FullMethodName   = "/stratum.table.v1.TableStore/DropGlobalIndex"
+	TableStore_ConfigureFeed_FullMethodName     = "/stratum.table.v1.TableStore/ConfigureFeed"
+	TableStore_BatchGet_FullMethodName          = "/stratum.table.v1.TableStore/BatchGet"
+	TableStore_ScanTable_FullMethodName         = "/stratum.table.v1.TableStore/ScanTable"
+	TableStore_QueryIndex_FullMethodName        = "/stratum.table.v1.TableStore/QueryIndex"
+	TableStore_Watch_FullMethodName             = "/stratum.table.v1.TableStore/Watch"
 )
 
 // TableStoreClient is the client API for TableStore service.
@@ -60,6 +63,7 @@ type TableStoreClient interface {
 	// where it would pass over a field that it does not know.
 	ConditionalWrite(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactResponse, error)
+	LookUp(ctx context.Context, in *LookUpRequest, opts ...grpc.CallOption) (*RowsPage, error)
 	// The fast path: many independent calls in flight on one stream, answered in any order.
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// All that follow report a failure as the gRPC status named in `Code`, and are safe to repeat.
@@ -68,6 +72,8 @@ type TableStoreClient interface {
 	DropTable(ctx context.Context, in *DropTableRequest, opts ...grpc.CallOption) (*DropTableResponse, error)
 	CreateIndex(ctx context.Context, in *CreateIndexRequest, opts ...grpc.CallOption) (*CreateIndexResponse, error)
 	DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
+	CreateGlobalIndex(ctx context.Context, in *CreateGlobalIndexRequest, opts ...grpc.CallOption) (*CreateIndexResponse, error)
+	DropGlobalIndex(ctx context.Context, in *DropGlobalIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
 	ConfigureFeed(ctx context.Context, in *ConfigureFeedRequest, opts ...grpc.CallOption) (*ConfigureFeedResponse, error)
 	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchGetResponse, error)
 	ScanTable(ctx context.Context, in *ScanTableRequest, opts ...grpc.CallOption) (*RowsPage, error)
@@ -165,6 +171,16 @@ func (c *tableStoreClient) Transact(ctx context.Context, in *TransactRequest, op
 	return out, nil
 }
 
+func (c *tableStoreClient) LookUp(ctx context.Context, in *LookUpRequest, opts ...grpc.CallOption) (*RowsPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RowsPage)
+	err := c.cc.Invoke(ctx, TableStore_LookUp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tableStoreClient) Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &TableStore_ServiceDesc.Streams[0], TableStore_Pipeline_FullMethodName, cOpts...)
@@ -222,6 +238,26 @@ func (c *tableStoreClient) DropIndex(ctx context.Context, in *DropIndexRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DropIndexResponse)
 	err := c.cc.Invoke(ctx, TableStore_DropIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tableStoreClient) CreateGlobalIndex(ctx context.Context, in *CreateGlobalIndexRequest, opts ...grpc.CallOption) (*CreateIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateIndexResponse)
+	err := c.cc.Invoke(ctx, TableStore_CreateGlobalIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tableStoreClient) DropGlobalIndex(ctx context.Context, in *DropGlobalIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropIndexResponse)
+	err := c.cc.Invoke(ctx, TableStore_DropGlobalIndex_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -305,6 +341,7 @@ type TableStoreServer interface {
 	// where it would pass over a field that it does not know.
 	ConditionalWrite(context.Context, *WriteRequest) (*WriteResponse, error)
 	Transact(context.Context, *TransactRequest) (*TransactResponse, error)
+	LookUp(context.Context, *LookUpRequest) (*RowsPage, error)
 	// The fast path: many independent calls in flight on one stream, answered in any order.
 	Pipeline(grpc.BidiStreamingServer[Calls, Replies]) error
 	// All that follow report a failure as the gRPC status named in `Code`, and are safe to repeat.
@@ -313,6 +350,8 @@ type TableStoreServer interface {
 	DropTable(context.Context, *DropTableRequest) (*DropTableResponse, error)
 	CreateIndex(context.Context, *CreateIndexRequest) (*CreateIndexResponse, error)
 	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
+	CreateGlobalIndex(context.Context, *CreateGlobalIndexRequest) (*CreateIndexResponse, error)
+	DropGlobalIndex(context.Context, *DropGlobalIndexRequest) (*DropIndexResponse, error)
 	ConfigureFeed(context.Context, *ConfigureFeedRequest) (*ConfigureFeedResponse, error)
 	BatchGet(context.Context, *BatchGetRequest) (*BatchGetResponse, error)
 	ScanTable(context.Context, *ScanTableRequest) (*RowsPage, error)
@@ -354,6 +393,9 @@ func (UnimplementedTableStoreServer) ConditionalWrite(context.Context, *WriteReq
 func (UnimplementedTableStoreServer) Transact(context.Context, *TransactRequest) (*TransactResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transact not implemented")
 }
+func (UnimplementedTableStoreServer) LookUp(context.Context, *LookUpRequest) (*RowsPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookUp not implemented")
+}
 func (UnimplementedTableStoreServer) Pipeline(grpc.BidiStreamingServer[Calls, Replies]) error {
 	return status.Error(codes.Unimplemented, "method Pipeline not implemented")
 }
@@ -371,6 +413,12 @@ func (UnimplementedTableStoreServer) CreateIndex(context.Context, *CreateIndexRe
 }
 func (UnimplementedTableStoreServer) DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropIndex not implemented")
+}
+func (UnimplementedTableStoreServer) CreateGlobalIndex(context.Context, *CreateGlobalIndexRequest) (*CreateIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateGlobalIndex not implemented")
+}
+func (UnimplementedTableStoreServer) DropGlobalIndex(context.Context, *DropGlobalIndexRequest) (*DropIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropGlobalIndex not implemented")
 }
 func (UnimplementedTableStoreServer) ConfigureFeed(context.Context, *ConfigureFeedRequest) (*ConfigureFeedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfigureFeed not implemented")
@@ -552,6 +600,24 @@ func _TableStore_Transact_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TableStore_LookUp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookUpRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableStoreServer).LookUp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableStore_LookUp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableStoreServer).LookUp(ctx, req.(*LookUpRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TableStore_Pipeline_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(TableStoreServer).Pipeline(&grpc.GenericServerStream[Calls, Replies]{ServerStream: stream})
 }
@@ -645,6 +711,42 @@ func _TableStore_DropIndex_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TableStoreServer).DropIndex(ctx, req.(*DropIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TableStore_CreateGlobalIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateGlobalIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableStoreServer).CreateGlobalIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableStore_CreateGlobalIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableStoreServer).CreateGlobalIndex(ctx, req.(*CreateGlobalIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TableStore_DropGlobalIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropGlobalIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableStoreServer).DropGlobalIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableStore_DropGlobalIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableStoreServer).DropGlobalIndex(ctx, req.(*DropGlobalIndexRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -772,6 +874,10 @@ var TableStore_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _TableStore_Transact_Handler,
 		},
 		{
+			MethodName: "LookUp",
+			Handler:    _TableStore_LookUp_Handler,
+		},
+		{
 			MethodName: "ListTables",
 			Handler:    _TableStore_ListTables_Handler,
 		},
@@ -790,6 +896,14 @@ var TableStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropIndex",
 			Handler:    _TableStore_DropIndex_Handler,
+		},
+		{
+			MethodName: "CreateGlobalIndex",
+			Handler:    _TableStore_CreateGlobalIndex_Handler,
+		},
+		{
+			MethodName: "DropGlobalIndex",
+			Handler:    _TableStore_DropGlobalIndex_Handler,
 		},
 		{
 			MethodName: "ConfigureFeed",

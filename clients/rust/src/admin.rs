@@ -6,11 +6,11 @@ use stratum_table_api::{Stub, pb};
 
 use crate::retry::{Effect, Retry};
 use crate::row::milliseconds;
-use crate::{Client, Error, Table};
+use crate::{Client, Error, GlobalIndex, Table};
 
 /// These wait for every shard, and a node knows better when to give up.
-const PATIENCE: Duration = Duration::from_secs(4);
-const BUILD_CHECK_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
+pub(crate) const BUILD_CHECK_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -19,6 +19,7 @@ pub struct Description {
     pub id: u32,
     pub shards: u32,
     pub indexes: Vec<Index>,
+    pub global_indexes: Vec<GlobalIndex>,
     /// How long its change feed keeps a change, if it has one.
     pub feed_retention: Option<Duration>,
 }
@@ -82,13 +83,20 @@ impl Client {
 
 impl Table {
     pub async fn describe(&self) -> Result<Description, Error> {
-        let pb::DescribeTableResponse { id, shards, indexes, feed_retention_ms, .. } =
-            self.ask_for_description().await?;
+        let pb::DescribeTableResponse {
+            id,
+            shards,
+            indexes,
+            global_indexes,
+            feed_retention_ms,
+            ..
+        } = self.ask_for_description().await?;
         let index = |pb::Index { column, ready }| Index { column, is_ready: ready };
         Ok(Description {
             id,
             shards,
             indexes: indexes.into_iter().map(index).collect(),
+            global_indexes: global_indexes.into_iter().map(GlobalIndex::from_message).collect(),
             feed_retention: (feed_retention_ms > 0)
                 .then(|| Duration::from_millis(feed_retention_ms)),
         })

@@ -20,6 +20,9 @@ pub enum Error {
     /// The write had [conditions](crate::Mutation::only_if), and one of them or an `if_version` did not hold.
     #[error("the conditions of mutation {} do not hold, so nothing was written", .0.mutation)]
     ConditionFailed(Box<Unmet>),
+    /// The write would give two rows the same values in a [unique index](crate::Table::create_unique_index).
+    #[error("{0}")]
+    Duplicate(String),
     /// A later holder of the [lock](crate::Table::fenced) has written.
     #[error("the write was fenced off: {0}")]
     Fenced(String),

@@ -28,6 +28,8 @@
 //!
 //! [`Client::transact`] and [`Client::transaction`] read and write several partitions at one instant.
 //!
+//! [`Table::create_unique_index`] keeps a column's values unique, and [`Table::look_up_one`] finds a row by one.
+//!
 //! The holder of a lock should write through [`Table::fenced`], so that it cannot overwrite its
 //! successor's rows after it has lost the lock.
 
@@ -36,6 +38,7 @@ mod client;
 mod condition;
 mod draft;
 mod error;
+mod global;
 mod mutation;
 mod nodes;
 mod pages;
@@ -52,6 +55,7 @@ pub use client::{Client, Settings};
 pub use condition::{Condition, Unmet};
 pub use draft::Draft;
 pub use error::Error;
+pub use global::{GlobalIndex, LookUp};
 pub use mutation::{Mutation, Written};
 pub use pages::Query;
 pub use row::{IntoBytes, Key, Row, Value};

@@ -72,11 +72,11 @@ impl Table {
     }
 }
 
-fn page_from(page: pb::RowsPage) -> Page {
+pub(crate) fn page_from(page: pb::RowsPage) -> Page {
     Page { rows: rows(page.rows), next: page.next }
 }
 
-fn rows_of_pages<Reading: Future<Output = Result<Page, Error>>>(
+pub(crate) fn rows_of_pages<Reading: Future<Output = Result<Page, Error>>>(
     read: impl Fn(Bytes) -> Reading,
 ) -> impl Stream<Item = Result<Row, Error>> {
     let pages = stream::try_unfold(Some(Bytes::new()), move |page| {

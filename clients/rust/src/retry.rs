@@ -91,6 +91,10 @@ impl Retry {
     ) -> Result<(), Error> {
         let code = failure.code();
         match code {
+            // It is the answer that the session keeps, so it speaks of every attempt.
+            Code::Invalid if failure.is_duplicate() => {
+                return Err(Error::Duplicate(failure.message));
+            }
             Code::Invalid => return Err(self.give_up(Error::Invalid, failure.message)),
             Code::NoSuchTable => return Err(self.give_up(Error::NoSuchTable, failure.message)),
             Code::Fenced => return Err(self.give_up(Error::Fenced, failure.message)),

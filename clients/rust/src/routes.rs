@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::{partition_hash, pb};
+use stratum_table_api::pb;
 use tokio::time::Instant;
 
 use crate::nodes::{Node, Nodes, first_usable};
@@ -79,7 +79,7 @@ impl Routes {
             state.fetches_in_trouble =
                 if tried.is_empty() { 0 } else { state.fetches_in_trouble + 1 };
         }
-        let hash = partition_hash(request.partition());
+        let hash = request.hash();
         let route = state.routes.get(state.routes.partition_point(|route| route.last_hash < hash));
         let hinted = route.and_then(|route| {
             let readers = if request.is_write() { &[][..] } else { &route.readers };

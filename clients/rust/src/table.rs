@@ -247,7 +247,7 @@ impl Table {
                     // Only the first part's shard would know that an earlier attempt took effect.
                     transaction.may_reorder &= !retry.may_have_changed();
                 }
-                Request::Get(_) | Request::Scan(_) => {}
+                Request::Get(_) | Request::Scan(_) | Request::LookUp(_) => {}
             }
             let (node, failure) = match self.attempt(&request, &retry).await {
                 Ok(response) => return Ok(response),

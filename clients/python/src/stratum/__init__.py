@@ -7,6 +7,7 @@ from ._errors import (
     ConditionFailed,
     CursorTooOld,
     Denied,
+    Duplicate,
     Error,
     Fenced,
     Invalid,
@@ -17,7 +18,7 @@ from ._errors import (
 )
 from ._mutations import Add, Check, Delete, Mutation, Put, Require, Update, Written
 from ._rows import Duration, Key, Row, Value
-from ._table import Description, Table
+from ._table import Description, GlobalIndex, Table
 from ._tls import Tls
 from ._transaction import Committed, Transaction
 from ._watch import Batch, Change, Kind, Watch
@@ -36,9 +37,11 @@ __all__ = [
     "Denied",
     "Description",
     "Draft",
+    "Duplicate",
     "Duration",
     "Error",
     "Fenced",
+    "GlobalIndex",
     "Invalid",
     "Key",
     "Kind",

@@ -37,6 +37,10 @@ class ConditionFailed(Error):
         return f"the conditions of mutation {self.mutation} do not hold, so nothing changed"
 
 
+class Duplicate(Error):
+    """The write would give two rows the same values in a unique index."""
+
+
 class Fenced(Error):
     """A later holder of the write's lock has written."""
 

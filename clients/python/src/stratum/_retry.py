@@ -102,6 +102,9 @@ class Retry:
         """Waits until it is time for another attempt, or raises why there will be none."""
         if code == StatusCode.UNIMPLEMENTED:
             why = why or f"{node.address} is too old for this call; upgrade it"
+        # It is the answer that the session keeps, so it speaks of every attempt.
+        if code == StatusCode.INVALID_ARGUMENT and why.startswith("duplicate value"):
+            raise errors.Duplicate(why)
         if code in _FINAL:
             raise self._give_up(_FINAL[code], why)
         is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED

@@ -24,6 +24,7 @@ from ._rows import (
     Value,
     from_row,
     to_bytes,
+    to_columns,
     to_key,
     to_ms,
     to_seconds,
@@ -37,6 +38,16 @@ _INDEX_POLL = 0.1
 
 
 @dataclass(frozen=True)
+class GlobalIndex:
+    columns: tuple[str, ...]
+    """In the order of their names."""
+    unique: bool
+    ready: bool
+    obstacle: str | None
+    """What its build waits for a person to mend, such as two rows with the same value."""
+
+
+@dataclass(frozen=True)
 class Description:
     id: int
     """Differs from that of any earlier table of this name."""
@@ -44,6 +55,7 @@ class Description:
     indexes: dict[str, bool]
     """Each indexed column, and whether its index is ready."""
     feed_retention: timedelta | None
+    global_indexes: tuple[GlobalIndex, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -117,6 +129,16 @@ class Table:
                 getattr(request, name).CopyFrom(to_value(bound))
         return self._pages("QueryIndex", request)
 
+    def look_up(self, values: Mapping[str, Value], *, page_size: int | None = None) -> Iterator[Row]:
+        """By a value for each column of a global index. A row that has them throughout comes exactly once."""
+        columns = to_columns(values)
+        route_key = b"".join(columns[name].SerializeToString() for name in sorted(columns))
+        return self._pages("LookUp", pb.LookUpRequest(table=self.name, values=columns, limit=page_size), route_key)
+
+    def look_up_one(self, values: Mapping[str, Value]) -> Row | None:
+        """The row that has these values in a unique index, or any that has them in another."""
+        return next(self.look_up(values, page_size=1), None)
+
     def put(
         self, partition: Key, sort: Key, columns: Mapping[str, Value], *,
         ttl: Duration | None = None, if_version: int | None = None, only_if: Sequence[Condition] = (),
@@ -173,7 +195,8 @@ class Table:
         it = self._read("DescribeTable", request, pb.DescribeTableResponse)
         retention = timedelta(milliseconds=min(it.feed_retention_ms, 2**55))
         indexes = {index.column: index.ready for index in it.indexes}
-        return Description(it.id, it.shards, indexes, retention or None)
+        by_value = (GlobalIndex(tuple(ix.columns), ix.unique, ix.ready, ix.obstacle or None) for ix in it.global_indexes)
+        return Description(it.id, it.shards, indexes, retention or None, tuple(by_value))
 
     def create_index(self, column: str, *, wait: bool = True) -> None:
         """Unless it is told not to, it waits for as long as the index takes to build."""
@@ -185,6 +208,28 @@ class Table:
     def drop_index(self, column: str) -> None:
         request = pb.DropIndexRequest(table=self.name, column=column)
         change_table(self._nodes, self._timeout, request)
+
+    def create_global_index(self, *columns: str, unique: bool = False, wait: bool = True) -> None:
+        """Indexes the rows that have all of these columns, for `look_up`.
+
+        If it is `unique`, a write that would give two rows the same values raises `Duplicate`. Unless it is told
+        not to, it waits for as long as the index takes to build. It raises `Invalid` if the build meets an
+        obstacle, and that goes on once the obstacle is mended.
+        """
+        request = pb.CreateGlobalIndexRequest(table=self.name, columns=columns, unique=unique)
+        change_table(self._nodes, self._timeout, request)
+        while wait:
+            index = next((it for it in self.describe().global_indexes if set(it.columns) == set(columns)), None)
+            if index is None:
+                raise Invalid("the index was dropped before it was built")
+            if index.ready:
+                return
+            if index.obstacle:
+                raise Invalid(f"the index waits, since {index.obstacle}")
+            time.sleep(_INDEX_POLL)
+
+    def drop_global_index(self, *columns: str) -> None:
+        change_table(self._nodes, self._timeout, pb.DropGlobalIndexRequest(table=self.name, columns=columns))
 
     def configure_feed(self, keep: Duration | None) -> None:
         """Keeps each change for this long, so that the table can be watched. None stops that."""
@@ -199,10 +244,10 @@ class Table:
         return retry.call(self._nodes, method, request, reply, readers)
 
     def _pages(
-        self, method: str, request: pb.ScanTableRequest | pb.QueryIndexRequest
+        self, method: str, request: pb.ScanTableRequest | pb.QueryIndexRequest | pb.LookUpRequest, route_key: bytes = b""
     ) -> Iterator[Row]:
         while True:
-            page = self._read(method, request, pb.RowsPage)
+            page = self._read(method, request, pb.RowsPage, route_key)
             yield from map(from_row, page.rows)
             if not page.HasField("next"):
                 return

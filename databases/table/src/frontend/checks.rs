@@ -6,16 +6,16 @@ use prost::Message;
 use stratum_frontend::count_fields;
 use stratum_serving::{CURSOR_EXTRA_BYTES_MAX, PARTS_MAX};
 use stratum_table_api::limits::{
-    GLOBAL_INDEX_COLUMNS_MAX, INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
-    TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
+    GLOBAL_INDEX_COLUMNS_MAX, INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX,
+    ROW_BYTES_MAX, TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
 };
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::mutation::Change;
 use stratum_table_api::pb::value::Kind;
 use stratum_table_api::pb::{
-    Code, Condition, Failure, Fence, Key, LookUpRequest, Mutation, Part, ScanRequest, TransactRequest, Value,
-    WriteId, WriteRequest,
+    Code, Condition, Failure, Fence, Key, LookUpRequest, Mutation, Part, ScanRequest,
+    TransactRequest, Value, WriteId, WriteRequest,
 };
 
 type Checked = Result<(), Failure>;
@@ -141,7 +141,8 @@ pub(super) fn encoded_look_up(call: &[u8]) -> Checked {
     if call.len() <= WRITE_FIELDS_MAX {
         return Ok(());
     }
-    let fields = count_fields(call, &[&[7], &[]], FIELDS_MAX).map_err(|it| Failure::malformed(&it))?;
+    let fields =
+        count_fields(call, &[&[7], &[]], FIELDS_MAX).map_err(|it| Failure::malformed(&it))?;
     if fields > FIELDS_MAX { global_column_count(fields) } else { Ok(()) }
 }
 

@@ -4,9 +4,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures::{FutureExt, StreamExt};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Calls, Owed, Replies, Served};
@@ -215,11 +215,21 @@ impl Exchange {
         };
         match prepared {
             Ok((command, attachments)) if self.may_change_global_index(table, &command) => {
-                let (tag, bytes) = (self.calls.withdraw(owed), 4 * wire::size(&command) + 3 * PART_BYTES);
-                let Some(owed) = self.calls.admit(tag, bytes, true) else { return self.outbox.shed(tag) };
+                let (tag, bytes) =
+                    (self.calls.withdraw(owed), 4 * wire::size(&command) + 3 * PART_BYTES);
+                let Some(owed) = self.calls.admit(tag, bytes, true) else {
+                    return self.outbox.shed(tag);
+                };
                 let tables = self.frontend.tables.by(self.permit.account());
                 self.long_calls.push(Box::pin(async move {
-                    (owed, tables.write(command, attachments).await.map(Ended::Written).map_err(translate))
+                    (
+                        owed,
+                        tables
+                            .write(command, attachments)
+                            .await
+                            .map(Ended::Written)
+                            .map_err(translate),
+                    )
                 }));
             }
             Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
@@ -233,7 +243,10 @@ impl Exchange {
             return false;
         }
         self.last_indexes.take_if(|(last, _)| *last != settings);
-        minds(&self.last_indexes.get_or_insert_with(|| (settings, global::indexes_of(table))).1, write)
+        minds(
+            &self.last_indexes.get_or_insert_with(|| (settings, global::indexes_of(table))).1,
+            write,
+        )
     }
 }
 

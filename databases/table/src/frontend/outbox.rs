@@ -34,7 +34,14 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(frontend: Arc<Frontend>) -> Self {
-        Self { frontend, batch: BatchWriter::default(), replies: 0, failures: 0, shed: 0, look_ups: Vec::new() }
+        Self {
+            frontend,
+            batch: BatchWriter::default(),
+            replies: 0,
+            failures: 0,
+            shed: 0,
+            look_ups: Vec::new(),
+        }
     }
 
     pub fn refuse(&mut self, tag: u64, failure: Failure) {

@@ -194,7 +194,8 @@ fn decode(exchange: &mut Exchange, call: Bytes) -> Result<(), DecodeError> {
             exchange.admit(tag, call.len(), request);
             return Ok(());
         }
-        Ok(_) => Code::Invalid.because("the call is empty; set its get, scan, write, transact or look_up"),
+        Ok(_) => Code::Invalid
+            .because("the call is empty; set its get, scan, write, transact or look_up"),
         Err(error) => Failure::malformed(&error),
     };
     turn_away(exchange, failure, &call)

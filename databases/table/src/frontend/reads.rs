@@ -61,8 +61,15 @@ struct Sent {
 
 #[derive(Serialize, Deserialize)]
 enum Rows {
-    One { sort: Bytes },
-    Range { from: Bytes, to: Bytes, limit: u32, is_backward: bool },
+    One {
+        sort: Bytes,
+    },
+    Range {
+        from: Bytes,
+        to: Bytes,
+        limit: u32,
+        is_backward: bool,
+    },
     /// From format 8 on.
     Entries(Wanted),
 }

@@ -135,7 +135,8 @@ impl TableStore for Service {
         let mut described = self.tables_for(&request)?.describe_table(table).await?;
         if !rights::may_read(permit_of(&request), table, Keys::All) {
             for index in described.global_indexes.iter_mut().filter(|it| !it.obstacle.is_empty()) {
-                index.obstacle = "a row must be mended; ask one who may read the whole table".into();
+                index.obstacle =
+                    "a row must be mended; ask one who may read the whole table".into();
             }
         }
         Ok(Response::new(described))
@@ -184,9 +185,11 @@ impl TableStore for Service {
         request: Request<pb::CreateGlobalIndexRequest>,
     ) -> Answer<pb::CreateIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let pb::CreateGlobalIndexRequest { table, columns, unique, if_revision } = request.get_ref();
+        let pb::CreateGlobalIndexRequest { table, columns, unique, if_revision } =
+            request.get_ref();
         let tables = self.tables_for(&request)?;
-        let change = |it: Tables| async move { it.create_global_index(table, columns, *unique).await };
+        let change =
+            |it: Tables| async move { it.create_global_index(table, columns, *unique).await };
         let (created, other_revision) = tables.change_at(table, *if_revision, change).await?;
         Ok(Response::new(pb::CreateIndexResponse { created, other_revision }))
     }

@@ -64,7 +64,8 @@ impl Tables {
         checks::table_name(name)?;
         let table = self.0.find_latest(name).await.map_err(failed)?;
         let table = table.ok_or_else(|| no_such_table(name))?;
-        let Settings { indexes, feed_retention_ms, global_indexes } = table.settings::<Table>().map_err(failed)?;
+        let Settings { indexes, feed_retention_ms, global_indexes } =
+            table.settings::<Table>().map_err(failed)?;
         let shards = match indexes.is_empty() {
             true => Vec::new(),
             false => self.0.read_each(&table, ReadyIndexes).await.map_err(failed)?,
@@ -77,7 +78,10 @@ impl Tables {
             indexes: indexes.into_iter().map(index).collect(),
             feed_retention_ms,
             takes_row_ends: true,
-            global_indexes: self.describe_global_indexes(&table, global_indexes).await.map_err(failed)?,
+            global_indexes: self
+                .describe_global_indexes(&table, global_indexes)
+                .await
+                .map_err(failed)?,
         })
     }
 

@@ -23,7 +23,8 @@ pub(super) async fn answer(
 ) -> Result<TransactResponse, Failure> {
     let (pb::TransactRequest { id, parts, may_reorder, fence }, served) =
         (request, frontend.served.by(permit.account()));
-    let (mut terms, mut commands, mut is_indexed) = (Terms::default(), Vec::with_capacity(parts.len()), false);
+    let (mut terms, mut commands, mut is_indexed) =
+        (Terms::default(), Vec::with_capacity(parts.len()), false);
     for pb::Part { table, mutations, gets } in parts {
         let table = find(&served, &table).await?;
         let command = writes::conditional(table.id, mutations, gets)?;
@@ -57,7 +58,8 @@ fn response(transacted: Transacted<Table>) -> Result<TransactResponse, Failure> 
             TransactResponse { failed_part: part as u32, unmet, ..not_applied }
         }
         Transacted::Rejected {
-            rejection: whole @ (Rejection::Duplicate(_) | Rejection::TooManyEntries), ..
+            rejection: whole @ (Rejection::Duplicate(_) | Rejection::TooManyEntries),
+            ..
         } => return Err(Code::Invalid.because(whole.to_string())),
         Transacted::Rejected { part, rejection } => {
             return Err(Code::Invalid.because(format!("in part {part}, {rejection}")));

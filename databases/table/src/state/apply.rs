@@ -60,9 +60,10 @@ impl Database for Table {
             Some(Borrowed::Write { table, partition, mutations }) => {
                 (table, partition, mutations, None)
             }
-            Some(Borrowed::WriteIf { table, partition, mutations, gets, .. } | Borrowed::PlannedWrite { table, partition, mutations, gets, .. }) => {
-                (table, partition, mutations, Some(gets))
-            }
+            Some(
+                Borrowed::WriteIf { table, partition, mutations, gets, .. }
+                | Borrowed::PlannedWrite { table, partition, mutations, gets, .. },
+            ) => (table, partition, mutations, Some(gets)),
             Some(Borrowed::EditEntries { place, edits }) => {
                 edits.iter().all(|edit| command.will_get(&edit.key(place.dataset)));
                 return;
@@ -125,7 +126,11 @@ impl Database for Table {
             },
             kind,
             needs_clock_poll: mutations.iter().any(has_ttl),
-            digest: if let Command::PlannedWrite { plan, .. } = command { Some(plan.request) } else { None },
+            digest: if let Command::PlannedWrite { plan, .. } = command {
+                Some(plan.request)
+            } else {
+                None
+            },
             ..Description::default()
         }
     }
@@ -195,7 +200,14 @@ fn apply<B: AsRef<[u8]>>(
         }
         Command::PlannedWrite { table, partition, mutations, conditions, gets, plan } => {
             let (partition, mutations) = (partition.as_ref(), mutations.as_ref());
-            return write(txn, table, partition, mutations, Some((&conditions, &gets)), Some(&plan));
+            return write(
+                txn,
+                table,
+                partition,
+                mutations,
+                Some((&conditions, &gets)),
+                Some(&plan),
+            );
         }
         Command::EditEntries { place, edits } => entries::edit(txn, place.dataset, &edits)?,
         Command::Confirm { table, index, address, value } => {

@@ -50,7 +50,7 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
         mutations: M,
         conditions: Vec<Conditions>,
         gets: Vec<Bytes>,
-        plan: Plan,
+        plan: Box<Plan>,
     },
     /// Changes entries of global indexes, in the transaction of their rows.
     EditEntries { place: Place, edits: Vec<Edit> },
@@ -93,6 +93,7 @@ impl Command {
 
     /// For a write.
     pub(crate) fn planned(self, plan: Plan) -> Self {
+        let plan = Box::new(plan);
         match self {
             Self::Write { table, partition, mutations } => {
                 let (conditions, gets) = Default::default();
@@ -184,6 +185,8 @@ pub enum Rejection {
          together, and an entry that moves counts twice; split it"
     )]
     TooManyEntries,
-    #[error("a row in a global index can have no time to live; leave that out, or an indexed column")]
+    #[error(
+        "a row in a global index can have no time to live; leave that out, or an indexed column"
+    )]
     IndexedRowExpires,
 }

@@ -91,7 +91,8 @@ pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Resul
         });
     }
     global::configure(txn, (table, &head), (&mut features, &mut chores), new.global_indexes)?;
-    let is_followed = features.has_feed() || !features.indexes.is_empty() || !features.global.is_empty();
+    let is_followed =
+        features.has_feed() || !features.indexes.is_empty() || !features.global.is_empty();
     head.mode = if is_followed { Mode::Followed } else { Mode::Plain };
     head.write(txn, table);
     features.write(txn, table);

@@ -3,8 +3,11 @@
 use std::io::{IsTerminal, stderr, stdin};
 use std::time::Duration;
 
+use anyhow::bail;
 use serde_json::json;
-use stratum_client::{Client, Description};
+use stratum_client::{Client, Description, GlobalIndex, Table};
+use stratum_table_api::json::global_index;
+use stratum_table_api::pb;
 
 use super::{Args, notation};
 
@@ -22,9 +25,18 @@ pub enum Command {
         yes: bool,
     },
     /// Index a column, while writes go on, and wait until that is done
+    #[command(after_help = "Example: stratum table index users email --unique")]
     Index {
         table: String,
-        column: String,
+        /// Only a global index may have several
+        #[arg(required = true, value_name = "COLUMN")]
+        columns: Vec<String>,
+        /// Shard the index by value, so that `lookup` asks one shard
+        #[arg(long)]
+        global: bool,
+        /// The same, and refuse writes that would give two rows the same values
+        #[arg(long)]
+        unique: bool,
         /// Drop the index instead
         #[arg(long)]
         drop: bool,
@@ -71,19 +83,17 @@ impl Args {
                     format!("table {table} {state}"),
                 )
             }
-            Command::Index { table, column, drop: true, .. } => {
-                let dropped = client.table(table).drop_index(column).await?;
-                let state = if dropped { "was dropped" } else { "was not there" };
-                self.print(json!({ "dropped": dropped }), format!("the index on {column} {state}"))
-            }
-            Command::Index { table, column, no_wait, .. } => {
-                let table = client.table(table);
-                let created = table.create_index(column).await?;
-                if !no_wait {
-                    table.await_index(column).await?;
+            &Command::Index { ref table, ref columns, global, unique, drop, no_wait } => {
+                let (table, is_global) = (client.table(table), global || unique);
+                if !is_global && columns.len() > 1 {
+                    bail!("only a global index may have several columns; add --global or --unique");
                 }
-                let state = if *no_wait { "is being built" } else { "is ready" };
-                self.print(json!({ "created": created }), format!("the index on {column} {state}"))
+                match drop {
+                    true => self.drop_index(&table, columns, is_global).await,
+                    false => {
+                        self.create_index(&table, columns, (is_global, unique), !no_wait).await
+                    }
+                }
             }
             Command::Feed { table, keep, off } => {
                 let retention = Some(*keep).filter(|_| !off);
@@ -95,8 +105,49 @@ impl Args {
         }
     }
 
+    async fn create_index(
+        &self,
+        table: &Table,
+        columns: &[String],
+        (is_global, is_unique): (bool, bool),
+        waits: bool,
+    ) -> anyhow::Result<()> {
+        let created = match (is_global, is_unique) {
+            (false, _) => table.create_index(&columns[0]).await?,
+            (true, false) => table.create_global_index(columns).await?,
+            (true, true) => table.create_unique_index(columns).await?,
+        };
+        match is_global {
+            true if waits => table.await_global_index(columns).await?,
+            false if waits => table.await_index(&columns[0]).await?,
+            _ => {}
+        }
+        let state = if waits { "is ready" } else { "is being built" };
+        self.print(json!({ "created": created }), format!("{} {state}", index(columns, is_global)))
+    }
+
+    async fn drop_index(
+        &self,
+        table: &Table,
+        columns: &[String],
+        is_global: bool,
+    ) -> anyhow::Result<()> {
+        let dropped = match is_global {
+            true => table.drop_global_index(columns).await?,
+            false => table.drop_index(&columns[0]).await?,
+        };
+        if !dropped
+            && !is_global
+            && table.describe().await?.global_indexes.iter().any(|it| it.columns == columns)
+        {
+            bail!("the index on {} is a global one; add --global to drop it", columns[0]);
+        }
+        let state = if dropped { "was dropped" } else { "was not there" };
+        self.print(json!({ "dropped": dropped }), format!("{} {state}", index(columns, is_global)))
+    }
+
     fn describe(&self, table: &str, description: Description) -> anyhow::Result<()> {
-        let Description { id, shards, indexes, feed_retention, .. } = description;
+        let Description { id, shards, indexes, global_indexes, feed_retention, .. } = description;
         let mut text =
             format!("table {table} (id {id})\n  shards: {shards}\n  {}", feed(feed_retention));
         for index in &indexes {
@@ -104,15 +155,35 @@ impl Args {
             text += &format!("\n  an index on {}: {state}", index.column);
         }
         let indexes = indexes.iter().map(|it| json!({ "column": it.column, "ready": it.is_ready }));
-        let json = json!({
+        let mut json = json!({
             "table": table,
             "id": id,
             "shards": shards,
             "indexes": Vec::from_iter(indexes),
             "feed_retention_ms": feed_retention.unwrap_or_default().as_millis(),
         });
+        let mut all_global = Vec::new();
+        for GlobalIndex { columns, is_unique: unique, is_ready: ready, obstacle, .. } in
+            global_indexes
+        {
+            let state = match &obstacle {
+                Some(why) => format!("it waits, since {why}"),
+                None => if ready { "ready" } else { "being built" }.into(),
+            };
+            let kind = if unique { "unique" } else { "global" };
+            text += &format!("\n  a {kind} index on {}: {state}", columns.join(" and "));
+            let obstacle = obstacle.unwrap_or_default();
+            all_global.push(global_index(pb::GlobalIndex { columns, unique, ready, obstacle }));
+        }
+        if !all_global.is_empty() {
+            json["global_indexes"] = all_global.into();
+        }
         self.print(json, text)
     }
+}
+
+fn index(columns: &[String], is_global: bool) -> String {
+    format!("the {}index on {}", if is_global { "global " } else { "" }, columns.join(" and "))
 }
 
 fn feed(retention: Option<Duration>) -> String {

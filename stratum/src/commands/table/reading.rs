@@ -1,11 +1,12 @@
 //! The commands that read more than one row.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use anyhow::bail;
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde_json::json;
-use stratum_client::{ChangeKind, Changes, Client, Error, Query, Row, Scan, Value, Watch};
+use stratum_client::{ChangeKind, Changes, Client, Error, LookUp, Query, Row, Scan, Value, Watch};
 
 use super::{Args, notation};
 
@@ -50,6 +51,17 @@ pub enum Command {
         /// Only lesser values of this one's kind
         #[arg(long, value_name = "VALUE", value_parser = notation::parse_value)]
         to: Option<Value>,
+        /// Stop after this many rows
+        #[arg(long)]
+        limit: Option<u32>,
+    },
+    /// Find rows by the columns of a global or a unique index
+    #[command(after_help = "Example: stratum table lookup users email=ada@example.org")]
+    Lookup {
+        table: String,
+        /// NAME=TEXT; or NAME:=8, NAME:=0.5, NAME:=true or NAME:=0xC0FFEE
+        #[arg(required = true, value_name = "COLUMN", value_parser = notation::parse_column)]
+        values: Vec<(String, Value)>,
         /// Stop after this many rows
         #[arg(long)]
         limit: Option<u32>,
@@ -99,6 +111,13 @@ impl Args {
                 let query = from.iter().cloned().fold(query, Query::from);
                 let query = to.iter().cloned().fold(query, Query::before);
                 self.print_rows(client.table(table).query(query), *limit).await
+            }
+            Command::Lookup { table, values, limit } => {
+                if BTreeSet::from_iter(values.iter().map(|(name, _)| name)).len() < values.len() {
+                    bail!("a column is named twice; give it one value");
+                }
+                let look_up = LookUp::of(values.clone()).page_rows(limit.unwrap_or(0));
+                self.print_rows(client.table(table).look_up(look_up), *limit).await
             }
             Command::Watch { table, partition, only_changes, after, once } => {
                 let partition = partition.as_deref().map(|name| self.key(name)).transpose()?;

@@ -50,6 +50,8 @@ pub enum Weakening {
     ChildIsBuilt,
     /// A look-up whose row no longer has the value answers that none has.
     LookUpGivesUp,
+    /// A drop takes an index away while some shard still answers look-ups from it.
+    DropsAtOnce,
     /// A shard takes claims of an index that it lacks.
     TakesAnyClaim,
     /// A loss leaves the shard's indexes as they were.
@@ -87,6 +89,7 @@ pub enum Step {
         row: usize,
     },
     Create,
+    BeginDrop,
     Drop,
     Deliver {
         shard: usize,
@@ -129,7 +132,7 @@ impl Model for GlobalIndex {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Create, Drop, Fill, NoteFilled, MakeReady, Split, Lose, ReadRow]);
+        steps.extend([Create, BeginDrop, Drop, Fill, NoteFilled, MakeReady, Split, Lose, ReadRow]);
         for shard in 0..SHARDS {
             let (row, value) = (shard, shard);
             steps.extend([Deliver { shard }, SeeFilled { shard }, Save { shard }]);

@@ -37,6 +37,7 @@ pub struct Definition {
     pub id: usize,
     pub is_ready: bool,
     pub is_rebuilt: bool,
+    pub is_dropping: bool,
     /// Whether any shard had had a loss when it was made.
     pub follows_loss: bool,
 }

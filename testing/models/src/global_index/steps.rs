@@ -47,9 +47,20 @@ impl GlobalIndex {
                 require(state.map.is_none())?;
                 define(state, false)?;
             }
-            Step::Drop => {
+            Step::BeginDrop => {
                 spend(&mut state.drops)?;
-                state.map.take()?;
+                let definition = state.map.as_mut()?;
+                *definition = Definition {
+                    is_ready: false,
+                    is_rebuilt: false,
+                    is_dropping: true,
+                    ..*definition
+                };
+            }
+            Step::Drop => {
+                let definition = state.map.take().filter(|it| it.is_dropping)?;
+                let has_heard = |it: &Shard| it.index.is_some_and(|it| it.definition == definition);
+                require(state.shards.iter().all(has_heard) || self.is(DropsAtOnce))?;
             }
             Step::Deliver { shard } => {
                 let map = state.map;
@@ -82,7 +93,7 @@ impl GlobalIndex {
             }
             Step::MakeReady => {
                 require(state.seen_filled == [true; SHARDS])?;
-                state.map.as_mut()?.is_ready = true;
+                state.map.as_mut().filter(|it| !it.is_dropping)?.is_ready = true;
             }
             Step::Split => {
                 require(!std::mem::replace(&mut state.is_split, true))?;
@@ -102,7 +113,7 @@ impl GlobalIndex {
             }
             Step::Rebuild { shard } => {
                 let (index, old) = (state.shards[shard].index?, state.map?);
-                require(index.is_suspect && index.definition.id == old.id)?;
+                require(index.is_suspect && index.definition.id == old.id && !old.is_dropping)?;
                 define(state, old.is_ready || old.is_rebuilt)?;
             }
             Step::ReadEntry { value } => {
@@ -177,7 +188,8 @@ impl GlobalIndex {
 fn define(state: &mut State, is_rebuilt: bool) -> Option<()> {
     let (id, follows_loss) = (state.next_id, state.shards.iter().any(|it| it.has_had_loss));
     require(id < IDS)?;
-    state.map = Some(Definition { id, is_ready: false, is_rebuilt, follows_loss });
+    state.map =
+        Some(Definition { id, is_ready: false, is_rebuilt, is_dropping: false, follows_loss });
     (state.next_id, state.seen_filled) = (id + 1, [false; SHARDS]);
     Some(())
 }

@@ -1,4 +1,5 @@
-//! Builds global indexes from the rows of the shards that this node leads, and has them built anew after a loss.
+//! Builds global indexes from the rows of the shards that this node leads, has them built anew after a loss,
+//! and finishes drops that were cut short.
 //!
 //! All of its progress is in the shards, so any node can go on from there, and two at once do no harm.
 
@@ -13,9 +14,9 @@ use stratum_table_api::json::text_or_bytes;
 use super::indexes_of;
 use crate::frontend::Tables;
 use crate::state::features::Features;
-use crate::state::global::GlobalIndex;
 use crate::state::global::build::{Unfilled, UnfilledPage, UnfilledRow};
 use crate::state::global::entries::{Claim, Edit, EntryChange};
+use crate::state::global::{GlobalIndex, Stage};
 use crate::state::keys::Address;
 use crate::{Command, Settings};
 
@@ -57,35 +58,55 @@ impl Tables {
             let Some(replica) = self.0.led_replica(shard) else { continue };
             let Ok(view) = replica.read_stale() else { continue };
             let own = self.0.read_view(&replica, view, move |it| Features::read(it, id)).await?;
-            for index in &indexes {
+            for index in indexes.iter().filter(|index| index.stage != Stage::Dropping) {
                 match own.global_index(index.id) {
                     Some(own) if own.is_suspect => self.begin_anew(name, table, index).await?,
                     Some(own) if own.unfilled.is_some() => {
-                        has_worked |= self.fill(Place { dataset: id, hash: first_hash }, index).await;
+                        has_worked |=
+                            self.fill(Place { dataset: id, hash: first_hash }, index).await;
                     }
                     _ => {}
                 }
             }
         }
-        let is_any_building = indexes.iter().any(|index| !index.is_ready);
-        if is_any_building && self.0.led_replica(table.shard_of(0)).is_some() {
-            self.make_built_ones_ready(name).await?;
+        if self.0.led_replica(table.shard_of(0)).is_some() {
+            if indexes.iter().any(|index| index.stage.is_building()) {
+                self.make_built_ones_ready(name).await?;
+            }
+            let dropping = indexes.iter().find(|index| index.stage == Stage::Dropping);
+            if let Some(index) = dropping.filter(|_| !table.notes.is_unsettled) {
+                self.finish_drop(name, index.id).await?;
+            }
         }
         Ok(has_worked)
     }
 
     /// Under another ID, so that the old entries go whole.
-    async fn begin_anew(&self, name: &str, table: &Dataset, old: &GlobalIndex) -> Result<(), Failure> {
+    async fn begin_anew(
+        &self,
+        name: &str,
+        table: &Dataset,
+        old: &GlobalIndex,
+    ) -> Result<(), Failure> {
         let new = self.define(table, old.columns.clone(), old.is_unique).await?;
         let replace = |settings: &mut Settings| {
             for index in settings.global_indexes.iter_mut().filter(|it| it.id == old.id) {
-                *index = GlobalIndex { is_rebuilt: index.is_ready || index.is_rebuilt, ..new.clone() };
+                *index = match index.stage {
+                    Stage::Building => new.clone(),
+                    Stage::Rebuilding | Stage::Ready => {
+                        GlobalIndex { stage: Stage::Rebuilding, ..new.clone() }
+                    }
+                    Stage::Dropping => continue,
+                };
             }
             Ok(())
         };
         self.0.configure(name, replace).await?;
         self.0.host().mark("global_index.begun_anew");
-        tracing::warn!("the global index of {name:?} on {:?} is built again after a loss", old.columns);
+        tracing::warn!(
+            "the global index of {name:?} on {:?} is built again after a loss",
+            old.columns
+        );
         Ok(())
     }
 
@@ -101,7 +122,8 @@ impl Tables {
     async fn fill_page(&self, place: Place, index: &GlobalIndex) -> Result<bool, Failure> {
         let page = self.0.read(Unfilled { place, index: index.id }).await?;
         let Some(UnfilledPage { rows, mut next, obstacle: known }) = page else { return Ok(false) };
-        let filling = Vec::from_iter(rows.iter().map(|row| self.fill_row(place.dataset, index, row)));
+        let filling =
+            Vec::from_iter(rows.iter().map(|row| self.fill_row(place.dataset, index, row)));
         let (mut obstacle, mut is_whole) = (String::new(), true);
         for (row, filled) in rows.iter().zip(join_all(filling).await) {
             if filled != Ok(None) {
@@ -147,7 +169,9 @@ impl Tables {
         let holder = self.0.read(Claim { table, index: index.id, value }).await?;
         let becomes = holder.clone().or_else(|| Some(address.clone()));
         let is_confirmed = send(EntryChange::Claim { was: holder.clone(), becomes }).await?;
-        let Some(other) = holder.filter(|it| is_confirmed && it != address) else { return Ok(None) };
+        let Some(other) = holder.filter(|it| is_confirmed && it != address) else {
+            return Ok(None);
+        };
         let [one, other] = [name_of(address)?, name_of(&other)?];
         Ok(Some(format!("the rows {one} and {other} have the same value; delete it from one")))
     }

@@ -85,7 +85,9 @@ impl LookUp {
     ) -> Next {
         let only = match &entries {
             Some(Entries::Unique(address)) => address.as_ref(),
-            Some(Entries::Page { addresses, next: None }) if addresses.len() == 1 => addresses.first(),
+            Some(Entries::Page { addresses, next: None }) if addresses.len() == 1 => {
+                addresses.first()
+            }
             _ => None,
         };
         match only.and_then(|address| self.readable(permit, address)) {
@@ -115,11 +117,13 @@ impl LookUp {
             let Found::Entries(found) = found else { break };
             match *found {
                 Entries::NoIndex => {
-                    let why = format!("the table has no global index on just {columns:?}; create one");
+                    let why =
+                        format!("the table has no global index on just {columns:?}; create one");
                     return Err(Code::Invalid.because(why));
                 }
                 Entries::NotReady => {
-                    let why = format!("the global index on {columns:?} is being built; retry later");
+                    let why =
+                        format!("the global index on {columns:?} is being built; retry later");
                     return Err(Code::Refused.because(why));
                 }
                 Entries::Unique(address) => {
@@ -146,7 +150,8 @@ impl LookUp {
                 }
             }
         }
-        Err(Code::Refused.because("the look-up found only rows that had changed or are hidden; retry"))
+        Err(Code::Refused
+            .because("the look-up found only rows that had changed or are hidden; retry"))
     }
 
     fn position_after(&self, address: &[u8]) -> Bytes {
@@ -162,7 +167,10 @@ impl LookUp {
     ) -> Result<(BTreeMap<usize, Bytes>, Asked), Failure> {
         let key = |(at, address): (usize, &Bytes)| {
             let Address { partition, sort, .. } = self.readable(permit, address)?;
-            Some((at, pb::Key { partition: address.slice_ref(partition), sort: address.slice_ref(sort) }))
+            Some((
+                at,
+                pb::Key { partition: address.slice_ref(partition), sort: address.slice_ref(sort) },
+            ))
         };
         let (places, keys): (Vec<_>, _) = addresses.iter().enumerate().filter_map(key).unzip();
         let request = pb::BatchGetRequest { table: self.name.clone(), keys };

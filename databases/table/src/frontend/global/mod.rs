@@ -14,7 +14,7 @@ use stratum_table_api::pb::{self, Code};
 use super::tables::failed;
 use super::{Tables, checks, no_such_table};
 use crate::state::global::build::Survey;
-use crate::state::global::{GlobalIndex, ShardIndex};
+use crate::state::global::{GlobalIndex, GlobalIndexId, ShardIndex, Stage};
 use crate::{Settings, Table};
 
 impl Tables {
@@ -33,6 +33,10 @@ impl Tables {
         let add = |settings: &mut Settings| {
             let indexes = &mut settings.global_indexes;
             let why = match indexes.iter().find(|it| it.columns == new.columns) {
+                Some(old) if old.stage == Stage::Dropping => {
+                    return Err(FailureKind::Unavailable
+                        .because("that index is still being dropped; retry"));
+                }
                 Some(old) if old.is_unique == is_unique => return Ok(false),
                 Some(old) => format!(
                     "these columns have a global index that is {}; drop that first",
@@ -42,7 +46,9 @@ impl Tables {
                     indexes.push(new.clone());
                     return Ok(true);
                 }
-                None => format!("the table has {GLOBAL_INDEXES_MAX} global indexes; drop one first"),
+                None => {
+                    format!("the table has {GLOBAL_INDEXES_MAX} global indexes; drop one first")
+                }
             };
             Err(FailureKind::Invalid.because(why))
         };
@@ -59,10 +65,29 @@ impl Tables {
     ) -> Result<bool, pb::Failure> {
         checks::table_name(name)?;
         let columns = checks::global_columns(columns)?;
-        let remove = |settings: &mut Settings| {
-            Ok(settings.global_indexes.extract_if(.., |it| it.columns == columns).count() > 0)
+        let begin = |settings: &mut Settings| {
+            let mut found = settings.global_indexes.iter_mut().find(|it| it.columns == columns);
+            found.iter_mut().for_each(|index| index.stage = Stage::Dropping);
+            Ok(found.map(|index| index.id))
         };
-        self.0.configure(name, remove).await.map_err(failed)
+        let Some(id) = self.0.configure(name, begin).await.map_err(failed)? else {
+            return Ok(false);
+        };
+        let unconfirmed = |why| Code::OutcomeUnknown.because(format!("the drop has begun: {why}"));
+        Self(self.0.if_revision(None))
+            .finish_drop(name, id)
+            .await
+            .map(|()| true)
+            .map_err(unconfirmed)
+    }
+
+    /// Only once every shard has heard that the index is being dropped.
+    async fn finish_drop(&self, name: &str, id: GlobalIndexId) -> Result<(), Failure> {
+        let remove = |settings: &mut Settings| {
+            settings.global_indexes.retain(|index| index.id != id);
+            Ok(())
+        };
+        self.0.configure(name, remove).await
     }
 
     pub(super) async fn describe_global_indexes(
@@ -76,15 +101,14 @@ impl Tables {
         let shards = self.0.read_each(table, Survey).await?;
         let describe = |GlobalIndex { id, columns, is_unique, .. }| {
             let all = || shards.iter().map(|(own, _)| own.iter().find(|it| it.definition.id == id));
-            let is_ready = |it: &ShardIndex| it.definition.is_ready && !it.is_suspect;
             pb::GlobalIndex {
                 columns,
                 unique: is_unique,
-                ready: all().all(|it| it.is_some_and(is_ready)),
+                ready: all().all(|it| it.is_some_and(ShardIndex::is_ready)),
                 obstacle: all().flatten().map(|it| it.obstacle.clone()).max().unwrap_or_default(),
             }
         };
-        Ok(indexes.into_iter().map(describe).collect())
+        Ok(indexes.into_iter().filter(|it| it.stage != Stage::Dropping).map(describe).collect())
     }
 
     pub(super) fn check_format(&self) -> Result<(), pb::Failure> {
@@ -103,7 +127,7 @@ impl Tables {
     ) -> Result<GlobalIndex, Failure> {
         let losses = self.0.read_each(table, Survey).await?.into_iter().map(|(_, loss)| loss);
         let (id, last_loss) = (self.0.host().random(), losses.max().unwrap_or(0));
-        Ok(GlobalIndex { id, columns, is_unique, is_ready: false, is_rebuilt: false, last_loss })
+        Ok(GlobalIndex { id, columns, is_unique, stage: Stage::Building, last_loss })
     }
 
     async fn make_built_ones_ready(&self, name: &str) -> Result<(), Failure> {
@@ -111,13 +135,14 @@ impl Tables {
         let shards = self.0.read_each(&table, Survey).await?;
         let is_due = |index: &GlobalIndex| {
             let is_filled = |it: &ShardIndex| it.definition.id == index.id && it.unfilled.is_none();
-            !index.is_ready && shards.iter().all(|(own, _)| own.iter().any(is_filled))
+            index.stage.is_building() && shards.iter().all(|(own, _)| own.iter().any(is_filled))
         };
         if !table.settings::<Table>()?.global_indexes.iter().any(is_due) {
             return Ok(());
         }
         let make_ready = |settings: &mut Settings| {
-            settings.global_indexes.iter_mut().for_each(|index| index.is_ready |= is_due(index));
+            let due = settings.global_indexes.iter_mut().filter(|index| is_due(index));
+            due.for_each(|index| index.stage = Stage::Ready);
             Ok(())
         };
         self.0.configure(name, make_ready).await

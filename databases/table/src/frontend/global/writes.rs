@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use stratum_layers::fencing::{Fence, ShardLocal};
 use stratum_serving::{PARTS_MAX, PATIENCE, Served, Transacted, Transacting};
-use stratum_stack::FailureKind::{OverBudget, Outdated, Overloaded};
+use stratum_stack::FailureKind::{Outdated, OverBudget, Overloaded};
 use stratum_stack::{Answer, Attachments, DatasetId, Failure, Place, digest_of};
 
 use crate::frontend::Tables;
@@ -175,15 +175,18 @@ impl Tables {
                 }
             }
         }
-        let holders = claims.iter().map(async |(&(table, index, value), rows)| match guesses_claims {
-            true => Ok(rows.leaving.first().cloned()),
-            false => self.0.read(Claim { table, index, value }).await,
-        });
+        let holders =
+            claims.iter().map(async |(&(table, index, value), rows)| match guesses_claims {
+                true => Ok(rows.leaving.first().cloned()),
+                false => self.0.read(Claim { table, index, value }).await,
+            });
         let holders = try_join_all(Vec::from_iter(holders)).await?;
         for (((table, index, value), rows), was) in claims.into_iter().zip(holders) {
             // A claim that stays as it is has a part too, or the builder could add it meanwhile.
-            let edit = |becomes| {
-                Edit { index, value, change: EntryChange::Claim { was: was.clone(), becomes } }
+            let edit = |becomes| Edit {
+                index,
+                value,
+                change: EntryChange::Claim { was: was.clone(), becomes },
             };
             let mut holders = rows.coming;
             holders.extend(was.clone().filter(|it| !rows.leaving.contains(it)));

@@ -30,7 +30,9 @@ impl Failed {
 impl From<Status> for Failed {
     fn from(failure: Status) -> Self {
         let (status, code) = match Code::standing_for(failure.code()) {
-            Some(Code::Invalid) if failure.message().starts_with(Failure::DUPLICATE) => (StatusCode::CONFLICT, "duplicate"),
+            Some(Code::Invalid) if failure.message().starts_with(Failure::DUPLICATE) => {
+                (StatusCode::CONFLICT, "duplicate")
+            }
             Some(Code::Invalid) => (StatusCode::BAD_REQUEST, "invalid"),
             Some(Code::Denied) => (StatusCode::FORBIDDEN, "denied"),
             Some(Code::NoSuchTable) => (StatusCode::NOT_FOUND, "no_such_table"),

@@ -98,8 +98,12 @@ async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer 
         ("PUT", _, Some(["indexes", column])) => tables::create_index(call, text(column)?).await,
         ("DELETE", _, Some(["indexes", column])) => tables::drop_index(call, text(column)?).await,
         ("GET", _, Some(["indexes", column, "rows"])) => reads::query(call, text(column)?).await,
-        ("PUT", _, Some(["global-indexes", columns @ ..])) => tables::create_global_index(call, texts(columns)?).await,
-        ("DELETE", _, Some(["global-indexes", columns @ ..])) => tables::drop_global_index(call, texts(columns)?).await,
+        ("PUT", _, Some(["global-indexes", columns @ ..])) => {
+            tables::create_global_index(call, texts(columns)?).await
+        }
+        ("DELETE", _, Some(["global-indexes", columns @ ..])) => {
+            tables::drop_global_index(call, texts(columns)?).await
+        }
         ("POST", _, Some(["lookup"])) => reads::look_up(call).await,
         ("GET", _, Some(["watch"])) => watch::watch(call).await,
         ("POST", _, Some(["watch"])) => watch::resume(call).await,

@@ -113,6 +113,16 @@ pub(super) async fn query(mut call: Call, column: String) -> Answer {
     page(&call, call.service.query_index(call.request(query)?).await?.into_inner()).await
 }
 
+pub(super) async fn look_up(mut call: Call) -> Answer {
+    let look_up = pb::LookUpRequest {
+        table: call.table.clone(),
+        values: super::writes::values(call.body(r#"{"email": "ada@example.org"}"#).await?)?,
+        page: call.token("page")?.unwrap_or_default(),
+        limit: call.number("limit")?.unwrap_or(0),
+    };
+    page(&call, call.service.look_up(call.request(look_up)?).await?.into_inner()).await
+}
+
 async fn page(call: &Call, RowsPage { rows, next }: RowsPage) -> Answer {
     reply(Page { next: next.map(hex::encode), rows: call.pace_rows(rows).await })
 }

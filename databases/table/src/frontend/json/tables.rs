@@ -67,8 +67,10 @@ pub(super) async fn drop_index(mut call: Call, column: String) -> Answer {
 }
 
 pub(super) async fn create_global_index(mut call: Call, columns: Vec<String>) -> Answer {
-    let (table, unique, if_revision) = (call.table.clone(), call.flag("unique")?, call.number("if_revision")?);
-    let request = call.request(pb::CreateGlobalIndexRequest { table, columns, unique, if_revision })?;
+    let (table, unique, if_revision) =
+        (call.table.clone(), call.flag("unique")?, call.number("if_revision")?);
+    let request =
+        call.request(pb::CreateGlobalIndexRequest { table, columns, unique, if_revision })?;
     let done = call.service.create_global_index(request).await?.into_inner();
     reply_unless(done.other_revision, json!({ "created": done.created }))
 }

@@ -151,7 +151,7 @@ fn updating(columns: Columns, ttl_ms: Option<u64>) -> Result<Change, Failed> {
     Ok(Change::Update(Update { columns: values(set)?, remove, ttl_ms }))
 }
 
-fn values(columns: Columns) -> Result<BTreeMap<String, Value>, Failed> {
+pub(super) fn values(columns: Columns) -> Result<BTreeMap<String, Value>, Failed> {
     let parse = |(name, json): (String, Box<RawValue>)| match parse_value(json.get()) {
         Ok(value) => Ok((name, value)),
         Err(why) => Err(invalid(format!("column {name:.64} {why}"))),

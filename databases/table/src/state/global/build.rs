@@ -91,7 +91,8 @@ pub(crate) fn confirm(
     index: GlobalIndexId,
     (address, value): (&[u8], ValueId),
 ) -> Step {
-    let (features, row) = (Features::read(txn, table)?, txn.get(&Space::Rows.key(table, &[address]))?);
+    let (features, row) =
+        (Features::read(txn, table)?, txn.get(&Space::Rows.key(table, &[address]))?);
     let index = features.global_index(index).map(|it| &it.definition);
     match index.and_then(|index| index.values_in(row.map(StoredRow).as_ref())) {
         Some(values) if ValueId::of(&values) == value => Ok(()),

@@ -10,7 +10,7 @@ use stratum_serving::Query;
 use stratum_stack::{DatasetId, Direction, FailureKind, Fault, Place, Read, Txn, View};
 use stratum_table_api::{VALUE_HASHES, partition_hash, value_hash};
 
-use super::GlobalIndexId;
+use super::{GlobalIndexId, Stage};
 use crate::Table;
 use crate::state::features::Features;
 use crate::state::keys::{self, Key, PREFIX_BYTES, Space};
@@ -106,7 +106,10 @@ impl Edit {
     }
 
     pub(crate) fn adds(&self) -> bool {
-        matches!(self.change, EntryChange::Add(_) | EntryChange::Claim { was: None, becomes: Some(_) })
+        matches!(
+            self.change,
+            EntryChange::Add(_) | EntryChange::Claim { was: None, becomes: Some(_) }
+        )
     }
 
     pub(crate) fn key(&self, table: DatasetId) -> Key {
@@ -192,7 +195,10 @@ pub(crate) enum Entries {
     NotReady,
     Unique(Option<Bytes>),
     /// With the position to go on from, if there may be more.
-    Page { addresses: Vec<Bytes>, next: Option<Bytes> },
+    Page {
+        addresses: Vec<Bytes>,
+        next: Option<Bytes>,
+    },
 }
 
 impl Entries {
@@ -215,7 +221,10 @@ impl Wanted {
         let found = features.global.iter().find(|it| it.definition.columns == self.columns);
         let index = match found {
             None => return Ok(Entries::NoIndex),
-            Some(index) if index.is_suspect || !index.definition.is_ready => {
+            Some(index) if index.definition.stage == Stage::Dropping => {
+                return Ok(Entries::NoIndex);
+            }
+            Some(index) if !index.is_ready() => {
                 return Ok(Entries::NotReady);
             }
             Some(index) => &index.definition,

@@ -28,12 +28,27 @@ pub struct GlobalIndex {
     /// In the order of their names. They tell it from the table's others.
     pub columns: Vec<String>,
     pub is_unique: bool,
-    /// Every shard has given it all of its rows.
-    pub is_ready: bool,
-    /// It replaces one that was ready before a loss.
-    pub is_rebuilt: bool,
+    pub stage: Stage,
     /// The latest [loss](last_loss) that any of the table's shards had had before it was defined.
     pub last_loss: u64,
+}
+
+/// Writes keep an index at every stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Building,
+    /// In place of one that was ready before a loss.
+    Rebuilding,
+    /// Every shard has given it all of its rows. Only now does it answer look-ups.
+    Ready,
+    /// No shard may stop keeping it while another still answers from it.
+    Dropping,
+}
+
+impl Stage {
+    pub(crate) fn is_building(self) -> bool {
+        matches!(self, Self::Building | Self::Rebuilding)
+    }
 }
 
 /// What one shard has made of a [`GlobalIndex`].
@@ -51,8 +66,11 @@ pub struct ShardIndex {
 impl ShardIndex {
     /// A unique index that was ready must not let in a value that it cannot check.
     fn takes_new_values(&self) -> bool {
-        let GlobalIndex { is_unique, is_ready, is_rebuilt, .. } = self.definition;
-        !is_unique || !self.is_suspect && (is_ready || !is_rebuilt)
+        !self.definition.is_unique || !self.is_suspect && self.definition.stage != Stage::Rebuilding
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.definition.stage == Stage::Ready && !self.is_suspect
     }
 }
 
@@ -77,7 +95,8 @@ pub(super) fn configure(
                 unfilled: (!head.is_unwritten()).then(Bytes::new),
                 obstacle: String::new(),
                 // The loss may have taken the shard back to before the index, with its entries.
-                is_suspect: last_loss(txn)? > definition.last_loss || definition.is_ready,
+                is_suspect: last_loss(txn)? > definition.last_loss
+                    || definition.stage == Stage::Ready,
                 definition,
             },
         });

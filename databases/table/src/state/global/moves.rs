@@ -80,7 +80,9 @@ impl GlobalIndex {
         let names_any = |names: &[u8]| self.pick(Cells::of(names)).any(|it| it.is_some());
         match change {
             Change::Add { column, .. } => self.columns.contains(column),
-            Change::Update { columns, remove, .. } => names_any(&columns.0) || names_any(&remove.0.0),
+            Change::Update { columns, remove, .. } => {
+                names_any(&columns.0) || names_any(&remove.0.0)
+            }
             _ => true,
         }
     }
@@ -96,7 +98,8 @@ impl GlobalIndex {
                 | Change::PutUntil { columns, .. } => values = all_of(Cells::of(&columns.0)),
                 Change::Delete => values.fill(None),
                 Change::Update { columns, remove, .. } => {
-                    let given = self.pick(Cells::of(&columns.0)).zip(self.pick(Cells::of(&remove.0.0)));
+                    let given =
+                        self.pick(Cells::of(&columns.0)).zip(self.pick(Cells::of(&remove.0.0)));
                     for (value, (new, removed)) in values.iter_mut().zip(given) {
                         if new.or(removed).is_some() {
                             *value = new.map(Cow::Borrowed);
@@ -153,7 +156,8 @@ impl Query for Forecast {
         let (indexes, partition) = (Vec::from_iter(indexes), Partition::new(*table, partition));
         let (mut by_row, mut moves) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for Mutation { sort, change, .. } in mutations {
-            if let Some(change) = change.as_ref().filter(|it| indexes.iter().any(|ix| ix.minds(it))) {
+            if let Some(change) = change.as_ref().filter(|it| indexes.iter().any(|ix| ix.minds(it)))
+            {
                 by_row.entry(sort).or_default().push(change);
             }
         }
@@ -164,7 +168,11 @@ impl Query for Forecast {
             let (row, address) = (partition.get(view, sort)?, &partition.key(sort)[PREFIX_BYTES..]);
             moves.extend(indexes.iter().filter_map(|index| {
                 let row = row.as_ref();
-                Move::between(index, address, [index.values_in(row), index.values_after(row, &changes)])
+                Move::between(
+                    index,
+                    address,
+                    [index.values_in(row), index.values_after(row, &changes)],
+                )
             }));
         }
         Ok(Foreseen { moves, indexes })
@@ -185,7 +193,8 @@ impl<'a> OldRows<'a> {
         let mut rows = BTreeMap::new();
         // A promised write was checked when it was tried.
         if !indexes.is_empty() && !txn.is_promised() {
-            for sort in mutations.iter().filter(|it| it.change.is_some()).map(|it| it.sort.as_ref()) {
+            for sort in mutations.iter().filter(|it| it.change.is_some()).map(|it| it.sort.as_ref())
+            {
                 txn.begin_part(ROW_ALLOWANCE);
                 rows.insert(sort, partition.get(txn, sort)?);
             }
@@ -206,7 +215,8 @@ impl<'a> OldRows<'a> {
             return Err(Rejection::TooManyEntries.into());
         }
         let moves = self.moves(txn, indexes, partition)?;
-        let is_planned = plan.map_or(moves.is_empty(), |plan| plan.moves == digest_of_moves(&moves));
+        let is_planned =
+            plan.map_or(moves.is_empty(), |plan| plan.moves == digest_of_moves(&moves));
         if !is_planned && !txn.is_promised() {
             let why = "the write changes a global index in a way that was not foreseen; try again";
             return Err(txn.refuse(FailureKind::Outdated.because(why)).into());
@@ -217,7 +227,12 @@ impl<'a> OldRows<'a> {
         }
     }
 
-    fn moves(self, txn: &mut Txn, indexes: &[ShardIndex], partition: &Partition) -> Step<Vec<Move>> {
+    fn moves(
+        self,
+        txn: &mut Txn,
+        indexes: &[ShardIndex],
+        partition: &Partition,
+    ) -> Step<Vec<Move>> {
         let mut moves = Vec::new();
         for (sort, old) in self.0 {
             txn.begin_part(ROW_ALLOWANCE);
@@ -227,7 +242,9 @@ impl<'a> OldRows<'a> {
                 if values[1].is_some() && new.as_ref().and_then(StoredRow::expiry).is_some() {
                     return Err(Rejection::IndexedRowExpires.into());
                 }
-                let Some(made) = Move::between(&index.definition, address, values) else { continue };
+                let Some(made) = Move::between(&index.definition, address, values) else {
+                    continue;
+                };
                 if made.to.is_some() && !index.takes_new_values() {
                     let why = format!(
                         "the unique index on {:?} is being built again after a loss of writes, and \

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb;
+use stratum_table_api::pb::call::Request;
 use tokio::time::Instant;
 
 use crate::nodes::{Node, Nodes, first_usable};

@@ -6,7 +6,6 @@
 pub mod frontend;
 mod state;
 
-pub use state::global::GlobalIndex;
 pub use state::{
     AllRows, Change, ColumnNames, Columns, Command, Conditions, Mutation, Page, Partition,
     Rejection, Settings, StoredRow, Table, Written,

@@ -49,6 +49,8 @@ enum Subject {
     Upkeep,
     /// Transactions among accounts, while shards split and move.
     Transactions,
+    /// Global indexes that are kept, built and dropped, while shards split and move.
+    GlobalIndexes,
     /// As `stack`, with one disk that hangs or fills, or replica that halts, and no other fault.
     Stalls,
     /// As `stack`, while all of a shard's replicas meet what looks like damage.
@@ -90,6 +92,7 @@ impl Subject {
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
             Subject::Transactions => stratum_sim::stack::simulate_transactions,
+            Subject::GlobalIndexes => stratum_sim::stack::simulate_global_indexes,
             Subject::RestoredTransactions => {
                 stratum_sim::stack::backups::transactions::no_restore_tears_a_transaction
             }

@@ -182,6 +182,15 @@ fn transactions_are_strictly_serializable() {
 }
 
 #[test]
+fn global_indexes_agree_with_the_rows() {
+    let report = run(stratum_sim::stack::simulate_global_indexes, 16);
+    assert_reached(&report, "client", "duplicate looked_up looked_up_in_built");
+    assert_reached(&report, "global_index", "planned_again");
+    assert_reached(&report, "fault", "coordinator_died coordinator_paused");
+    assert_reached(&report, "operator", "split");
+}
+
+#[test]
 fn the_cluster_looks_after_itself() {
     let report = run(stratum_sim::stack::simulate_upkeep, 24);
     assert_reached(&report, "fault", "controller_died controller_paused");

@@ -22,7 +22,8 @@ use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
 use super::{Frontend, checks, find, global, rights, transactions, translate, writes};
-use crate::{Command, GlobalIndex, Table};
+use crate::state::global::GlobalIndex;
+use crate::{Command, Table};
 
 const MUTATION_BYTES: usize = 512;
 /// A transaction's part has a future, a job and a copy at its coordinator.

@@ -27,15 +27,15 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use global::writes::Terms;
 pub use rights::needs;
-pub use server::{Services, open};
+pub use server::{Services, call_alone, open, open_without_port};
 use stratum_host::{Counter, Host};
 use stratum_serving::Served;
 use stratum_stack::{Dataset, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 pub use tables::Tables;
 
+use self::global::writes::Terms;
 use self::reads::Read;
 use crate::Table;
 
@@ -57,7 +57,7 @@ impl Frontend {
         let host = served.host().clone();
         let metrics = host.metrics();
         Self {
-            tables: Tables::new(served.clone()).building_global_indexes(),
+            tables: Tables::new(served.clone()),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
             served: served.answering::<Read>().transacting(),

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use axum::response::Response;
+use stratum_access::Permit;
 use stratum_frontend::Health;
 use stratum_frontend::Requests;
 use stratum_serving::Served;
-use stratum_table_api::DESCRIPTORS;
 use stratum_table_api::limits::MESSAGE_BYTES_MAX;
 use stratum_table_api::shallow::table_store_server::SERVICE_NAME;
 use stratum_table_api::shallow::table_store_server::TableStoreServer;
+use stratum_table_api::{DESCRIPTORS, pb};
 use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Status};
@@ -34,6 +35,7 @@ pub struct Services {
 /// `secret` signs sessions, so it is the same on every node.
 pub fn open(served: Served<Table>, secret: Vec<u8>) -> Services {
     let frontend = Arc::new(Frontend::new(served, secret));
+    frontend.tables.start_building();
     let tables = TableStoreServer::new(Service(frontend.clone()))
         .max_decoding_message_size(MESSAGE_BYTES_MAX);
     let finishing = axum::middleware::map_response(finish);
@@ -61,6 +63,25 @@ pub fn open(served: Served<Table>, secret: Vec<u8>) -> Services {
         .add_service(InterceptedService::new(v1, charge_for_reflection))
         .add_service(InterceptedService::new(v1alpha, charge_for_reflection));
     Services { grpc, json: super::json::router(frontend) }
+}
+
+/// For a simulated node, in place of [`open`].
+pub fn open_without_port(served: Served<Table>) {
+    Frontend::new(served, Vec::new()).tables.start_building();
+}
+
+/// For a simulated client of such a node, who has every right.
+pub async fn call_alone(
+    served: Served<Table>,
+    secret: &[u8],
+    call: pb::call::Request,
+) -> pb::reply::Response {
+    let mut request = Request::new(call);
+    request.extensions_mut().insert(Permit::UNLIMITED.charging(served.account().clone()));
+    match Service(Arc::new(Frontend::new(served, secret.into()))).call_alone(request).await {
+        Ok(response) => response.decode_rows().expect("a node has encoded them"),
+        Err(status) => pb::reply::Response::Failure(status.into()),
+    }
 }
 
 fn charge_for_reflection(request: Request<()>) -> Result<Request<()>, Status> {

@@ -322,7 +322,10 @@ impl Service {
     }
 
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
-    async fn call_alone(&self, request: Request<call::Request>) -> Result<reply::Response, Status> {
+    pub async fn call_alone(
+        &self,
+        request: Request<call::Request>,
+    ) -> Result<reply::Response, Status> {
         let mut exchange = Exchange::new(self.0.clone(), permit_of(&request).clone());
         let request = request.into_inner();
         let is_read = !request.is_write();

@@ -28,7 +28,12 @@ async fn start(columns: &[&str], is_unique: bool) -> (Cluster, Client, Table) {
     (cluster, client, table)
 }
 
-async fn build(cluster: &Cluster, table: &Table, columns: &[&str], is_unique: bool) -> Result<(), Error> {
+async fn build(
+    cluster: &Cluster,
+    table: &Table,
+    columns: &[&str],
+    is_unique: bool,
+) -> Result<(), Error> {
     match is_unique {
         true => table.create_unique_index(columns).await?,
         false => table.create_global_index(columns).await?,
@@ -40,7 +45,8 @@ async fn build(cluster: &Cluster, table: &Table, columns: &[&str], is_unique: bo
 /// The partitions of the rows that are found, in order.
 async fn found(table: &Table, look_up: LookUp) -> Vec<String> {
     let rows: Vec<_> = table.look_up(look_up).try_collect().await.unwrap();
-    let mut names = Vec::from_iter(rows.iter().map(|it| String::from_utf8_lossy(&it.key.partition).into()));
+    let mut names =
+        Vec::from_iter(rows.iter().map(|it| String::from_utf8_lossy(&it.key.partition).into()));
     names.sort();
     names
 }
@@ -180,7 +186,8 @@ async fn a_dropped_index_leaves_no_claim_to_its_successor() {
 #[tokio::test]
 async fn a_retry_gets_its_first_answer_though_it_would_now_move_other_entries() {
     let cluster = Cluster::start().await;
-    let (table, session) = (cluster.client(&[1]).table(TABLE), open_session(&mut cluster.stub(1).await).await);
+    let (table, session) =
+        (cluster.client(&[1]).table(TABLE), open_session(&mut cluster.stub(1).await).await);
     let mut pipeline = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
     let adding = |request, partition| {
         let id = Some(pb::WriteId { session: session.clone(), request, settled_below: 0 });
@@ -206,7 +213,12 @@ async fn a_node_that_has_not_heard_of_an_index_cannot_write_around_it() {
     let mut pipeline = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
     assert_eq!(code(&pipeline.call(Request::Write(write([add("a", "", "w", 1)]))).await), None);
     let columns = vec!["v".into()];
-    let request = pb::CreateGlobalIndexRequest { table: TABLE.into(), columns, unique: true, if_revision: None };
+    let request = pb::CreateGlobalIndexRequest {
+        table: TABLE.into(),
+        columns,
+        unique: true,
+        if_revision: None,
+    };
     cluster.stub(1).await.create_global_index(request).await.unwrap();
     let writing = Request::Write(write([put("a", "", blob(1))]));
     assert_eq!(code(&pipeline.call(writing.clone()).await), Some(Code::Refused));
@@ -221,7 +233,7 @@ async fn what_an_index_cannot_keep_is_refused_with_advice() {
     assert!(is_invalid(table.write("a", puts(100)).await, "split it"));
     table.write("a", puts(99)).await.unwrap();
     table.write("a", puts(150)).await.unwrap();
-    let lasting = Mutation::update("0", [("w", 1)]).expires_after(Duration::from_secs(60));
+    let lasting = Mutation::update("0", [("w", 1)]).ttl(Duration::from_secs(60));
     assert!(is_invalid(table.write("a", [lasting.clone()]).await, "time to live"));
     table.write("b", [lasting]).await.unwrap();
 

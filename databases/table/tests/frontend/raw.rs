@@ -75,6 +75,7 @@ pub async fn unary(stub: &mut Stub, request: Request) -> Result<Response, Status
         Request::Scan(scan) => Response::Scan(stub.scan(scan).await?.into_inner()),
         Request::Write(write) => Response::Write(stub.write(write).await?.into_inner()),
         Request::Transact(it) => Response::Transact(stub.transact(it).await?.into_inner()),
+        Request::LookUp(it) => Response::LookUp(stub.look_up(it).await?.into_inner()),
         Request::ConditionalWrite(write) => {
             Response::Write(stub.conditional_write(write).await?.into_inner())
         }

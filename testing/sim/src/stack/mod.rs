@@ -18,6 +18,7 @@
 //! splits     an operator who splits shards, in runs of their own
 //! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
+//! global_indexes  writes and look-ups on a table with such indexes, in runs of their own
 //! transfers  transactions among accounts, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
 //! growth     a cluster that grew from one node, which returns on a wrong disk, in runs of their own
@@ -46,6 +47,7 @@ mod ending;
 mod failovers;
 #[cfg(test)]
 mod fan_out;
+mod global_indexes;
 mod growth;
 mod history;
 mod inspector;
@@ -99,6 +101,7 @@ use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
 pub use self::disasters::late_sequencer::a_sequencer_that_wakes_during_a_recovery_acknowledges_no_lost_write;
 pub use self::disasters::simulate_disasters;
+use self::global_indexes::GlobalIndexes;
 pub use self::growth::{simulate_growth, simulate_troubled_growth};
 use self::inspector::Digests;
 use self::instances::Instances;
@@ -256,6 +259,15 @@ pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
 
 /// Transfers among accounts on several shards, which split and move.
 pub fn simulate_transactions(sim: &Sim) -> Result<(), String> {
+    with_transactions(sim, |stage| Transfers::new(stage))
+}
+
+/// Global indexes that are kept, built and dropped, on such shards.
+pub fn simulate_global_indexes(sim: &Sim) -> Result<(), String> {
+    with_transactions(sim, |stage| GlobalIndexes::new(stage))
+}
+
+fn with_transactions(sim: &Sim, workload: fn(&Stage) -> Arc<dyn Workload>) -> Result<(), String> {
     run(sim, |sim| {
         let mut system = if sim.chance(0.25) {
             StackSystem::draw_with_upkeep(sim)
@@ -264,8 +276,7 @@ pub fn simulate_transactions(sim: &Sim) -> Result<(), String> {
         };
         system.stage.shards = (1..=*sim.pick(&[2, 3])).map(LogId).collect();
         let stage = &system.stage;
-        let workloads =
-            vec![TableStore::new(stage), Splits::alone(stage), Transfers::new(stage) as _];
+        let workloads = vec![TableStore::new(stage), Splits::alone(stage), workload(stage)];
         StackSystem { workloads, has_splits: true, has_transactions: true, ..system }
     })
 }

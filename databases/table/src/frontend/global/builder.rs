@@ -25,11 +25,9 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const TURN: Duration = Duration::from_millis(500);
 
 impl Tables {
-    /// Has this node do its part of building global indexes. Every node must call this once, as it starts.
-    #[must_use]
-    pub fn building_global_indexes(self) -> Self {
+    /// Has this node do its part of building global indexes. It is called once, as the node starts.
+    pub(in crate::frontend) fn start_building(&self) {
         self.0.host().spawn(self.clone().keep_building()).detach();
-        self
     }
 
     /// Whatever fails here is tried again in the next round.

@@ -27,7 +27,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// What goes with a transaction's parts.
 #[derive(Default)]
-pub struct Terms {
+pub(crate) struct Terms {
     pub attachments: Attachments,
     /// For the other parts in the first's table.
     pub fence: Option<Fence>,
@@ -71,7 +71,7 @@ struct Consequences {
 
 impl Tables {
     /// Like [`Served::propose`], for a table that may have global indexes.
-    pub async fn write(
+    pub(crate) async fn write(
         &self,
         write: Command,
         attachments: Attachments,
@@ -84,7 +84,7 @@ impl Tables {
     }
 
     /// Like [`Served::transact`], for writes to tables that may have global indexes.
-    pub async fn transact(
+    pub(crate) async fn transact(
         &self,
         writes: Vec<Command>,
         mut terms: Terms,

@@ -129,6 +129,18 @@ class Calls(unittest.TestCase):
             self.table.put("p", "s", {})
         self.assertEqual(self.table.add("p", "s", "n"), 1)
 
+    def test_global_indexes_find_rows_and_refuse_duplicates(self) -> None:
+        self.table.put("ada", "", {"n": 0, "city": "london", "team": "red"})
+        self.table.create_global_index("n", unique=True)
+        self.table.create_global_index("team", "city")
+        self.table.put("grace", "", {"n": 1, "city": "london", "team": "red"})
+        self.assertRaises(stratum.Duplicate, self.table.put, "alan", "", {"n": 0})
+        self.assertEqual([self.table.look_up_one({"n": n}) for n in (1, 2)], [self.table.get("grace"), None])
+        found = self.table.look_up({"team": "red", "city": "london"}, page_size=1)
+        self.assertEqual(sorted(row["n"] for row in found), [0, 1])
+        self.table.drop_global_index("city", "team")
+        self.assertEqual(self.table.describe().global_indexes, (stratum.GlobalIndex(("n",), True, True, None),))
+
     def test_a_watch_resumes_from_a_cursor_and_ends_when_it_is_closed(self) -> None:
         self.table.configure_feed(3600)
         with self.table.watch("p") as watch:

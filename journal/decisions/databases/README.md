@@ -5,6 +5,7 @@
 - [The table's change feed, indexes, expiry and drops](table-feed-and-indexes.md)
 - [Listings, settings and drops on every shard, for any database](on-every-shard.md)
 - [Conditions on values](conditions-on-values.md)
+- [Global indexes](global-indexes.md)
 - [Going back, and names used twice](going-back-and-names-used-twice.md)
 - [JSON over HTTP, and the Python client](json-and-python.md)
 - [The namespace in the store](the-namespace-in-the-store.md)

@@ -65,6 +65,12 @@ fn every_command_in_the_guide_runs() {
         "{balances}"
     );
 
+    let guide = include_str!("../../../docs/global-indexes.md");
+    let commands = guide.lines().filter_map(|line| line.strip_prefix("stratum table "));
+    for (line, output) in commands.map(|line| (line, run(line))) {
+        assert!(!line.starts_with("lookup") || output.starts_with("ada profile"), "{output}");
+    }
+
     run("create hosts");
     run("feed hosts");
     let nothing = run("watch hosts --once");

@@ -42,7 +42,12 @@ fn the_examples_run_and_everything_passes_the_type_checker() {
     };
     mypy(&["--package", "stratum"]);
     mypy(&["tests"]);
-    for guide in ["README.md", "../../docs/tables.md", "../../docs/transactions.md"] {
+    for guide in [
+        "README.md",
+        "../../docs/tables.md",
+        "../../docs/transactions.md",
+        "../../docs/global-indexes.md",
+    ] {
         let guide = fs::read_to_string(Path::new(CLIENT).join(guide)).unwrap();
         let blocks = guide.split("```python\n").skip(1).map(|it| it.split_once("```").unwrap().0);
         let script = String::from_iter(blocks);

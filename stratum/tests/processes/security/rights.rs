@@ -101,6 +101,39 @@ fn a_reader_cannot_write_or_administer() {
 }
 
 #[test]
+fn a_look_up_leaves_out_the_rows_that_its_caller_may_not_read() {
+    let cluster = &start(1, &["--tls"]);
+    allowed(cluster, "root", "table create t");
+    for (partition, email) in
+        ["own-1", "own-2", "other-1", "other-2", "other-3"].into_iter().zip(1..)
+    {
+        allowed(cluster, "root", &format!("table put t {partition} s email:={email} team=red"));
+    }
+    allowed(cluster, "root", "table index t email --unique");
+    allowed(cluster, "root", "table index t team --global");
+    enrol(cluster, "tenant", &["write table t --prefix own-"]);
+    enrol(cluster, "stranger", &[]);
+
+    for (words, rows) in
+        [("email:=1", 1), ("email:=3", 0), ("team=red", 2), ("team=red --limit 2", 2)]
+    {
+        let found = allowed(cluster, "tenant", &format!("table lookup t {words}"));
+        assert!(found.lines().count() == rows && !found.contains("other"), "{words}: {found}");
+    }
+    denied(cluster, "stranger", "table lookup t email:=1");
+    denied(cluster, "tenant", "table index t email --unique --drop");
+    let why = || attempt(cluster, "tenant", "table put t own-3 s email:=3").unwrap_err();
+    assert!(comes_true(|| why().contains("duplicate value")) && !why().contains("other-"));
+
+    allowed(cluster, "root", "table put t other-4 s colour=blue");
+    allowed(cluster, "root", "table put t other-5 s colour=blue");
+    let why = || attempt(cluster, "root", "table index t colour --unique").unwrap_err();
+    assert!(comes_true(|| why().contains("other-")));
+    let described = allowed(cluster, "tenant", "table describe t");
+    assert!(described.contains("must be mended") && !described.contains("other-"), "{described}");
+}
+
+#[test]
 fn a_path_that_nobody_listed_is_for_administrators() {
     let cluster = &start(1, &["--tls"]);
     enrol(cluster, "writer", &["write cluster", "write table", "write log"]);

@@ -70,6 +70,7 @@ fn settings(sim: &Sim) -> Settings {
     Settings {
         indexes: indexed.map(String::from).collect(),
         feed_retention_ms: *sim.pick(&[2000, 60_000]),
+        ..Settings::default()
     }
 }
 

@@ -13,7 +13,8 @@ pub use self::state::State;
 use self::state::{IDS, SHARDS, WRITERS};
 
 pub const EXACT: &str = "a ready index has a claim for each row, and no other";
-pub const UNIQUE: &str = "no write repeats a value once the index has been ready";
+pub const UNIQUE: &str =
+    "no write repeats a value from when the index is ready until it is dropped";
 pub const TRUE_DUPLICATE: &str = "a write is refused as a duplicate only if it is one";
 pub const TRUE_LOOK_UP: &str = "a look-up's answer was true at some moment of it";
 pub const NO_GARBAGE: &str = "a shard keeps no claim of an index that it lacks";
@@ -52,6 +53,8 @@ pub enum Weakening {
     LookUpGivesUp,
     /// A drop takes an index away while some shard still answers look-ups from it.
     DropsAtOnce,
+    /// A shard that has heard of a drop goes on keeping its claims, though rows may no longer.
+    DroppingKeepsClaims,
     /// A shard takes claims of an index that it lacks.
     TakesAnyClaim,
     /// A loss leaves the shard's indexes as they were.
@@ -149,6 +152,7 @@ impl Model for GlobalIndex {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         self.take(&mut next, step)?;
+        self.forget_dropping_claims(&mut next);
         next.show_truth_to_look_up();
         Some(next)
     }

@@ -10,6 +10,15 @@ impl GlobalIndex {
         self.weakening == Some(weakening)
     }
 
+    /// To a shard that has heard of a drop, every value is free.
+    pub(super) fn forget_dropping_claims(&self, state: &mut State) {
+        for shard in state.shards.iter_mut().filter(|_| !self.is(DroppingKeepsClaims)) {
+            if let Some(index) = shard.index.filter(|it| it.definition.is_dropping) {
+                shard.claims[index.definition.id] = None;
+            }
+        }
+    }
+
     pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
             Step::Write { row, value, has_ttl } => {
@@ -156,7 +165,8 @@ impl GlobalIndex {
             *claim = if is_old { claim.filter(|&holder| holder != row) } else { Some(row) };
         }
         (state.shards[row].value, state.shards[row].has_ttl) = (to, false);
-        let was_ready = definition.is_ready || definition.is_rebuilt;
+        let is_kept = state.map.is_some_and(|it| it.id == id && !it.is_dropping);
+        let was_ready = is_kept && (definition.is_ready || definition.is_rebuilt);
         judge(state, id, UNIQUE, !was_ready || to.is_none() || state.shards[1 - row].value != to);
         Some(())
     }

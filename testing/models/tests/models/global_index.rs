@@ -14,6 +14,7 @@ cases! { GlobalIndex:
     dropping = Bounds { writes: 2, look_ups: 1, drops: 1, losses: 0 } => {
         look_up_gives_up: LookUpGivesUp breaks TRUE_LOOK_UP,
         drops_at_once: DropsAtOnce breaks TRUE_LOOK_UP,
+        dropping_keeps_claims: DroppingKeepsClaims breaks TRUE_DUPLICATE,
         takes_any_claim: TakesAnyClaim breaks NO_GARBAGE,
     }
     losing = Bounds { writes: 2, look_ups: 0, drops: 0, losses: 1 } => {

@@ -147,7 +147,8 @@ fn are_as_planned(txn: &Txn, table: DatasetId, edits: &[Edit]) -> Result<bool, F
             return Ok(false);
         }
         if let EntryChange::Claim { was, .. } = &edit.change
-            && txn.get(&edit.key(table))? != *was
+            && (Claim { table, index: edit.index, value: edit.value }).holder(txn, &features)?
+                != *was
         {
             return Ok(false);
         }
@@ -173,7 +174,19 @@ impl Query for Claim {
     }
 
     fn read(&self, view: &View) -> Result<Option<Bytes>, Fault> {
-        view.get(&self.value.claim_key(self.table, self.index))
+        self.holder(view, &Features::read(view, self.table)?)
+    }
+}
+
+impl Claim {
+    /// Once a drop has begun, every value is free: other shards may no longer give up their rows' claims.
+    fn holder(&self, state: &impl Read, features: &Features) -> Result<Option<Bytes>, Fault> {
+        match features.global_index(self.index) {
+            Some(index) if index.definition.stage != Stage::Dropping => {
+                state.get(&self.value.claim_key(self.table, self.index))
+            }
+            _ => Ok(None),
+        }
     }
 }
 

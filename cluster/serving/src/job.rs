@@ -120,7 +120,7 @@ impl<D: Database> Served<D> {
         Some(self.perform_until(&child, place, job, deadline).await)
     }
 
-    async fn perform_until<J: Job<D>>(
+    pub(crate) async fn perform_until<J: Job<D>>(
         &self,
         replica: &Handle<D>,
         place: Option<Place>,

@@ -99,18 +99,6 @@ impl<D: Database> Served<D> {
     }
 }
 
-impl RunQueue {
-    /// For tasks that are their own probes: says whether this one is late, and those before it were too.
-    pub(crate) fn refuses(&self, queued: Instant, now: Instant) -> bool {
-        let mut all = self.0.lock();
-        let probes = all.entry(None).or_default();
-        if queued >= probes.next_due {
-            probes.note_ran(queued, now);
-        }
-        now - queued > LATE && probes.shed_until.is_some_and(|until| now < until)
-    }
-}
-
 impl Probes {
     fn note_ran(&mut self, queued: Instant, now: Instant) {
         let is_late = now - queued > LATE;

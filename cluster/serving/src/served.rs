@@ -62,7 +62,7 @@ pub(crate) struct Shared<D: Database> {
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
-    pub transactions: Coordination,
+    pub transactions: Coordination<D>,
     pub local_streams: LocalStreams,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,

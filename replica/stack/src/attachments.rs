@@ -117,7 +117,7 @@ impl Attachments {
         }
     }
 
-    pub(crate) fn has_headers(&self) -> bool {
+    pub fn has_headers(&self) -> bool {
         self.bytes.len() > self.sender_bytes
     }
 

@@ -104,6 +104,9 @@ pub struct Description {
     /// How long it is still taken as the disks fill. A database that can be emptied should name the
     /// commands that do so.
     pub priority: Priority,
+    /// Whether its reply has stored data, as a transaction's gets do. Full disks refuse a transaction whose
+    /// session would keep that.
+    pub returns_data: bool,
     /// One of a few kinds, such as puts and transactions. An overloaded shard is shared equally among the
     /// kinds that wait, so a flood of one does not hold up the others.
     pub kind: u8,
@@ -117,8 +120,9 @@ pub struct Description {
 
 impl Default for Description {
     fn default() -> Self {
-        let (needs_clock_poll, needs_clock_poll_in_format_7) = (false, false);
-        Self { priority: Priority::Data, kind: 0, needs_clock_poll, needs_clock_poll_in_format_7 }
+        let (returns_data, kind, needs_clock_poll, needs_clock_poll_in_format_7) = Default::default();
+        let priority = Priority::Data;
+        Self { priority, returns_data, kind, needs_clock_poll, needs_clock_poll_in_format_7 }
     }
 }
 

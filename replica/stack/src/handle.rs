@@ -174,6 +174,18 @@ impl<D: Database> Proposing<'_, D> {
         self
     }
 
+    /// Gives it a [digest](Proposal::digest) in place of the command's, if that is only part of a request.
+    pub fn known_by(mut self, digest: u64) -> Self {
+        self.proposal.set_digest(digest);
+        self
+    }
+
+    /// Gives it a priority in place of the command's, likewise.
+    pub fn of_priority(mut self, priority: Priority) -> Self {
+        self.proposal.0.priority = priority;
+        self
+    }
+
     /// Names the client to the layers, as its [`sender`](Proposal::sender).
     pub fn sent_by(mut self, sender: &str) -> Self {
         self.proposal.0.attachments.set_sender(sender);

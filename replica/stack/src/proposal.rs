@@ -1,5 +1,6 @@
 //! An entry on its way down.
 
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Weak;
 
 use bytes::Bytes;
@@ -55,16 +56,10 @@ struct Subject {
     database: &'static str,
     dataset: Option<DatasetId>,
     place: Option<Place>,
-    command: Command,
-}
-
-#[derive(Clone, Copy)]
-enum Command {
-    /// With its tag, it is so many bytes at the end of the buffer.
-    Intact(usize),
-    Rewritten {
-        digest: u64,
-    },
+    /// With its tag, the command is so many bytes at the end of the buffer, until it is rewritten.
+    length: Option<NonZeroUsize>,
+    /// If it is not that of those bytes.
+    digest: Option<NonZeroU64>,
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -135,8 +130,8 @@ impl Proposal {
         let place = D::SHARDING.place_of(command);
         let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
-        let command = Command::Intact(proposal.bytes().len());
-        proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, command });
+        let length = NonZeroUsize::new(proposal.bytes().len());
+        proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, length, digest: None });
         let Tag([high, low]) = const { Tag::of(D::NAME) };
         proposal.0.flow.kind = u32::from_be_bytes([0, high, low, 0]);
         proposal
@@ -216,7 +211,7 @@ impl Proposal {
         self.redirect(|proposer| proposer);
         let Draft { buffer, start, .. } = *Self::joining([body].into_iter()).0;
         if let (Some(digest), Some(subject)) = (self.digest(), &mut self.0.subject) {
-            subject.command = Command::Rewritten { digest };
+            (subject.length, subject.digest) = (None, NonZeroU64::new(digest));
         }
         (self.0.buffer, self.0.start) = (buffer, start);
         self.wrap::<L>(header);
@@ -240,16 +235,19 @@ impl Proposal {
     /// Decodes the command, if it is for `D` and no layer above has rewritten it.
     pub fn command<D: Database>(&self) -> Option<D::Command> {
         let subject = self.0.subject.filter(|it| it.database == D::NAME)?;
-        let Command::Intact(length) = subject.command else { return None };
+        let length = subject.length?.get();
         wire::decode(&self.0.buffer[self.0.buffer.len() - length + size_of::<Tag>()..]).ok()
     }
 
     /// A hash of the command and its database, whatever the layers have made of it. It may be stored.
     pub fn digest(&self) -> Option<u64> {
-        Some(match self.0.subject?.command {
-            Command::Intact(length) => xxh3_64(&self.0.buffer[self.0.buffer.len() - length..]),
-            Command::Rewritten { digest } => digest,
-        })
+        let Subject { length, digest, .. } = self.0.subject?;
+        let of_bytes = || Some(xxh3_64(&self.0.buffer[self.0.buffer.len() - length?.get()..]));
+        digest.map(NonZeroU64::get).or_else(of_bytes)
+    }
+
+    pub(crate) fn set_digest(&mut self, digest: u64) {
+        self.0.subject.iter_mut().for_each(|subject| subject.digest = NonZeroU64::new(digest));
     }
 
     /// The name in the certificate of the client who sent it, or without TLS that client's address.

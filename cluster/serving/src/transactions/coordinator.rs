@@ -1,28 +1,31 @@
 //! One call's attempts. Each prepares the other parts, has the first decide, and answers. The other
 //! parts are finished afterwards.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_host::{FutureSet, Instant};
+use stratum_host::Instant;
 use stratum_layers::transactions::{
-    Age, Attempt, AttemptId, Decision, Ending, Header, Prepared, Tally, Transactions, Verdict, Vote,
+    Age, Attempt, AttemptId, Decision, Ending, Header, Prepared, Tally, Verdict, Vote,
 };
 use stratum_stack::FailureKind::{
     Aborted, Held, Invalid, Moved, OutcomeUnknown, OverBudget, Overloaded, Unavailable,
 };
-use stratum_stack::{Attachments, Database, Failure, Handle, Place, Tag, decode_answer};
-use stratum_types::{LogId, wire};
-use xxhash_rust::xxh3::xxh3_64;
+use stratum_stack::{
+    Attachments, Database, Failure, Handle, Outcome, Place, Priority, Tag, decode_answer,
+};
+use tokio::sync::oneshot;
 
+use super::few::Few;
 use super::queues::Rank;
-use super::steps::{Prepare, send_inside};
-use super::{PARTS_MAX, Transacted, layer_of};
+use super::steps::{Prepare, Voted, send_inside};
+use super::waiting::Turn;
+use super::{Transacted, layer_of};
 use crate::Served;
 use crate::job::Job;
+use crate::limits::unconfirmed;
 use crate::propose::Write;
 
 /// For the answers of all parts but the first, which go into the log with that one.
@@ -33,11 +36,30 @@ const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(super) struct Transact<D: Database> {
+pub(super) struct Transact<D: Database>(pub Arc<Parts<D>>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Parts<D: Database> {
     pub first: Write<D>,
     pub others: Vec<Arc<D::Command>>,
     /// For those of the others that are in the first's dataset.
     pub guards: Attachments,
+    /// Of all parts. They differ.
+    pub places: Vec<Place>,
+    /// What a session knows the request by.
+    pub digest: u64,
+}
+
+/// A transaction at its coordinator.
+pub(super) struct Call<D: Database> {
+    parts: Arc<Parts<D>>,
+    pub served: Served<D>,
+    replica: Handle<D>,
+    pub arrived: Instant,
+    told: Option<oneshot::Sender<Result<Transacted<D>, Failure>>>,
+    /// For another transaction.
+    has_waited: bool,
 }
 
 /// An attempt under way. While it lasts, this node resolves none of its intents.
@@ -45,84 +67,14 @@ struct Coordinating<D: Database> {
     served: Served<D>,
     attempt: Attempt,
     /// The Prepares that have not been answered, each with its part's number.
-    preparing: FutureSet<(usize, Place, Result<Prepared, Failure>)>,
+    preparing: Few<(usize, Place, Result<Voted, Failure>)>,
     /// Where it may have an intent, of those that have.
     taken: Vec<Place>,
+    has_waited: bool,
 }
 
-impl<D: Database> Transact<D> {
-    pub fn places(&self) -> Result<Vec<Place>, Failure> {
-        if self.others.len() >= PARTS_MAX {
-            return Err(
-                Invalid.because(format!("a transaction may have {PARTS_MAX} parts; split it"))
-            );
-        }
-        let commands = [&self.first.command].into_iter().chain(self.others.iter().map(|it| &**it));
-        let places: Option<Vec<_>> = commands.map(|it| D::SHARDING.place_of(it)).collect();
-        let places = places.ok_or_else(|| Invalid.because("each part must name a partition"))?;
-        if BTreeSet::from_iter(&places).len() < places.len() {
-            return Err(Invalid.because("two parts are for one partition; join them"));
-        }
-        Ok(places)
-    }
-
-    async fn attempt(
-        &self,
-        served: &Served<D>,
-        replica: &Handle<D>,
-        (places, digest, age): (&[Place], u64, Age),
-        deadline: Instant,
-    ) -> Result<Decision, Failure> {
-        let layer = layer_of(replica)?;
-        let mut coordinating = Coordinating::begin(served, replica, &layer, places[0], age)?;
-        let attempt = coordinating.attempt;
-        let tally = coordinating.prepare(self, places, deadline).await;
-        let Tally::Accepted { votes, .. } = &tally else {
-            coordinating.abort();
-            return match tally {
-                Tally::Failed(why) if matches!(why.kind, Aborted | Overloaded | Unavailable) => {
-                    Err(why)
-                }
-                // Every answer comes through Decide, so that a retry gets the first.
-                tally => {
-                    self.decide(served, replica, &Header::Decide { attempt, digest, tally }).await
-                }
-            };
-        };
-        let (votes, header) = (votes.clone(), Header::Decide { attempt, digest, tally });
-        served.host().mark("transaction.prepared");
-        let decide = || self.decide(served, replica, &header);
-        let mut decided = decide().await;
-        if decided.as_ref().is_err_and(|why| why.kind == Held) {
-            let holding = (!votes.is_empty()).then_some(age);
-            let turn = (places[0], Rank::Write, holding);
-            decided = Box::pin(served.in_turn(&layer, turn, deadline, decide)).await;
-        }
-        match &decided {
-            Ok(Decision { attempt: first, verdict: Verdict::Committed(_), .. })
-                if *first == attempt.id =>
-            {
-                served.host().mark("transaction.decided");
-                coordinating.commit(votes, replica.replica().shard());
-            }
-            // It may yet take effect, so the intents are left to be resolved.
-            Err(Failure { kind: OutcomeUnknown, .. }) => served.host().mark("transaction.in_doubt"),
-            _ => coordinating.abort(),
-        }
-        decided
-    }
-
-    async fn decide(
-        &self,
-        served: &Served<D>,
-        replica: &Handle<D>,
-        header: &Header,
-    ) -> Result<Decision, Failure> {
-        let Write { command, attachments } = &self.first;
-        let outcome = send_inside(served, replica, header, command, attachments).await?;
-        Decision::decode(&outcome)?.ok_or_else(reused_id)
-    }
-}
+/// An attempt that has taken effect, and whose other parts have yet to hear so.
+type Committed<D> = (Coordinating<D>, Vec<Vote>);
 
 impl<D: Database> Job<D> for Transact<D> {
     const NAME: &'static str = "serving.transact";
@@ -130,37 +82,124 @@ impl<D: Database> Job<D> for Transact<D> {
     type Output = Transacted<D>;
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Transacted<D>, Failure> {
-        let (host, places, digest) =
-            (served.host(), self.places()?, xxh3_64(&wire::encode(&self.others)));
-        let (age, deadline) =
-            (Age { began: host.wall_time(), random: host.random() }, served.wait_deadline());
-        let mut pause = PAUSE_MIN;
-        let decision = loop {
-            match self.attempt(served, replica, (&places, digest, age), deadline).await {
+        let (told, answer) = oneshot::channel();
+        served.shared.transactions.intake.push(Call {
+            parts: self.0.clone(),
+            served: served.clone(),
+            replica: replica.clone(),
+            arrived: served.host().now(),
+            told: Some(told),
+            has_waited: false,
+        })?;
+        answer.await.map_err(|_| unconfirmed())?
+    }
+}
+
+impl<D: Database> Call<D> {
+    pub fn parts(&self) -> usize {
+        self.parts.places.len()
+    }
+
+    pub fn refuse(mut self, why: Failure) {
+        drop(self.told.take().map(|told| told.send(Err(why))));
+    }
+
+    /// Gives the time that the answer took, if that was two commits and no more.
+    pub async fn coordinate(mut self) -> Option<Duration> {
+        let (mut told, began) = (self.told.take()?, self.served.host().now());
+        let decided = tokio::select! {
+            biased;
+            () = told.closed() => return None,
+            decided = self.decide_by_attempts() => decided,
+        };
+        let (decision, committed) = match decided {
+            Ok((decision, committed)) => (Ok(decision), committed),
+            Err(why) => (Err(why), None),
+        };
+        let took = (decision.is_ok() && self.parts() > 1 && !self.has_waited)
+            .then(|| self.served.host().now() - began);
+        drop(told.send(decision.and_then(transacted)));
+        let Self { parts, served, replica, .. } = self;
+        drop(parts);
+        if let Some((coordinating, votes)) = committed {
+            let (attempt, shard) = (coordinating.attempt.id, replica.replica().shard());
+            served.for_node().commit_parts(attempt, votes, shard).await;
+        }
+        took
+    }
+
+    async fn decide_by_attempts(&mut self) -> Result<(Decision, Option<Committed<D>>), Failure> {
+        let host = self.served.host().clone();
+        let age = Age { began: host.wall_time(), random: host.random() };
+        let (deadline, mut pause) = (self.served.wait_deadline_from(self.arrived), PAUSE_MIN);
+        loop {
+            match self.attempt(age, deadline).await {
                 Err(why) if why.kind == Aborted && host.now() + 2 * pause >= deadline => {
                     return Err(Overloaded.because(format!("{why}; try again")));
                 }
                 Err(why) if why.kind == Aborted => host.mark("transaction.began_again"),
-                decided => break decided?,
+                decided => return decided,
             }
+            self.has_waited = true;
             host.sleep(host.jitter(pause)).await;
             pause = PAUSE_MAX.min(2 * pause);
-        };
-        if decision.digest != digest {
-            return Err(reused_id());
         }
-        let (first, answers) = match decision.verdict {
-            Verdict::Committed(answers) => (0, answers),
-            Verdict::Rejected { part, answer } => (part as usize, vec![answer]),
+    }
+
+    async fn attempt(
+        &mut self,
+        age: Age,
+        deadline: Instant,
+    ) -> Result<(Decision, Option<Committed<D>>), Failure> {
+        let decider = self.parts.places[0];
+        let mut coordinating = Coordinating::begin(&self.served, &self.replica, decider, age)?;
+        let attempt = coordinating.attempt;
+        let tally = coordinating.prepare(&self.parts, deadline).await;
+        self.has_waited |= coordinating.has_waited;
+        let Tally::Accepted { votes, .. } = &tally else {
+            coordinating.abort();
+            return match tally {
+                Tally::Failed(why) if matches!(why.kind, Aborted | Overloaded | Unavailable) => {
+                    Err(why)
+                }
+                // Every answer comes through Decide, so that a retry gets the first.
+                tally => Ok((decision(self.decide(&Header::Decide { attempt, tally }).await)?, None)),
+            };
         };
-        let mut replies = Vec::with_capacity(answers.len());
-        for (part, answer) in (first..).zip(answers) {
-            match decode_answer::<D>(&answer)? {
-                Ok(reply) => replies.push(reply),
-                Err(rejection) => return Ok(Transacted::Rejected { part, rejection }),
+        let (votes, header) = (votes.clone(), Header::Decide { attempt, tally });
+        self.served.host().mark("transaction.prepared");
+        let mut outcome = self.decide(&header).await;
+        if outcome.as_ref().is_err_and(|why| why.kind == Held) {
+            self.has_waited = true;
+            let holding = (!votes.is_empty()).then_some(age);
+            let mut turn = Turn::new(decider, Rank::Write, holding, deadline);
+            let waiting = self.served.in_turn(&self.replica, &mut turn, || self.decide(&header));
+            outcome = Box::pin(waiting).await;
+        }
+        let (decided, host) = (decision(outcome), self.served.host());
+        match decided {
+            Ok(first @ Decision { verdict: Verdict::Committed(_), .. })
+                if first.attempt == attempt.id =>
+            {
+                host.mark("transaction.decided");
+                return Ok((first, (!votes.is_empty()).then_some((coordinating, votes))));
             }
+            // It may yet take effect, so the intents are left to be resolved.
+            Err(Failure { kind: OutcomeUnknown, .. }) => host.mark("transaction.in_doubt"),
+            _ => coordinating.abort(),
         }
-        Ok(Transacted::Applied(replies))
+        Ok((decided?, None))
+    }
+
+    fn decide(&self, header: &Header) -> impl Future<Output = Outcome> + use<D> {
+        let Parts { first: Write { command, attachments }, others, digest, .. } = &*self.parts;
+        let mut proposing = self.replica.propose(command).with_all(attachments).known_by(*digest);
+        let mut commands = [command].into_iter().chain(others.iter().map(Arc::as_ref));
+        // A session would keep what they return.
+        if attachments.has_headers() && commands.any(|it| D::describe(it).returns_data) {
+            proposing = proposing.of_priority(Priority::Data);
+        }
+        send_inside(&self.served, proposing, header, command)
     }
 }
 
@@ -168,11 +207,10 @@ impl<D: Database> Coordinating<D> {
     fn begin(
         served: &Served<D>,
         replica: &Handle<D>,
-        layer: &Transactions,
         decider: Place,
         age: Age,
     ) -> Result<Self, Failure> {
-        let (era, view) = (layer.era(), replica.read_stale()?);
+        let (era, view) = (layer_of(replica)?.era(), replica.read_stale()?);
         // After a split, this shard's positions say nothing of the child's.
         if !view.ownership().owns(decider) {
             return Err(Moved.because("the shard no longer has this partition"));
@@ -180,24 +218,19 @@ impl<D: Database> Coordinating<D> {
         let id = AttemptId { since: view.position(), random: served.host().random() };
         served.shared.transactions.attempts.lock().insert(id);
         let attempt = Attempt { id, age, database: Tag::of(D::NAME), decider, era };
-        Ok(Self {
-            served: served.clone(),
-            attempt,
-            preparing: FutureSet::default(),
-            taken: Vec::new(),
-        })
+        let (preparing, taken, has_waited) = Default::default();
+        Ok(Self { served: served.clone(), attempt, preparing, taken, has_waited })
     }
 
     /// It ends at the first part that is not accepted.
-    async fn prepare(&mut self, job: &Transact<D>, places: &[Place], deadline: Instant) -> Tally {
-        let count = job.others.len();
-        let patience = deadline.max(self.served.host().now()) - self.served.host().now();
-        for (part, command) in (1..).zip(&job.others) {
-            let (served, place) = (self.served.within(patience), places[part]);
-            let is_guarded = place.dataset == places[0].dataset;
+    async fn prepare(&mut self, parts: &Parts<D>, deadline: Instant) -> Tally {
+        let (count, now) = (parts.others.len(), self.served.host().now());
+        for (part, command) in (1..).zip(&parts.others) {
+            let (served, place) = (self.served.within(deadline.max(now) - now), parts.places[part]);
+            let is_guarded = place.dataset == parts.places[0].dataset;
             let mut attachments =
-                if is_guarded { job.guards.clone() } else { Attachments::default() };
-            attachments.set_sender(job.first.attachments.sender());
+                if is_guarded { parts.guards.clone() } else { Attachments::default() };
+            attachments.set_sender(parts.first.attachments.sender());
             let prepare = Prepare::<D> {
                 attempt: self.attempt,
                 command: command.clone(),
@@ -235,24 +268,14 @@ impl<D: Database> Coordinating<D> {
     }
 
     async fn next_prepared(&mut self) -> Option<(usize, Result<Prepared, Failure>)> {
-        let (part, place, prepared) = self.preparing.next().await?;
+        let (part, place, voted) = self.preparing.next().await?;
+        self.has_waited |= voted.as_ref().is_ok_and(|it| it.has_waited);
+        let prepared = voted.map(|it| it.prepared);
         if let Ok(Prepared::Accepted { .. }) | Err(Failure { kind: OutcomeUnknown, .. }) = prepared
         {
             self.taken.push(place);
         }
         Some((part, prepared))
-    }
-
-    fn commit(self, votes: Vec<Vote>, shard: LogId) {
-        if votes.is_empty() {
-            return;
-        }
-        let (served, host) = (self.served.for_node(), self.served.host().clone());
-        let finishing = async move {
-            served.commit_parts(self.attempt.id, votes, shard).await;
-            drop(self);
-        };
-        host.spawn(finishing).detach();
     }
 
     /// Only for an attempt whose Decide can no longer be accepted.
@@ -261,7 +284,7 @@ impl<D: Database> Coordinating<D> {
         let host = served.host().clone();
         let abort = move |place| served.clone().finish(attempt, Ending::Abort(place, None));
         let aborting = async move {
-            let mut finishing = FutureSet::default();
+            let mut finishing = Few::default();
             loop {
                 self.taken.drain(..).for_each(|place| finishing.push(abort(place)));
                 tokio::select! {
@@ -282,6 +305,22 @@ impl<D: Database> Drop for Coordinating<D> {
     }
 }
 
-fn reused_id() -> Failure {
-    Invalid.because("another write had this session and request number; use each once")
+fn decision(outcome: Outcome) -> Result<Decision, Failure> {
+    let reused = || Invalid.because("another write had this session and request number; use each once");
+    Decision::decode(&outcome?)?.ok_or_else(reused)
+}
+
+fn transacted<D: Database>(decision: Decision) -> Result<Transacted<D>, Failure> {
+    let (first, answers) = match decision.verdict {
+        Verdict::Committed(answers) => (0, answers),
+        Verdict::Rejected { part, answer } => (part as usize, vec![answer]),
+    };
+    let mut replies = Vec::with_capacity(answers.len());
+    for (part, answer) in (first..).zip(answers) {
+        match decode_answer::<D>(&answer)? {
+            Ok(reply) => replies.push(reply),
+            Err(rejection) => return Ok(Transacted::Rejected { part, rejection }),
+        }
+    }
+    Ok(Transacted::Applied(replies))
 }

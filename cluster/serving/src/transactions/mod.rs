@@ -2,7 +2,9 @@
 //! and has the rules. This sends the messages.
 //!
 //! ```text
-//! coordinator  one call's attempts, at the leader of its first part
+//! intake       the queue at the leader of a first part, and the task that takes calls from it
+//! window       how many of those may be under way
+//! coordinator  one call's attempts
 //! steps        the jobs that those give other shards
 //! waiting      what a write or a read does when it meets an intent
 //! queues       whose turn it is when an intent has ended
@@ -11,13 +13,17 @@
 //! ```
 
 mod coordinator;
+mod few;
 mod heat;
+mod intake;
 mod queues;
 mod resolver;
 mod steps;
 mod waiting;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -28,19 +34,21 @@ use stratum_layers::transactions::{AttemptId, Transactions};
 use stratum_stack::{
     Attachment, Attachments, Database, Failure, FailureKind, Feature, Handle, Place,
 };
-use stratum_types::LogId;
+use stratum_types::{LogId, wire};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::coordinator::Transact;
+use self::coordinator::{Parts, Transact};
 use self::heat::Heat;
+use self::intake::Intake;
 use self::queues::Queues;
 use self::steps::{Finish, Prepare, Resolve};
 use self::waiting::HeldWrite;
 use crate::job::{Job, Target};
-use crate::limits::overloaded;
-use crate::run_queue::RunQueue;
 use crate::{Kind, Served};
 
 pub const PARTS_MAX: usize = 100;
+/// So that no transaction has the digest of a plain write.
+const DIGEST_SEED: u64 = 1;
 
 /// How a transaction ended. Only the first has changed anything.
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,13 +71,12 @@ pub enum Transacted<D: Database> {
 #[must_use = "nothing is sent until this is awaited"]
 pub struct Transacting<'a, D: Database> {
     served: &'a Served<D>,
-    job: Transact<D>,
+    job: Parts<D>,
     may_reorder: bool,
 }
 
 /// What all of a node's transactions in one database share.
-#[derive(Default)]
-pub(crate) struct Coordination {
+pub(crate) struct Coordination<D: Database> {
     is_started: AtomicBool,
     /// The attempts that this node coordinates.
     attempts: Mutex<BTreeSet<AttemptId>>,
@@ -77,8 +84,14 @@ pub(crate) struct Coordination {
     finished: Mutex<BTreeMap<LogId, Vec<AttemptId>>>,
     queues: Queues,
     heat: Heat,
-    /// Each step waits for its client's turn on a thread, and partitions are held meanwhile.
-    turns: RunQueue,
+    intake: Intake<D>,
+}
+
+impl<D: Database> Default for Coordination<D> {
+    fn default() -> Self {
+        let (is_started, attempts, finished, queues, heat, intake) = Default::default();
+        Self { is_started, attempts, finished, queues, heat, intake }
+    }
 }
 
 impl<D: Database> Served<D> {
@@ -96,6 +109,7 @@ impl<D: Database> Served<D> {
         self.accept::<HeldWrite<D>>();
         if !self.shared.transactions.is_started.swap(true, Relaxed) {
             self.host().spawn(self.for_node().keep_resolving()).detach();
+            self.host().spawn(self.for_node().keep_coordinating()).detach();
         }
         self
     }
@@ -105,11 +119,9 @@ impl<D: Database> Served<D> {
     /// for three commits and the first's is not, so put the busiest first.
     pub fn transact(&self, first: D::Command) -> Transacting<'_, D> {
         let first = self.write(first, Attachments::default());
-        Transacting {
-            served: self,
-            job: Transact { first, others: Vec::new(), guards: Attachments::default() },
-            may_reorder: false,
-        }
+        let (others, guards, places, digest) = Default::default();
+        let job = Parts { first, others, guards, places, digest };
+        Transacting { served: self, job, may_reorder: false }
     }
 
     /// For work that no client pays for, or can hold up.
@@ -119,13 +131,8 @@ impl<D: Database> Served<D> {
 
     /// In a task of its own, so that a client which stops reading its replies holds up no other.
     async fn perform_aside<J: Job<D>>(&self, place: Place, job: J) -> Result<J::Output, Failure> {
-        let (served, queued) = (self.clone(), self.host().now());
-        let performing = async move {
-            if served.shared.transactions.turns.refuses(queued, served.host().now()) {
-                return Err(overloaded());
-            }
-            served.perform_at_leader(place, &job).await
-        };
+        let served = self.clone();
+        let performing = async move { served.perform_at_leader(place, &job).await };
         self.host().run(self.account.schedule(self.host(), performing)).await
     }
 
@@ -136,16 +143,18 @@ impl<D: Database> Served<D> {
         job: &J,
     ) -> Result<J::Output, Failure> {
         let (place, deadline) = (Some(place), self.host().now() + self.patience);
-        let Some(shard) = self.known_shard_of(place) else {
-            return self.or_reroute(None, place, job, deadline).await;
-        };
-        let (target, mut first) = (Target { shard, place }, None);
-        if self.fit_replica(shard).is_some_and(|replica| !leads(&replica)) {
-            first = Some(self.forward(&self.detour(shard), target, job, deadline).await);
-            first.take_if(|it| it.as_ref().is_err_and(|why| why.kind == FailureKind::Unavailable));
-        }
-        if first.is_none() {
-            first = Some(self.perform_at(target, job, deadline).await);
+        let mut first = None;
+        if let Some(shard) = self.known_shard_of(place) {
+            let (target, replica) = (Target { shard, place }, self.fit_replica(shard));
+            if !replica.as_ref().is_some_and(leads) {
+                first = Some(self.forward(&self.detour(shard), target, job, deadline).await);
+            }
+            let is_unavailable = |why: &Failure| why.kind == FailureKind::Unavailable;
+            if let Some(replica) = replica
+                && first.as_ref().is_none_or(|it| it.as_ref().is_err_and(is_unavailable))
+            {
+                first = Some(self.perform_until(&replica, place, job, deadline).await);
+            }
         }
         self.or_reroute(first, place, job, deadline).await
     }
@@ -184,6 +193,13 @@ impl<D: Database> Transacting<'_, D> {
         Self { may_reorder, ..self }
     }
 
+    /// Has a session know the request by this in place of its parts. It is for parts that a frontend derives
+    /// from rows, and that may differ between two tries of one request. The first part must keep its place.
+    pub fn identified_by(mut self, digest: NonZeroU64) -> Self {
+        self.job.digest = digest.get();
+        self
+    }
+
     async fn send(self) -> Result<Transacted<D>, Failure> {
         let Self { served, mut job, may_reorder } = self;
         served.channel::<Transact<D>>().map_err(|_| {
@@ -193,18 +209,26 @@ impl<D: Database> Transacting<'_, D> {
             let why = "transactions need format 8; upgrade every node, and finalize the upgrade";
             return Err(FailureKind::Unavailable.because(why));
         }
-        let places = job.places()?;
+        job.places = places_of(&job)?;
         served.admit(Kind::Transaction)?;
         served.shared.counters.calls.inc();
-        if may_reorder && let Some(part) = served.hotter_part(&places) {
+        if may_reorder && let Some(part) = served.hotter_part(&job.places) {
             served.host().mark("transaction.reordered");
             return Ok(Transacted::Reorder { part });
         }
-        if !served.awaits_delivery(&job.first) {
-            return served.perform_aside(places[0], job).await;
+        if job.digest == 0 {
+            let commands = wire::encode(&(&job.first.command, &job.others));
+            job.digest = xxh3_64_with_seed(&commands, DIGEST_SEED);
         }
-        let explain = Box::pin(served.deliver_for(&mut job.first)).await?;
-        served.perform_aside(places[0], job).await.map_err(explain)
+        let mut explain = None;
+        if served.awaits_delivery(&job.first) {
+            explain = Some(Box::pin(served.deliver_for(&mut job.first)).await?);
+        }
+        let outcome = served.perform_at_leader(job.places[0], &Transact(Arc::new(job))).await;
+        match explain {
+            Some(explain) => outcome.map_err(explain),
+            None => outcome,
+        }
     }
 }
 
@@ -215,6 +239,24 @@ impl<'a, D: Database> IntoFuture for Transacting<'a, D> {
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(self.send())
     }
+}
+
+fn places_of<D: Database>(Parts { first, others, .. }: &Parts<D>) -> Result<Vec<Place>, Failure> {
+    let invalid = |why: &str| FailureKind::Invalid.because(why);
+    if others.len() >= PARTS_MAX {
+        return Err(invalid(&format!("a transaction may have {PARTS_MAX} parts; split it")));
+    }
+    let mut places = Vec::with_capacity(1 + others.len());
+    for command in [&first.command].into_iter().chain(others.iter().map(Arc::as_ref)) {
+        match D::SHARDING.place_of(command) {
+            None => return Err(invalid("each part must name a partition")),
+            Some(place) if places.contains(&place) => {
+                return Err(invalid("two parts are for one partition; join them"));
+            }
+            Some(place) => places.push(place),
+        }
+    }
+    Ok(places)
 }
 
 fn leads<D: Database>(replica: &Handle<D>) -> bool {

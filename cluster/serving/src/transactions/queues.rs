@@ -1,31 +1,31 @@
 //! Who goes first at a partition, of those that this node sends there.
 //!
-//! Writes that have met an intent go before any Prepare, and Prepares go one at a time, the oldest first.
-//! It is only for fairness: the log decides who holds a place.
+//! Writes that have met an intent go before any Prepare, and Prepares go one at a time, the oldest first. They
+//! need not wait for a Finish to be applied: they follow it into the log. It is only for fairness and speed,
+//! since the log decides who holds a place.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{Host, Instant};
+use stratum_host::Instant;
 use stratum_layers::transactions::Age;
-use stratum_stack::Place;
+use stratum_stack::{Place, Position};
 use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 
-const STRIPES: usize = 32;
-/// How soon a waiter notices that one before it is past its deadline, and has not left.
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const STRIPES: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    /// A Prepare that is on its way to the log.
+    /// A Finish that is on its way to the log, for the intent at that position.
+    Finish(Position),
+    /// A Prepare that is on its way there.
     Sent,
     Write,
     Prepare(Age),
 }
 
-#[derive(Default)]
 pub(super) struct Queues {
     stripes: [Stripe; STRIPES],
     tickets: AtomicU64,
@@ -41,7 +41,8 @@ struct Stripe {
 type Key = (Place, Rank, Instant, u64);
 
 fn queue_of(waiting: &BTreeSet<Key>, place: Place) -> impl Iterator<Item = &Key> {
-    waiting.range((place, Rank::Sent, Instant::default(), 0)..).take_while(move |it| it.0 == place)
+    let first = (place, Rank::Finish(Position::default()), Instant::default(), 0);
+    waiting.range(first..).take_while(move |it| it.0 == place)
 }
 
 /// A place in a queue, until it is dropped.
@@ -51,33 +52,55 @@ pub(super) struct Ticket<'a> {
     rank: Rank,
 }
 
+impl Default for Queues {
+    fn default() -> Self {
+        Self { stripes: std::array::from_fn(|_| Stripe::default()), tickets: AtomicU64::new(0) }
+    }
+}
+
 impl Queues {
     pub fn join(&self, place: Place, rank: Rank, deadline: Instant) -> Ticket<'_> {
         let stripe = &self.stripes[place.hash as usize % STRIPES];
         let key = (place, rank, deadline, self.tickets.fetch_add(1, Relaxed));
         stripe.waiting.lock().insert(key);
+        if matches!(rank, Rank::Finish(_)) {
+            stripe.changed.notify_waiters();
+        }
         Ticket { stripe, key, rank }
     }
 }
 
-impl Ticket<'_> {
-    /// Says whether it may be sent now. If not, it has waited for the queue to change.
-    pub async fn take_turn(&mut self, host: &Host) -> bool {
-        if self.rank == Rank::Write {
-            return true;
+impl<'a> Ticket<'a> {
+    /// Ends when the queue may have changed since this call. One that is past its deadline, and has not left,
+    /// wakes nobody.
+    pub fn changed(&self) -> Notified<'a> {
+        self.stripe.changed.notified()
+    }
+
+    pub fn has_prepares_ahead(&self, count: usize) -> bool {
+        let waiting = self.stripe.waiting.lock();
+        let ahead = queue_of(&waiting, self.key.0).take_while(|&it| *it != self.key);
+        ahead.filter(|it| matches!(it.1, Rank::Prepare(_))).nth(count - 1).is_some()
+    }
+
+    /// Whether the intent at that position will have ended before anything that is sent now.
+    pub fn follows_finish_of(&self, intent: Position) -> bool {
+        let waiting = self.stripe.waiting.lock();
+        let queue = queue_of(&waiting, self.key.0);
+        queue.take_while(|it| it.1 < Rank::Sent).any(|it| it.1 == Rank::Finish(intent))
+    }
+
+    /// Says whether it may be sent now, if the place is free.
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        let mut waiting = self.stripe.waiting.lock();
+        let counts = |it: &&Key| **it == self.key || (it.1 >= Rank::Sent && now < it.2);
+        let first = *queue_of(&waiting, self.key.0).find(counts).expect("it is in the queue");
+        match self.rank {
+            Rank::Prepare(_) if first == self.key => self.rerank(&mut waiting, Rank::Sent),
+            Rank::Prepare(_) => return false,
+            _ => return first.1 != Rank::Sent,
         }
-        let changed = self.stripe.changed.notified();
-        {
-            let mut waiting = self.stripe.waiting.lock();
-            if queue_of(&waiting, self.key.0).find(|&it| *it == self.key || host.now() < it.2)
-                == Some(&self.key)
-            {
-                self.rerank(&mut waiting, Rank::Sent);
-                return true;
-            }
-        }
-        let _ = host.timeout(LOOK_INTERVAL, changed).await;
-        false
+        true
     }
 
     /// After it has met an intent all the same.

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use stratum_host::FutureSet;
+use stratum_host::Instant;
 use stratum_layers::transactions::{
     Attempt, AttemptId, Ending, Header, Prepared, Transactions, Vote,
 };
-use stratum_stack::{Attachments, Caller, Database, Failure, FailureKind, Handle, Outcome};
+use stratum_stack::{Attachments, Caller, Database, Failure, FailureKind, Handle, Outcome, Proposing};
 use stratum_types::{LogId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::layer_of;
+use super::few::Few;
 use super::queues::Rank;
+use super::waiting::Turn;
 use crate::Served;
 use crate::job::Job;
 use crate::limits::SMALL_BYTES_MAX;
@@ -32,6 +33,13 @@ pub(super) struct Prepare<D: Database> {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(super) struct Voted {
+    pub prepared: Prepared,
+    /// For another transaction, so its time says nothing of the cluster's load.
+    pub has_waited: bool,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(super) struct Finish {
     attempt: AttemptId,
     ending: Ending,
@@ -46,13 +54,12 @@ pub(super) struct Resolve {
 /// Sends a client's command inside a header. It is withdrawn if the result is dropped before its turn.
 pub(super) fn send_inside<D: Database>(
     served: &Served<D>,
-    replica: &Handle<D>,
+    proposing: Proposing<D>,
     header: &Header,
     command: &D::Command,
-    attachments: &Attachments,
 ) -> impl Future<Output = Outcome> + use<D> {
     let (now, caller) = (served.host().now(), Caller::default());
-    let proposing = replica.propose(command).inside::<Transactions>(header).with_all(attachments);
+    let proposing = proposing.inside::<Transactions>(header);
     let proposing = proposing.by(served.client).between(now, now + served.patience);
     let proposing = proposing.of_kind(D::describe(command).kind).giving_way_above(SMALL_BYTES_MAX);
     proposing.wanted_by(&caller).outcome().inspect(|_| drop(caller))
@@ -75,17 +82,20 @@ fn decode<T: wire::Wire>(outcome: Outcome) -> Result<T, Failure> {
 impl<D: Database> Job<D> for Prepare<D> {
     const NAME: &'static str = "serving.prepare";
     const IS_WRITE: bool = true;
-    type Output = Prepared;
+    type Output = Voted;
 
-    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Prepared, Failure> {
+    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Voted, Failure> {
         let Self { attempt, ref command, ref attachments, is_alone } = *self;
         let place = D::SHARDING.place_of(command).expect("its coordinator has checked that");
         let (client, needs_clock_poll) =
             (xxh3_64(attachments.sender().as_bytes()), D::describe(command).needs_clock_poll);
         let header = Header::Prepare { attempt, place, client, needs_clock_poll };
-        let send = || send_inside(served, replica, &header, command, attachments);
-        let turn = (place, Rank::Prepare(attempt.age), (!is_alone).then_some(attempt.age));
-        decode(served.in_turn(&*layer_of(replica)?, turn, served.wait_deadline(), send).await)
+        let send =
+            || send_inside(served, replica.propose(command).with_all(attachments), &header, command);
+        let (rank, holding) = (Rank::Prepare(attempt.age), (!is_alone).then_some(attempt.age));
+        let mut turn = Turn::new(place, rank, holding, served.wait_deadline());
+        let prepared = decode(served.in_turn(replica, &mut turn, send).await)?;
+        Ok(Voted { prepared, has_waited: turn.has_waited })
     }
 }
 
@@ -96,9 +106,19 @@ impl<D: Database> Job<D> for Finish {
     const IS_NEVER_SHED: bool = true;
     type Output = ();
 
-    async fn run(&self, _: &Served<D>, replica: &Handle<D>) -> Result<(), Failure> {
+    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<(), Failure> {
         let Self { attempt, ending } = *self;
-        send_first(replica, &Header::Finish { attempt, ending }).await.map(drop)
+        let sending = send_first(replica, &Header::Finish { attempt, ending });
+        let (queues, place) = (&served.shared.transactions.queues, ending.place());
+        let _ticket = match ending {
+            Ending::Commit(Vote { position, needs_clock_poll: false, .. })
+            | Ending::Abort(_, Some(position)) => {
+                Some(queues.join(place, Rank::Finish(position), Instant::default()))
+            }
+            // The one waits for the clocks, and the other may be for no intent.
+            Ending::Commit(_) | Ending::Abort(_, None) => None,
+        };
+        sending.await.map(drop)
     }
 }
 
@@ -135,7 +155,7 @@ impl<D: Database> Served<D> {
 
     /// For an attempt that has a record on `shard`. That may be forgotten once every part has answered.
     pub(super) async fn commit_parts(&self, attempt: AttemptId, votes: Vec<Vote>, shard: LogId) {
-        let mut finishing = FutureSet::default();
+        let mut finishing = Few::default();
         votes
             .into_iter()
             .for_each(|it| finishing.push(self.clone().finish(attempt, Ending::Commit(it))));

@@ -1,6 +1,7 @@
 //! What a write, a Prepare, a Decide or a read does when it meets an intent.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
@@ -10,10 +11,44 @@ use stratum_stack::{
 };
 
 use super::layer_of;
-use super::queues::Rank;
+use super::queues::{Rank, Ticket};
 use crate::Served;
 use crate::job::Job;
 use crate::propose::Write;
+
+/// How soon a waiter notices that one before it is past its deadline, and has not left.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Each takes two commits. One more would wait until its client sends it again.
+const PREPARES_AHEAD_MAX: usize = 32;
+
+/// Something that is to be sent to a place once that is free.
+pub(super) struct Turn {
+    place: Place,
+    rank: Rank,
+    /// An attempt that holds other places waits only for a younger one, and otherwise fails as `Aborted`.
+    holding: Option<Age>,
+    deadline: Instant,
+    pub has_waited: bool,
+    /// It was sent in its turn, and met an intent all the same. So the log's order is not that of sending.
+    was_overtaken: bool,
+}
+
+impl Turn {
+    pub fn new(place: Place, rank: Rank, holding: Option<Age>, deadline: Instant) -> Self {
+        Self { place, rank, holding, deadline, has_waited: false, was_overtaken: false }
+    }
+
+    /// There is no result while it must wait for the place.
+    fn look(&self, layer: &Transactions, ticket: &Ticket, view: &View) -> Option<Result<(), Failure>> {
+        let is_ending = |intent| !self.was_overtaken && ticket.follows_finish_of(intent);
+        if view.held_since(self.place).is_none_or(is_ending) {
+            return Some(Ok(()));
+        }
+        let (age, holder) = (self.holding?, layer.holder_of(self.place)?);
+        let why = "an older transaction holds a partition";
+        (holder < age).then(|| Err(FailureKind::Aborted.because(why)))
+    }
+}
 
 /// A write that has met an intent, on its way to the leader's queue.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +68,11 @@ impl<D: Database> Job<D> for HeldWrite<D> {
 impl<D: Database> Served<D> {
     /// A wait ends by then, so that its caller can still be told that nothing has changed.
     pub(super) fn wait_deadline(&self) -> Instant {
-        self.host().now() + self.patience * 3 / 4
+        self.wait_deadline_from(self.host().now())
+    }
+
+    pub(super) fn wait_deadline_from(&self, arrived: Instant) -> Instant {
+        arrived + self.patience * 3 / 4
     }
 
     /// For a write that has met an intent.
@@ -53,42 +92,66 @@ impl<D: Database> Served<D> {
         write: &Write<D>,
     ) -> Result<Answer<D>, Failure> {
         self.host().mark("transaction.write_waited");
-        let (turn, deadline) = ((place_of(write), Rank::Write, None), self.wait_deadline());
-        self.in_turn(&*layer_of(replica)?, turn, deadline, || write.send(self, replica)).await
+        let mut turn = Turn::new(place_of(write), Rank::Write, None, self.wait_deadline());
+        self.in_turn(replica, &mut turn, || write.send(self, replica)).await
     }
 
-    /// Calls `send` when the place is free and its turn has come, until it meets no intent. An attempt that
-    /// is `holding` other places waits only for a younger one, and otherwise fails as `Aborted`.
+    /// Calls `send` when the place is free and its turn has come, until it meets no intent. That must put its
+    /// command in the replica's queue at once.
     pub(super) async fn in_turn<T, F: Future<Output = Result<T, Failure>>>(
         &self,
-        layer: &Transactions,
-        (place, rank, holding): (Place, Rank, Option<Age>),
-        deadline: Instant,
+        replica: &Handle<D>,
+        turn: &mut Turn,
         send: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        let mut ticket = self.shared.transactions.queues.join(place, rank, deadline);
-        let look = |view: &View| match (view.held_since(place), holding) {
-            (None, _) => Some(Ok(())),
-            (_, Some(age)) if layer.holder_of(place).is_some_and(|holder| holder < age) => {
-                Some(Err(FailureKind::Aborted.because("an older transaction holds a partition")))
-            }
-            _ => None,
-        };
+        let (queues, mut kept) = (&self.shared.transactions.queues, None);
         loop {
-            let waiting = async {
-                loop {
-                    layer.until(place, look).await??;
-                    if ticket.take_turn(self.host()).await {
-                        return Ok(());
-                    }
-                }
-            };
-            self.until(deadline, waiting).await.unwrap_or_else(|| Err(still_held()))?;
-            match send().await {
-                Err(Failure { kind: FailureKind::Held, .. }) => ticket.give_turn_back(),
+            let mut ticket =
+                kept.take().unwrap_or_else(|| queues.join(turn.place, turn.rank, turn.deadline));
+            let is_free = replica.read_stale()?.held_since(turn.place).is_none();
+            if !(is_free && ticket.take_turn(self.host().now())) {
+                turn.has_waited = true;
+                Box::pin(self.until_turn(replica, turn, &mut ticket)).await?;
+            }
+            let sending = send();
+            // The next Prepare may follow a write into the log, unless it has been seen to overtake.
+            kept = (turn.rank != Rank::Write || turn.was_overtaken).then_some(ticket);
+            match sending.await {
+                Err(Failure { kind: FailureKind::Held, .. }) => turn.was_overtaken = true,
                 outcome => return outcome,
             }
+            kept.iter_mut().for_each(Ticket::give_turn_back);
         }
+    }
+
+    async fn until_turn(
+        &self,
+        replica: &Handle<D>,
+        turn: &Turn,
+        ticket: &mut Ticket<'_>,
+    ) -> Result<(), Failure> {
+        if ticket.has_prepares_ahead(PREPARES_AHEAD_MAX) {
+            self.host().mark("transaction.queue_full");
+            return Err(FailureKind::Overloaded.because(
+                "too many transactions wait for one partition; name it first, or back off",
+            ));
+        }
+        let (host, layer) = (self.host(), layer_of(replica)?);
+        let waiting = async {
+            loop {
+                let mut changed = std::pin::pin!(ticket.changed());
+                tokio::select! {
+                    biased;
+                    found = layer.until(turn.place, |view| turn.look(&layer, ticket, view)) => found??,
+                    () = &mut changed => continue,
+                }
+                if ticket.take_turn(host.now()) {
+                    return Ok(());
+                }
+                let _ = host.timeout(LOOK_INTERVAL, changed).await;
+            }
+        };
+        self.until(turn.deadline, waiting).await.unwrap_or_else(|| Err(still_held()))
     }
 
     /// For a read that passed its barrier there. It minds no later intent.

@@ -180,8 +180,29 @@ fn transaction(request: &TransactRequest) -> Checked {
         table_name(&part.table)?;
         require!(rows(part) > 0, "a part is empty; give it a mutation or a get");
         let advice = "a part's keys are in different partitions; make one part for each partition";
-        one_partition(&part.mutations, &part.gets, advice)
+        one_partition(&part.mutations, &part.gets, advice)?;
+        each_row_once(&part.mutations)
     })
+}
+
+/// Conditions see the rows as they were, so none could guard a second change against the first. An add has
+/// only one column, so several may share a row.
+fn each_row_once(mutations: &[Mutation]) -> Checked {
+    if mutations.len() < 2 {
+        return Ok(());
+    }
+    let mut changes = Vec::from_iter(mutations.iter().enumerate().filter_map(|(number, it)| {
+        let column = if let Change::Add(add) = it.change.as_ref()? { Some(&add.column) } else { None };
+        Some((it.key.as_ref().map(|key| &key.sort), column, number))
+    }));
+    changes.sort_unstable();
+    for [(row, column, one), (next_row, next_column, other)] in changes.array_windows() {
+        require!(
+            row != next_row || (column.is_some() && column != next_column),
+            "mutations {one} and {other} of a part change the same row; change it once, or only add to different columns"
+        );
+    }
+    Ok(())
 }
 
 fn size(columns: usize, bytes: usize) -> Checked {

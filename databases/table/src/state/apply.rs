@@ -100,14 +100,9 @@ impl Database for Table {
             [_] => u8::from(matches!(command, Command::WriteIf { .. })),
             _ => 2,
         };
-        // Sessions keep the rows that are returned.
-        let has_gets = matches!(command, Command::WriteIf { gets, .. } if !gets.is_empty());
         Description {
-            priority: if has_gets || mutations.iter().any(adds) {
-                Priority::Data
-            } else {
-                Priority::Cleanup
-            },
+            priority: if mutations.iter().any(adds) { Priority::Data } else { Priority::Cleanup },
+            returns_data: matches!(command, Command::WriteIf { gets, .. } if !gets.is_empty()),
             kind,
             needs_clock_poll: mutations.iter().any(has_ttl),
             ..Description::default()

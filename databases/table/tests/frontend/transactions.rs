@@ -57,6 +57,9 @@ async fn a_bad_transaction_gets_advice_changes_nothing_and_holds_nothing() {
         ("a part is empty", after_good(vec![part([])])),
         ("for one partition", after_good(vec![part([small(&partition_on(0))])])),
         ("for one partition", after_good(vec![part([small("a")]), getting("a", 1)])),
+        ("the same row", after_good(vec![part([small("a"), small("a")])])),
+        ("the same row", after_good(vec![part([add("a", "s", "v", 1), small("a")])])),
+        ("the same row", after_good(vec![part(["v", "w", "v"].map(|it| add("a", "s", it, 1)))])),
         ("different partitions", after_good(vec![part([small("a"), small("b")])])),
         ("partition key is empty", after_good(vec![part([small("")])])),
         ("table's name", after_good(vec![pb::Part { table: String::new(), ..getting("a", 1) }])),
@@ -72,7 +75,8 @@ async fn a_bad_transaction_gets_advice_changes_nothing_and_holds_nothing() {
         let is_final = matches!(failure.code(), Code::Invalid | Code::NoSuchTable);
         assert!(is_final && failure.message.contains(words), "{words}: {failure:?}");
     }
-    assert_eq!(code(&pipeline.call(Request::Transact(counting())).await), None);
+    let good = after_good(vec![part(["v", "w"].map(|it| add("a", "s", it, 1)))]);
+    assert_eq!(code(&pipeline.call(Request::Transact(good)).await), None);
     assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 1]);
 }
 
@@ -91,7 +95,8 @@ async fn a_retry_gets_the_first_answer_at_any_node_and_another_use_of_its_id_is_
     other.parts[1].mutations.push(put(&partition_on(1), "t", blob(1)));
     let plain = pb::WriteRequest { id, ..write(once.parts[0].mutations.clone()) };
     let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
-    for request in [Request::Transact(other), Request::Write(plain)] {
+    let conditional = Request::ConditionalWrite(plain.clone());
+    for request in [Request::Transact(other), Request::Write(plain), conditional] {
         assert_eq!(code(&pipeline.call(request).await), Some(Code::Invalid));
     }
     assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 1]);

@@ -54,7 +54,6 @@ pub enum Header {
     /// Before the first part's command. Its outcome is a [`Decision`].
     Decide {
         attempt: Attempt,
-        digest: u64,
         tally: Tally,
     },
     Finish {
@@ -105,8 +104,6 @@ pub enum Ending {
 #[derive(Serialize, Deserialize)]
 pub struct Decision {
     pub attempt: AttemptId,
-    /// Of the parts from the second. Sessions compare only the first.
-    pub digest: u64,
     pub verdict: Verdict,
 }
 

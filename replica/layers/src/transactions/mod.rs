@@ -269,10 +269,10 @@ impl Layer for Transactions {
                 let command = rest.to_addressed();
                 self.prepare(txn, Intent { attempt, vote, client, work: 0, command }, rest)
             }
-            Header::Decide { attempt, digest, tally } => {
+            Header::Decide { attempt, tally } => {
                 let verdict = self.decide(txn, attempt, tally, rest)?;
                 Ok(verdict
-                    .map(|verdict| Decision { attempt: attempt.id, digest, verdict }.encode()))
+                    .map(|verdict| Decision { attempt: attempt.id, verdict }.encode()))
             }
             Header::Finish { attempt, ending } => self.finish(txn, attempt, ending, rest),
             Header::Resolve { attempt, vote } => {

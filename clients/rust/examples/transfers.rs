@@ -68,7 +68,8 @@ async fn main() -> Result<(), Failed> {
     sleep(Duration::from_secs(4)).await;
 
     let debited = QUOTA - table.add(("quota", ""), "left", 0).await?;
-    if !(calls[3].iter().flat_map(|it| it.1).count()..=calls[3].len()).contains(&(debited as usize)) {
+    if !(calls[3].iter().flat_map(|it| it.1).count()..=calls[3].len()).contains(&(debited as usize))
+    {
         return Err(format!("{debited} were debited").into());
     }
     let balance = |row: Row| match row.columns.get("balance") {

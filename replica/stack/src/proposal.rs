@@ -1,6 +1,5 @@
 //! An entry on its way down.
 
-use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Weak;
 
 use bytes::Bytes;
@@ -39,6 +38,8 @@ pub(crate) struct Draft {
     pub needs_poll: bool,
     /// It is to wait for that poll before it joins a lane.
     pub awaits_poll: bool,
+    /// In place of its command's own.
+    pub digest: Option<u64>,
     unwrapped: Option<Unwrapped>,
 }
 
@@ -56,10 +57,16 @@ struct Subject {
     database: &'static str,
     dataset: Option<DatasetId>,
     place: Option<Place>,
-    /// With its tag, the command is so many bytes at the end of the buffer, until it is rewritten.
-    length: Option<NonZeroUsize>,
-    /// If it is not that of those bytes.
-    digest: Option<NonZeroU64>,
+    command: Command,
+}
+
+#[derive(Clone, Copy)]
+enum Command {
+    /// With its tag, it is so many bytes at the end of the buffer.
+    Intact(usize),
+    Rewritten {
+        digest: u64,
+    },
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -130,8 +137,8 @@ impl Proposal {
         let place = D::SHARDING.place_of(command);
         let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
-        let length = NonZeroUsize::new(proposal.bytes().len());
-        proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, length, digest: None });
+        let command = Command::Intact(proposal.bytes().len());
+        proposal.0.subject = Some(Subject { database: D::NAME, dataset, place, command });
         let Tag([high, low]) = const { Tag::of(D::NAME) };
         proposal.0.flow.kind = u32::from_be_bytes([0, high, low, 0]);
         proposal
@@ -156,6 +163,7 @@ impl Proposal {
             made: Instant::default(),
             needs_poll: false,
             awaits_poll: false,
+            digest: None,
             unwrapped: None,
         }))
     }
@@ -211,7 +219,7 @@ impl Proposal {
         self.redirect(|proposer| proposer);
         let Draft { buffer, start, .. } = *Self::joining([body].into_iter()).0;
         if let (Some(digest), Some(subject)) = (self.digest(), &mut self.0.subject) {
-            (subject.length, subject.digest) = (None, NonZeroU64::new(digest));
+            subject.command = Command::Rewritten { digest };
         }
         (self.0.buffer, self.0.start) = (buffer, start);
         self.wrap::<L>(header);
@@ -235,19 +243,17 @@ impl Proposal {
     /// Decodes the command, if it is for `D` and no layer above has rewritten it.
     pub fn command<D: Database>(&self) -> Option<D::Command> {
         let subject = self.0.subject.filter(|it| it.database == D::NAME)?;
-        let length = subject.length?.get();
+        let Command::Intact(length) = subject.command else { return None };
         wire::decode(&self.0.buffer[self.0.buffer.len() - length + size_of::<Tag>()..]).ok()
     }
 
     /// A hash of the command and its database, whatever the layers have made of it. It may be stored.
     pub fn digest(&self) -> Option<u64> {
-        let Subject { length, digest, .. } = self.0.subject?;
-        let of_bytes = || Some(xxh3_64(&self.0.buffer[self.0.buffer.len() - length?.get()..]));
-        digest.map(NonZeroU64::get).or_else(of_bytes)
-    }
-
-    pub(crate) fn set_digest(&mut self, digest: u64) {
-        self.0.subject.iter_mut().for_each(|subject| subject.digest = NonZeroU64::new(digest));
+        Some(match self.0.subject?.command {
+            _ if let Some(digest) = self.0.digest => digest,
+            Command::Intact(length) => xxh3_64(&self.0.buffer[self.0.buffer.len() - length..]),
+            Command::Rewritten { digest } => digest,
+        })
     }
 
     /// The name in the certificate of the client who sent it, or without TLS that client's address.

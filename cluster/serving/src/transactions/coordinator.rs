@@ -11,7 +11,7 @@ use stratum_layers::transactions::{
     Age, Attempt, AttemptId, Decision, Ending, Header, Prepared, Tally, Verdict, Vote,
 };
 use stratum_stack::FailureKind::{
-    Aborted, Held, Invalid, Moved, OutcomeUnknown, OverBudget, Overloaded, Unavailable,
+    Aborted, Held, Moved, OutcomeUnknown, OverBudget, Overloaded, Unavailable,
 };
 use stratum_stack::{
     Attachments, Database, Failure, Handle, Outcome, Place, Priority, Tag, decode_answer,
@@ -47,8 +47,8 @@ pub(super) struct Parts<D: Database> {
     pub guards: Attachments,
     /// Of all parts. They differ.
     pub places: Vec<Place>,
-    /// What a session knows the request by.
-    pub digest: u64,
+    /// What a session knows the request by, unless that is the first part alone.
+    pub digest: Option<u64>,
 }
 
 /// A transaction at its coordinator.
@@ -75,6 +75,8 @@ struct Coordinating<D: Database> {
 
 /// An attempt that has taken effect, and whose other parts have yet to hear so.
 type Committed<D> = (Coordinating<D>, Vec<Vote>);
+/// See [`Decision::split_from`].
+type Decided = (Option<Decision>, Bytes);
 
 impl<D: Database> Job<D> for Transact<D> {
     const NAME: &'static str = "serving.transact";
@@ -128,7 +130,7 @@ impl<D: Database> Call<D> {
         took
     }
 
-    async fn decide_by_attempts(&mut self) -> Result<(Decision, Option<Committed<D>>), Failure> {
+    async fn decide_by_attempts(&mut self) -> Result<(Decided, Option<Committed<D>>), Failure> {
         let host = self.served.host().clone();
         let age = Age { began: host.wall_time(), random: host.random() };
         let (deadline, mut pause) = (self.served.wait_deadline_from(self.arrived), PAUSE_MIN);
@@ -150,7 +152,7 @@ impl<D: Database> Call<D> {
         &mut self,
         age: Age,
         deadline: Instant,
-    ) -> Result<(Decision, Option<Committed<D>>), Failure> {
+    ) -> Result<(Decided, Option<Committed<D>>), Failure> {
         let decider = self.parts.places[0];
         let mut coordinating = Coordinating::begin(&self.served, &self.replica, decider, age)?;
         let attempt = coordinating.attempt;
@@ -163,7 +165,10 @@ impl<D: Database> Call<D> {
                     Err(why)
                 }
                 // Every answer comes through Decide, so that a retry gets the first.
-                tally => Ok((decision(self.decide(&Header::Decide { attempt, tally }).await)?, None)),
+                tally => {
+                    let outcome = self.decide(&Header::Decide { attempt, tally }).await?;
+                    Ok((Decision::split_from(&outcome)?, None))
+                }
             };
         };
         let (votes, header) = (votes.clone(), Header::Decide { attempt, tally });
@@ -176,13 +181,14 @@ impl<D: Database> Call<D> {
             let waiting = self.served.in_turn(&self.replica, &mut turn, || self.decide(&header));
             outcome = Box::pin(waiting).await;
         }
-        let (decided, host) = (decision(outcome), self.served.host());
-        match decided {
-            Ok(first @ Decision { verdict: Verdict::Committed(_), .. })
-                if first.attempt == attempt.id =>
+        let (decided, host) =
+            (outcome.and_then(|it| Decision::split_from(&it)), self.served.host());
+        match &decided {
+            Ok((Some(Decision { attempt: first, verdict: Verdict::Committed(_) }), _))
+                if *first == attempt.id =>
             {
                 host.mark("transaction.decided");
-                return Ok((first, (!votes.is_empty()).then_some((coordinating, votes))));
+                return Ok((decided?, (!votes.is_empty()).then_some((coordinating, votes))));
             }
             // It may yet take effect, so the intents are left to be resolved.
             Err(Failure { kind: OutcomeUnknown, .. }) => host.mark("transaction.in_doubt"),
@@ -193,7 +199,10 @@ impl<D: Database> Call<D> {
 
     fn decide(&self, header: &Header) -> impl Future<Output = Outcome> + use<D> {
         let Parts { first: Write { command, attachments }, others, digest, .. } = &*self.parts;
-        let mut proposing = self.replica.propose(command).with_all(attachments).known_by(*digest);
+        let mut proposing = self.replica.propose(command).with_all(attachments);
+        if let Some(digest) = *digest {
+            proposing = proposing.known_by(digest);
+        }
         let mut commands = [command].into_iter().chain(others.iter().map(Arc::as_ref));
         // A session would keep what they return.
         if attachments.has_headers() && commands.any(|it| D::describe(it).returns_data) {
@@ -305,18 +314,14 @@ impl<D: Database> Drop for Coordinating<D> {
     }
 }
 
-fn decision(outcome: Outcome) -> Result<Decision, Failure> {
-    let reused = || Invalid.because("another write had this session and request number; use each once");
-    Decision::decode(&outcome?)?.ok_or_else(reused)
-}
-
-fn transacted<D: Database>(decision: Decision) -> Result<Transacted<D>, Failure> {
-    let (first, answers) = match decision.verdict {
-        Verdict::Committed(answers) => (0, answers),
-        Verdict::Rejected { part, answer } => (part as usize, vec![answer]),
+fn transacted<D: Database>((decision, answer): Decided) -> Result<Transacted<D>, Failure> {
+    let (first, others) = match decision.map(|it| it.verdict) {
+        None => (0, Vec::new()),
+        Some(Verdict::Committed(others)) => (0, others),
+        Some(Verdict::Rejected { part }) => (part as usize, Vec::new()),
     };
-    let mut replies = Vec::with_capacity(answers.len());
-    for (part, answer) in (first..).zip(answers) {
+    let mut replies = Vec::with_capacity(1 + others.len());
+    for (part, answer) in (first..).zip([answer].into_iter().chain(others)) {
         match decode_answer::<D>(&answer)? {
             Ok(reply) => replies.push(reply),
             Err(rejection) => return Ok(Transacted::Rejected { part, rejection }),

@@ -23,7 +23,6 @@ mod waiting;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -32,7 +31,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_layers::transactions::{AttemptId, Transactions};
 use stratum_stack::{
-    Attachment, Attachments, Database, Failure, FailureKind, Feature, Handle, Place,
+    Attachment, Attachments, Database, Failure, FailureKind, Feature, Handle, Place, digest_of,
 };
 use stratum_types::{LogId, wire};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -47,8 +46,6 @@ use crate::job::{Job, Target};
 use crate::{Kind, Served};
 
 pub const PARTS_MAX: usize = 100;
-/// So that no transaction has the digest of a plain write.
-const DIGEST_SEED: u64 = 1;
 
 /// How a transaction ended. Only the first has changed anything.
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,6 +70,7 @@ pub struct Transacting<'a, D: Database> {
     served: &'a Served<D>,
     job: Parts<D>,
     may_reorder: bool,
+    has_digest: bool,
 }
 
 /// What all of a node's transactions in one database share.
@@ -121,7 +119,7 @@ impl<D: Database> Served<D> {
         let first = self.write(first, Attachments::default());
         let (others, guards, places, digest) = Default::default();
         let job = Parts { first, others, guards, places, digest };
-        Transacting { served: self, job, may_reorder: false }
+        Transacting { served: self, job, may_reorder: false, has_digest: false }
     }
 
     /// For work that no client pays for, or can hold up.
@@ -193,15 +191,16 @@ impl<D: Database> Transacting<'_, D> {
         Self { may_reorder, ..self }
     }
 
-    /// Has a session know the request by this in place of its parts. It is for parts that a frontend derives
-    /// from rows, and that may differ between two tries of one request. The first part must keep its place.
-    pub fn identified_by(mut self, digest: NonZeroU64) -> Self {
-        self.job.digest = digest.get();
-        self
+    /// For a request whose parts differ from try to try, since some are derived from the data. A retry is then
+    /// known by `others`, its parts after the first as the client gave them, and by the first's
+    /// [description](stratum_stack::Description::digest). With none, another try may be a plain write.
+    pub fn in_place_of(mut self, others: &[D::Command]) -> Self {
+        self.job.digest = digest_of_parts::<D>(&self.job.first.command, others);
+        Self { has_digest: true, ..self }
     }
 
     async fn send(self) -> Result<Transacted<D>, Failure> {
-        let Self { served, mut job, may_reorder } = self;
+        let Self { served, mut job, may_reorder, has_digest } = self;
         served.channel::<Transact<D>>().map_err(|_| {
             FailureKind::Invalid.because("call `Served::transacting` as the node starts")
         })?;
@@ -216,9 +215,8 @@ impl<D: Database> Transacting<'_, D> {
             served.host().mark("transaction.reordered");
             return Ok(Transacted::Reorder { part });
         }
-        if job.digest == 0 {
-            let commands = wire::encode(&(&job.first.command, &job.others));
-            job.digest = xxh3_64_with_seed(&commands, DIGEST_SEED);
+        if !has_digest && job.first.attachments.has_headers() {
+            job.digest = digest_of_parts::<D>(&job.first.command, &job.others);
         }
         let mut explain = None;
         if served.awaits_delivery(&job.first) {
@@ -239,6 +237,12 @@ impl<'a, D: Database> IntoFuture for Transacting<'a, D> {
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(self.send())
     }
+}
+
+/// With one part, it is the same request as that plain write.
+fn digest_of_parts<D: Database>(first: &D::Command, others: &[impl Serialize]) -> Option<u64> {
+    let of_first = || D::describe(first).digest.unwrap_or_else(|| digest_of::<D>(first));
+    (!others.is_empty()).then(|| xxh3_64_with_seed(&wire::encode(&others), of_first()))
 }
 
 fn places_of<D: Database>(Parts { first, others, .. }: &Parts<D>) -> Result<Vec<Place>, Failure> {

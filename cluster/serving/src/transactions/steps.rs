@@ -9,7 +9,9 @@ use stratum_host::Instant;
 use stratum_layers::transactions::{
     Attempt, AttemptId, Ending, Header, Prepared, Transactions, Vote,
 };
-use stratum_stack::{Attachments, Caller, Database, Failure, FailureKind, Handle, Outcome, Proposing};
+use stratum_stack::{
+    Attachments, Caller, Database, Failure, FailureKind, Handle, Outcome, Proposing,
+};
 use stratum_types::{LogId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -90,8 +92,9 @@ impl<D: Database> Job<D> for Prepare<D> {
         let (client, needs_clock_poll) =
             (xxh3_64(attachments.sender().as_bytes()), D::describe(command).needs_clock_poll);
         let header = Header::Prepare { attempt, place, client, needs_clock_poll };
-        let send =
-            || send_inside(served, replica.propose(command).with_all(attachments), &header, command);
+        let send = || {
+            send_inside(served, replica.propose(command).with_all(attachments), &header, command)
+        };
         let (rank, holding) = (Rank::Prepare(attempt.age), (!is_alone).then_some(attempt.age));
         let mut turn = Turn::new(place, rank, holding, served.wait_deadline());
         let prepared = decode(served.in_turn(replica, &mut turn, send).await)?;

@@ -39,7 +39,12 @@ impl Turn {
     }
 
     /// There is no result while it must wait for the place.
-    fn look(&self, layer: &Transactions, ticket: &Ticket, view: &View) -> Option<Result<(), Failure>> {
+    fn look(
+        &self,
+        layer: &Transactions,
+        ticket: &Ticket,
+        view: &View,
+    ) -> Option<Result<(), Failure>> {
         let is_ending = |intent| !self.was_overtaken && ticket.follows_finish_of(intent);
         if view.held_since(self.place).is_none_or(is_ending) {
             return Some(Ok(()));

@@ -70,7 +70,8 @@ impl Window {
         self.best = self.best.min(took);
         let step = slot.parts.div_ceil(2);
         if took <= 2 * self.best + QUEUEING_TOLERATED {
-            self.parts_max = PARTS_MAX.min(self.parts_max + step * usize::from(slot.is_window_used));
+            self.parts_max =
+                PARTS_MAX.min(self.parts_max + step * usize::from(slot.is_window_used));
         } else if slot.is_window_least {
             // It cannot have queued behind so few, so commits have become slower.
             self.best = took;

@@ -192,7 +192,8 @@ fn each_row_once(mutations: &[Mutation]) -> Checked {
         return Ok(());
     }
     let mut changes = Vec::from_iter(mutations.iter().enumerate().filter_map(|(number, it)| {
-        let column = if let Change::Add(add) = it.change.as_ref()? { Some(&add.column) } else { None };
+        let column =
+            if let Change::Add(add) = it.change.as_ref()? { Some(&add.column) } else { None };
         Some((it.key.as_ref().map(|key| &key.sort), column, number))
     }));
     changes.sort_unstable();

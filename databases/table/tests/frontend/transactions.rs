@@ -4,6 +4,7 @@ use futures::future::join_all;
 use stratum_client::{Condition, Error, Mutation, Table, Transaction, Value};
 use stratum_table_api::limits::{MUTATIONS_MAX, ROW_BYTES_MAX};
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
 use stratum_types::NodeId;
@@ -95,11 +96,30 @@ async fn a_retry_gets_the_first_answer_at_any_node_and_another_use_of_its_id_is_
     other.parts[1].mutations.push(put(&partition_on(1), "t", blob(1)));
     let plain = pb::WriteRequest { id, ..write(once.parts[0].mutations.clone()) };
     let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
-    let conditional = Request::ConditionalWrite(plain.clone());
-    for request in [Request::Transact(other), Request::Write(plain), conditional] {
+    for request in [Request::Transact(other), Request::Write(plain)] {
         assert_eq!(code(&pipeline.call(request).await), Some(Code::Invalid));
     }
     assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 1]);
+}
+
+#[tokio::test]
+async fn a_transaction_of_one_part_and_that_plain_write_are_one_request() {
+    let cluster = Cluster::start().await;
+    let session = open_session(&mut cluster.stub(1).await).await;
+    let mut stub = cluster.stub(1).await;
+    let condition = pb::Condition { column: "w".into(), test: Some(Test::Present(false)) };
+    let adding = pb::Mutation { conditions: vec![condition], ..add(&partition_on(0), "s", "v", 1) };
+    for request in [1, 2] {
+        let id = Some(pb::WriteId { session: session.clone(), request, settled_below: 0 });
+        let plain = pb::WriteRequest { id: id.clone(), ..write([adding.clone()]) };
+        let transaction = pb::TransactRequest { id, ..of([part([adding.clone()])]) };
+        if request == 2 {
+            stub.conditional_write(plain.clone()).await.unwrap();
+        }
+        let version = stub.transact(transaction).await.unwrap().into_inner().results[0].version;
+        assert_eq!(stub.conditional_write(plain).await.unwrap().into_inner().version, version);
+    }
+    assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [2, 0]);
 }
 
 #[tokio::test]

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use stratum_stack::FailureKind::{Aborted, Moved, Overloaded};
 use stratum_stack::{
     Applied, Context, Entry, Era, Failure, Fault, Layer, LayerTxn, Place, Roles, Rule, Tag, View,
-    is_acceptance,
+    is_acceptance, with_note,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -152,18 +152,14 @@ impl Transactions {
         Ok(Ok(wire::encode(&prepared)))
     }
 
-    fn decide(
-        &self,
-        txn: &mut LayerTxn,
-        attempt: Attempt,
-        tally: Tally,
-        rest: Entry,
-    ) -> Result<Result<Verdict, Failure>, Fault> {
-        let (votes, mut answers) = match tally {
+    fn decide(&self, txn: &mut LayerTxn, attempt: Attempt, tally: Tally, rest: Entry) -> Applied {
+        let noted =
+            |verdict, answer: Bytes| with_note(&Decision { attempt: attempt.id, verdict }, &answer);
+        let (votes, answers) = match tally {
             Tally::Accepted { votes, answers } => (votes, answers),
             Tally::Rejected { part, answer } => {
-                let verdict = Verdict::Rejected { part, answer };
-                return Ok(check_admitted(txn, rest)?.map(|()| verdict));
+                let admitted = check_admitted(txn, rest)?;
+                return Ok(admitted.map(|()| noted(Verdict::Rejected { part }, answer)));
             }
             Tally::Failed(failure) => return Ok(check_admitted(txn, rest)?.and(Err(failure))),
         };
@@ -179,14 +175,13 @@ impl Transactions {
         };
         Ok(outcome.map(|answer| {
             if !is_acceptance(&answer) {
-                return Verdict::Rejected { part: 0, answer };
+                return noted(Verdict::Rejected { part: 0 }, answer);
             }
             if !votes.is_empty() {
                 let record = Record { attempt, votes, position: txn.position() };
                 self.rows.lock().add_record(txn, record, self.context.host().now());
             }
-            answers.insert(0, answer);
-            Verdict::Committed(answers)
+            noted(Verdict::Committed(answers), answer)
         }))
     }
 
@@ -269,11 +264,7 @@ impl Layer for Transactions {
                 let command = rest.to_addressed();
                 self.prepare(txn, Intent { attempt, vote, client, work: 0, command }, rest)
             }
-            Header::Decide { attempt, tally } => {
-                let verdict = self.decide(txn, attempt, tally, rest)?;
-                Ok(verdict
-                    .map(|verdict| Decision { attempt: attempt.id, verdict }.encode()))
-            }
+            Header::Decide { attempt, tally } => self.decide(txn, attempt, tally, rest),
             Header::Finish { attempt, ending } => self.finish(txn, attempt, ending, rest),
             Header::Resolve { attempt, vote } => {
                 Ok(self.resolve(txn, attempt, vote).map(|ending| wire::encode(&ending)))

@@ -42,6 +42,8 @@ type Change struct {
 	Row Row
 	// Time is by its shard's log. It is zero for an existing row.
 	Time time.Time
+	// Transaction is a random ID that all changes of one transaction share, in any table. Others have zero.
+	Transaction uint64
 }
 
 // ChangeKind says how a row changed.
@@ -79,7 +81,7 @@ func (t *Table) Watch(ctx context.Context, watch Watch) iter.Seq2[Batch, error] 
 			isSynced = isSynced || response.Synced
 			batch := Batch{Cursor: slices.Clone(response.Cursor), Synced: isSynced}
 			for _, it := range response.Changes {
-				batch.Changes = append(batch.Changes, Change{ChangeKind(it.Kind), rowOf(it.Row), timeOf(it.TimeMs)})
+				batch.Changes = append(batch.Changes, Change{ChangeKind(it.Kind), rowOf(it.Row), timeOf(it.TimeMs), it.Transaction})
 			}
 			if !yield(batch, nil) {
 				return

@@ -64,6 +64,8 @@ pub struct Change {
     pub row: Row,
     /// By its shard's log. An existing row has none.
     pub time: Option<SystemTime>,
+    /// A random ID that all changes of one transaction share, in any table.
+    pub transaction: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,6 +154,7 @@ impl Watcher {
                 Kind::Expired => ChangeKind::Expired,
             },
             time: time(change.time_ms),
+            transaction: Some(change.transaction).filter(|&id| id > 0),
             row: Row::from_message(change.row.unwrap_or_default()),
         };
         Changes {

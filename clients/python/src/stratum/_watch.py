@@ -34,6 +34,8 @@ class Change:
     """If it is gone, only its key and the version of its removal."""
     time: datetime | None
     """By its shard's log. An existing row has none."""
+    transaction: int | None = None
+    """A random ID that all changes of one transaction share, in any table."""
 
     @property
     def removes(self) -> bool:
@@ -120,7 +122,8 @@ class Watch:
 
     def _accept(self, response: pb.WatchResponse) -> Batch:
         changes = [
-            Change(Kind(it.kind), from_row(it.row), from_ms(it.time_ms)) for it in response.changes
+            Change(Kind(it.kind), from_row(it.row), from_ms(it.time_ms), it.transaction or None)
+            for it in response.changes
         ]
         self._request.cursor = response.cursor
         self._is_synced |= response.synced

@@ -62,6 +62,8 @@ pub struct Change {
     pub version: u64,
     /// When the write was made. It is zero for a listed key.
     pub time: WallTime,
+    /// The ID that the changes of all parts of one transaction share.
+    pub transaction: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -186,7 +186,14 @@ impl ReadStretch {
                 }
                 room.take(bytes);
                 let (value, time) = (Some(value), WallTime::default());
-                changes.push(Change { key, value, cause: Cause::Listed, version, time });
+                changes.push(Change {
+                    key,
+                    value,
+                    cause: Cause::Listed,
+                    version,
+                    time,
+                    transaction: None,
+                });
                 ControlFlow::Continue(())
             })?;
         }
@@ -228,7 +235,7 @@ impl ReadStretch {
             view,
             scope,
             after,
-            |version, LoggedWrite { time, is_by_timer, changes }| {
+            |version, LoggedWrite { time, is_by_timer, changes, transaction }| {
                 let bytes = changes.iter().map(|(key, value)| weight(key, value.as_deref())).sum();
                 // A large write goes alone, so that no batch is larger than one write may be.
                 let may_go_alone = room.is_large && out.is_empty();
@@ -240,7 +247,14 @@ impl ReadStretch {
                 reached = version;
                 let cause = if is_by_timer { Cause::Timer } else { Cause::Command };
                 let wanted = changes.into_iter().filter(|(key, _)| is_wanted(key));
-                out.extend(wanted.map(|(key, value)| Change { key, value, cause, version, time }));
+                out.extend(wanted.map(|(key, value)| Change {
+                    key,
+                    value,
+                    cause,
+                    version,
+                    time,
+                    transaction,
+                }));
                 ControlFlow::Continue(())
             },
         )?;

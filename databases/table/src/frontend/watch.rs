@@ -56,7 +56,8 @@ fn response(Batch { changes, cursor, is_synced }: Batch) -> Result<WatchResponse
     Ok(WatchResponse { changes, cursor, synced: is_synced })
 }
 
-fn row_change(Change { key, value, cause, version, time }: Change) -> Result<RowChange, Fault> {
+fn row_change(change: Change) -> Result<RowChange, Fault> {
+    let Change { key, value, cause, version, time, transaction } = change;
     let kind = match (cause, &value) {
         (Cause::Listed, _) => Kind::Existing,
         (_, Some(_)) => Kind::Written,
@@ -65,5 +66,6 @@ fn row_change(Change { key, value, cause, version, time }: Change) -> Result<Row
     };
     let Address { partition, sort, .. } = Address::parse(&key[PREFIX_BYTES..])?;
     let row = value.map_or_else(|| StoredRow::removed_at(version), StoredRow);
-    Ok(RowChange { kind: kind.into(), row: row.to_message(partition, sort), time_ms: time.0 })
+    let (row, transaction) = (row.to_message(partition, sort), transaction.unwrap_or(0));
+    Ok(RowChange { kind: kind.into(), row, time_ms: time.0, transaction })
 }

@@ -57,7 +57,10 @@ impl Write<'_> {
         retention_ms: u64,
     ) -> Step {
         let (Self { table, partition, version, is_expiry }, time) = (self, txn.now());
-        if self.size_as_sent(&rows, time) > WRITE_CHANGES_BYTES_MAX && !txn.is_promised() {
+        let transaction = txn.transaction();
+        if self.size_as_sent(&rows, time, transaction) > WRITE_CHANGES_BYTES_MAX
+            && !txn.is_promised()
+        {
             return Err(Rejection::ChangesTooLarge.into());
         }
         // Even a delete adds to the feed. Expiries are paced instead.
@@ -67,16 +70,24 @@ impl Write<'_> {
         }
         let key_of = |sort: Bytes| Bytes::copy_from_slice(&partition.key(&sort));
         let changes = rows.into_iter().map(|(sort, row)| (key_of(sort), row.map(|it| it.0)));
-        let write = LoggedWrite { time, is_by_timer: is_expiry, changes: changes.collect() };
+        let write =
+            LoggedWrite { time, is_by_timer: is_expiry, changes: changes.collect(), transaction };
         let logged = log_of(table).record(txn, partition_hash(partition.name), &write)?;
         assert_eq!(logged, version, "the feed of {table:?} has missed a write");
         Ok(chores::wake_by(txn, table, time + Duration::from_millis(retention_ms) + TRIM_DELAY)?)
     }
 
     /// As the `changes` fields of a `WatchResponse`.
-    fn size_as_sent(&self, rows: &[(Bytes, Option<StoredRow>)], time: WallTime) -> usize {
+    fn size_as_sent(
+        &self,
+        rows: &[(Bytes, Option<StoredRow>)],
+        time: WallTime,
+        transaction: Option<u64>,
+    ) -> usize {
         let removed = StoredRow::removed_at(self.version);
-        let others = fields::integer_size(Kind::Written as u64) + fields::integer_size(time.0);
+        let others = fields::integer_size(Kind::Written as u64)
+            + fields::integer_size(time.0)
+            + transaction.map_or(0, fields::integer_size);
         let size_of = |(sort, row): &(Bytes, Option<StoredRow>)| {
             let row = row.as_ref().unwrap_or(&removed);
             fields::size(others + fields::size(row.message_size(self.partition.name, sort)))

@@ -1,7 +1,9 @@
 //! Transactions, as a client sees them. The simulation has them under faults.
 
+use std::time::Duration;
+
 use futures::future::join_all;
-use stratum_client::{Condition, Error, Mutation, Table, Transaction, Value};
+use stratum_client::{Condition, Error, Mutation, Table, Transaction, Value, Watch};
 use stratum_table_api::limits::{MUTATIONS_MAX, ROW_BYTES_MAX};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::condition::Test;
@@ -107,7 +109,7 @@ async fn a_transaction_of_one_part_and_that_plain_write_are_one_request() {
     let cluster = Cluster::start().await;
     let session = open_session(&mut cluster.stub(1).await).await;
     let mut stub = cluster.stub(1).await;
-    let condition = pb::Condition { column: "w".into(), test: Some(Test::Present(false)) };
+    let condition = pb::Condition { column: "w".into(), test: Test::Absent.into(), value: None };
     let adding = pb::Mutation { conditions: vec![condition], ..add(&partition_on(0), "s", "v", 1) };
     for request in [1, 2] {
         let id = Some(pb::WriteId { session: session.clone(), request, settled_below: 0 });
@@ -216,4 +218,40 @@ async fn bodies_that_read_and_then_write_lose_no_update() {
         .into_iter()
         .for_each(Result::unwrap);
     assert_eq!(counts(&table).await, [12, 12]);
+}
+
+#[tokio::test]
+async fn a_feed_gives_the_parts_of_a_transaction_one_id() {
+    let cluster = Cluster::start().await;
+    let table = cluster.client(&[NO_REPLICA]).table(TABLE);
+    table.configure_feed(Duration::from_hours(1)).await.unwrap();
+    let mut watcher = table.watch(Watch::table());
+    while !watcher.next().await.unwrap().is_synced {}
+    for _ in 0..2 {
+        cluster.stub(1).await.transact(counting()).await.unwrap();
+    }
+    table.add((partition_on(1), "s"), "v", 1).await.unwrap();
+
+    let mut ids = [Vec::new(), Vec::new()];
+    while ids[0].len() + ids[1].len() < 5 {
+        for change in watcher.next().await.unwrap().changes {
+            ids[usize::from(change.row.key.partition == partition_on(1))].push(change.transaction);
+        }
+    }
+    let [Some(first), Some(second)] = ids[0][..] else { panic!("{ids:?}") };
+    assert!(first != second && ids[1] == [Some(first), Some(second), None], "{ids:?}");
+}
+
+#[tokio::test]
+async fn a_flood_at_one_partition_is_refused_at_once_and_holds_up_no_other() {
+    let cluster = Cluster::start().await;
+    cluster.logs[0].delay_appends(NodeId(1));
+    let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
+    pipeline.send((0..100).map(|tag| (tag, Request::Transact(counting()))));
+    assert_eq!(code(&pipeline.next().await.1), Some(Code::Overloaded));
+
+    let mut others = (0..).map(|number| format!("q{number}"));
+    let is_free = |it: &String| stratum_table_api::partition_hash(it.as_bytes()) >> 63 == 1;
+    let free = of([(); 2].map(|()| part([add(&others.find(is_free).unwrap(), "s", "v", 1)])));
+    assert!(cluster.stub(1).await.transact(free).await.unwrap().into_inner().applied);
 }

@@ -33,7 +33,7 @@ pub use self::header::{
     Age, Attempt, AttemptId, Decision, Ending, Header, Prepared, Tally, Verdict, Vote,
 };
 pub use self::rows::Record;
-use self::rows::{Intent, Rows};
+use self::rows::{Intent, Kept, Rows};
 use crate::time::Time;
 
 /// Those who wait for a place are woken by its hash, with one bit for each stripe.
@@ -75,14 +75,14 @@ impl Transactions {
 
     /// Only a hint, since it may be ahead of any view.
     pub fn holder_of(&self, place: Place) -> Option<Age> {
-        self.rows.lock().intents.get(&place).map(|(intent, _)| intent.attempt.age)
+        self.rows.lock().intents.get(&place).map(|intent| intent.row.attempt.age)
     }
 
     /// How long this replica has known the oldest intent of those in its own places.
     pub fn longest_hold(&self) -> Duration {
         let (view, rows) = (self.context.view(), self.rows.lock());
         let is_own = |place: Place| view.as_ref().is_ok_and(|it| it.ownership().owns(place));
-        let noted = rows.intents.iter().filter(|it| is_own(*it.0)).map(|(_, (_, noted))| *noted);
+        let noted = rows.intents.iter().filter(|it| is_own(*it.0)).map(|(_, it)| it.noted);
         noted.min().map_or(Duration::ZERO, |oldest| self.context.host().now() - oldest)
     }
 
@@ -112,12 +112,12 @@ impl Transactions {
             overdue.has_foreign |= !view.ownership().owns(place);
             attempt.database == database && view.ownership().owns(place)
         };
-        for (intent, noted) in rows.intents.values() {
+        for Kept { row: intent, noted, .. } in rows.intents.values() {
             if is_own(&intent.attempt, intent.vote.place) && now - *noted >= intent_age {
                 overdue.intents.push((intent.attempt, intent.vote));
             }
         }
-        for (record, noted) in rows.records.values() {
+        for Kept { row: record, noted, .. } in rows.records.values() {
             // An entry that is not shown yet may still be skipped.
             let is_shown = record.position < view.position();
             if is_own(&record.attempt, record.attempt.decider)
@@ -139,7 +139,7 @@ impl Transactions {
             return rest.reject(txn, Overloaded.because(why));
         }
         let work_before = txn.entry_work();
-        let prepared = match rest.try_out(txn)? {
+        let prepared = match txn.as_part_of(intent.attempt.id.random, |txn| rest.try_out(txn))? {
             Ok(answer) if is_acceptance(&answer) => {
                 let vote = intent.vote;
                 intent.work = txn.entry_work() - work_before;
@@ -171,7 +171,7 @@ impl Transactions {
         let outcome = match () {
             () if is_late => rest.reject(txn, Aborted.because("the transaction took too long"))?,
             () if txn.is_closed(attempt.decider.dataset)? => rest.reject(txn, closed())?,
-            () => rest.apply(txn)?,
+            () => txn.as_part_of(attempt.id.random, |txn| rest.apply(txn))?,
         };
         Ok(outcome.map(|answer| {
             if !is_acceptance(&answer) {
@@ -198,7 +198,7 @@ impl Transactions {
         }
         let mut rows = self.rows.lock();
         let is_meant = |it: &&Intent| it.attempt.id == attempt && ending.is_for(it.vote);
-        let Some(intent) = rows.intents.get(&place).map(|(it, _)| it).filter(is_meant) else {
+        let Some(intent) = rows.intents.get(&place).map(|it| &it.row).filter(is_meant) else {
             return Ok(Ok(Bytes::new()));
         };
         if commits && let Err(postponed) = txn.admit_work(intent.work) {
@@ -208,7 +208,7 @@ impl Transactions {
         drop(rows);
         self.released.fetch_or(1 << stripe_of(place), Relaxed);
         if let Some(intent) = intent.filter(|_| commits) {
-            rest.keep_promise(txn, &intent.command)?;
+            txn.as_part_of(attempt.random, |txn| rest.keep_promise(txn, &intent.command))?;
         }
         Ok(Ok(Bytes::new()))
     }
@@ -220,7 +220,7 @@ impl Transactions {
         }
         let mut rows = self.rows.lock();
         match rows.records.get(&attempt.id) {
-            Some((record, _)) if record.votes.contains(&vote) => return Ok(Ending::Commit(vote)),
+            Some(record) if record.row.votes.contains(&vote) => return Ok(Ending::Commit(vote)),
             Some(_) => {}
             // Only an attempt from before a recovery or a restore can have begun further on.
             None => rows.raise_floor(txn, attempt.id.since.min(txn.position()) + 1),
@@ -233,7 +233,7 @@ impl Transactions {
         let mut foreign = Vec::new();
         if !ownership.is_undivided() {
             foreign.extend(rows.intents.keys().filter(|&&place| !ownership.owns(place)));
-            let all = rows.records.values().map(|(record, _)| record.attempt);
+            let all = rows.records.values().map(|record| record.row.attempt);
             attempts.extend(all.filter(|it| !ownership.owns(it.decider)).map(|it| it.id));
         }
         foreign.into_iter().for_each(|place| drop(rows.remove_intent(txn, place)));

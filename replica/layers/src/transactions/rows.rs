@@ -1,6 +1,7 @@
 //! The layer's rows, all of which are in memory too.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
@@ -10,10 +11,10 @@ use stratum_types::wire;
 use super::{Attempt, AttemptId, Vote};
 
 const FLOOR: &[u8] = b"f";
-/// Followed by the place.
-const INTENT: &[u8] = b"i";
-/// Followed by the attempt's ID.
-const RECORD: &[u8] = b"r";
+/// Followed by a slot.
+const INTENT: u8 = b'i';
+/// Likewise.
+const RECORD: u8 = b'r';
 
 /// These decide what an entry does, so changing one needs a new format.
 const INTENTS_BYTES_MAX: usize = 16 << 20;
@@ -38,38 +39,79 @@ pub struct Record {
     pub(super) position: Position,
 }
 
-/// Each intent and record comes with when this replica learnt of it.
+pub(super) struct Kept<T> {
+    pub row: T,
+    /// When this replica learnt of it.
+    pub noted: Instant,
+    slot: u32,
+}
+
+/// A row takes the lowest slot that is free. So the store sees the same few keys again and again, where
+/// a key for each would cost it an entry in its index, and a tombstone in its files.
+#[derive(Default)]
+struct Slots {
+    free: BinaryHeap<Reverse<u32>>,
+    /// All from here on are free too.
+    end: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Rows {
     /// An attempt that began below this position can no longer take effect.
     pub floor: Position,
     pub era: Era,
-    pub intents: BTreeMap<Place, (Intent, Instant)>,
-    pub records: BTreeMap<AttemptId, (Record, Instant)>,
+    pub intents: BTreeMap<Place, Kept<Intent>>,
+    pub records: BTreeMap<AttemptId, Kept<Record>>,
+    intent_slots: Slots,
+    record_slots: Slots,
     bytes: usize,
     bytes_by_client: BTreeMap<u64, usize>,
 }
 
+impl Slots {
+    fn take(&mut self) -> u32 {
+        let Reverse(slot) = self.free.pop().unwrap_or(Reverse(self.end));
+        self.end = self.end.max(slot + 1);
+        slot
+    }
+
+    /// For the keys of a store, in order.
+    fn take_that_of(&mut self, key: &[u8]) -> u32 {
+        let slot = key[1..].iter().fold(0, |slot, &byte| slot << 8 | u32::from(byte));
+        self.free.extend((self.end..slot).map(Reverse));
+        self.end = slot + 1;
+        slot
+    }
+
+    fn give_back(&mut self, slot: u32) {
+        self.free.push(Reverse(slot));
+    }
+}
+
 impl Rows {
-    pub fn load(view: &View, now: Instant) -> Result<Self, Fault> {
+    pub fn load(view: &View, noted: Instant) -> Result<Self, Fault> {
         wire::declare_stored::<Intent>();
         wire::declare_stored::<Record>();
         let floor = view.get_value(FLOOR)?.unwrap_or_default();
         let mut rows = Self { floor, era: view.era()?, ..Self::default() };
-        for row in view.with_prefix(INTENT) {
-            rows.keep(wire::decode(&row?.1)?, now);
+        for row in view.with_prefix(&[INTENT]) {
+            let (key, value) = row?;
+            let slot = rows.intent_slots.take_that_of(&key);
+            rows.keep(Kept { row: wire::decode(&value)?, noted, slot });
         }
-        for row in view.with_prefix(RECORD) {
-            let record: Record = wire::decode(&row?.1)?;
-            rows.records.insert(record.attempt.id, (record, now));
+        for row in view.with_prefix(&[RECORD]) {
+            let (key, value) = row?;
+            let (row, slot) =
+                (wire::decode::<Record>(&value)?, rows.record_slots.take_that_of(&key));
+            rows.records.insert(row.attempt.id, Kept { row, noted, slot });
         }
         Ok(rows)
     }
 
     pub fn holds(&self) -> Holds {
         let mut holds = Holds::default();
-        self.intents.values().for_each(|(it, _)| holds.take(it.vote.place, it.vote.position));
-        self.records.values().for_each(|(it, _)| holds.add_record(it.attempt.decider.dataset));
+        self.intents.values().for_each(|it| holds.take(it.row.vote.place, it.row.vote.position));
+        self.records.values().for_each(|it| holds.add_record(it.row.attempt.decider.dataset));
         holds
     }
 
@@ -79,22 +121,23 @@ impl Rows {
         2 * (own + command_bytes + INTENT_OVERHEAD) + (self.bytes - own) <= INTENTS_BYTES_MAX
     }
 
-    pub fn add_intent(&mut self, txn: &mut LayerTxn, intent: Intent, now: Instant) {
-        let Vote { place, position, .. } = intent.vote;
-        txn.put_value(&intent_key(place), &intent);
+    pub fn add_intent(&mut self, txn: &mut LayerTxn, row: Intent, noted: Instant) {
+        let (Vote { place, position, .. }, slot) = (row.vote, self.intent_slots.take());
+        txn.put_value(&key(INTENT, slot), &row);
         txn.edit_holds(|holds| holds.take(place, position));
-        self.keep(intent, now);
+        self.keep(Kept { row, noted, slot });
     }
 
-    fn keep(&mut self, intent: Intent, now: Instant) {
-        self.bytes += intent.bytes();
-        *self.bytes_by_client.entry(intent.client).or_default() += intent.bytes();
-        self.intents.insert(intent.vote.place, (intent, now));
+    fn keep(&mut self, intent: Kept<Intent>) {
+        self.bytes += intent.row.bytes();
+        *self.bytes_by_client.entry(intent.row.client).or_default() += intent.row.bytes();
+        self.intents.insert(intent.row.vote.place, intent);
     }
 
     pub fn remove_intent(&mut self, txn: &mut LayerTxn, place: Place) -> Option<Intent> {
-        let (intent, _) = self.intents.remove(&place)?;
-        txn.delete(&intent_key(place));
+        let Kept { row: intent, slot, .. } = self.intents.remove(&place)?;
+        txn.delete(&key(INTENT, slot));
+        self.intent_slots.give_back(slot);
         txn.edit_holds(|holds| holds.release(place));
         self.bytes -= intent.bytes();
         match self.bytes_by_client.get_mut(&intent.client) {
@@ -104,18 +147,20 @@ impl Rows {
         Some(intent)
     }
 
-    pub fn add_record(&mut self, txn: &mut LayerTxn, record: Record, now: Instant) {
-        let Attempt { id, decider, .. } = record.attempt;
-        txn.put_value(&record_key(id), &record);
-        if self.records.insert(id, (record, now)).is_none() {
-            txn.edit_holds(|holds| holds.add_record(decider.dataset));
-        }
+    pub fn add_record(&mut self, txn: &mut LayerTxn, row: Record, noted: Instant) {
+        let Attempt { id, decider, .. } = row.attempt;
+        self.remove_record(txn, id);
+        let slot = self.record_slots.take();
+        txn.put_value(&key(RECORD, slot), &row);
+        txn.edit_holds(|holds| holds.add_record(decider.dataset));
+        self.records.insert(id, Kept { row, noted, slot });
     }
 
     pub fn remove_record(&mut self, txn: &mut LayerTxn, attempt: AttemptId) {
-        if let Some((record, _)) = self.records.remove(&attempt) {
-            txn.delete(&record_key(attempt));
-            txn.edit_holds(|holds| holds.remove_record(record.attempt.decider.dataset));
+        if let Some(Kept { row, slot, .. }) = self.records.remove(&attempt) {
+            txn.delete(&key(RECORD, slot));
+            self.record_slots.give_back(slot);
+            txn.edit_holds(|holds| holds.remove_record(row.attempt.decider.dataset));
         }
     }
 
@@ -133,10 +178,25 @@ impl Intent {
     }
 }
 
-fn intent_key(Place { dataset, hash }: Place) -> Vec<u8> {
-    [INTENT, &dataset.0.to_be_bytes(), &hash.to_be_bytes()].concat()
+fn key(kind: u8, slot: u32) -> [u8; 5] {
+    let [a, b, c, d] = slot.to_be_bytes();
+    [kind, a, b, c, d]
 }
 
-fn record_key(AttemptId { since, random }: AttemptId) -> Vec<u8> {
-    [RECORD, &since.0.to_be_bytes(), &random.to_be_bytes()].concat()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Or a replica that has restarted would write other keys than the rest.
+    #[test]
+    fn the_next_slots_follow_from_those_that_are_stored() {
+        let (mut running, mut loaded) = (Slots::default(), Slots::default());
+        (0..600).for_each(|slot| assert_eq!(running.take(), slot));
+        let is_stored = |slot: &u32| slot % 7 == 3 && *slot < 500;
+        (0..600).rev().filter(|it| !is_stored(it)).for_each(|slot| running.give_back(slot));
+        for slot in (0..600).filter(is_stored) {
+            assert_eq!(loaded.take_that_of(&key(INTENT, slot)), slot);
+        }
+        (0..1000).for_each(|_| assert_eq!(running.take(), loaded.take()));
+    }
 }

@@ -33,7 +33,8 @@ pub(crate) fn capture<D: Database>(
         }
     }
     for ((dataset, hash), (retention, changes)) in by_place {
-        let write = LoggedWrite { time: txn.now(), is_by_timer, changes: Vec::from_iter(changes) };
+        let (changes, transaction) = (Vec::from_iter(changes), txn.transaction());
+        let write = LoggedWrite { time: txn.now(), is_by_timer, changes, transaction };
         let log = ChangeLog::of::<D>(dataset);
         log.edit(txn, |txn, head| {
             log.trim_from(txn, head, retention, TRIMMED_BY_A_WRITE)?;

@@ -50,6 +50,8 @@ pub struct LoggedWrite {
     pub is_by_timer: bool,
     /// Each key once, with the value that it was left with, or with none if it was deleted.
     pub changes: Vec<(Bytes, Option<Bytes>)>,
+    /// See [`Txn::transaction`].
+    pub transaction: Option<u64>,
 }
 
 /// `trimmed <= floor <= last`, and there is a [`Slot`] at `trimmed + 1` unless that is past `last`.

@@ -62,6 +62,7 @@ pub struct Txn {
     is_disk_full: bool,
     /// While a transaction's part is applied for good.
     pub(crate) is_promised: bool,
+    transaction: Option<u64>,
     pub(crate) is_behind_others: bool,
     batch_ends: bool,
 }
@@ -173,6 +174,11 @@ impl Txn {
     /// time could put it over.
     pub fn is_promised(&self) -> bool {
         self.is_promised
+    }
+
+    /// The ID that all parts of a transaction share, if this command is one.
+    pub fn transaction(&self) -> Option<u64> {
+        self.transaction
     }
 
     /// Whether a transaction holds a partition. Work that names no place, such as expiry, must then
@@ -293,6 +299,7 @@ impl Txn {
             time: EntryTime::default(),
             is_disk_full: false,
             is_promised: false,
+            transaction: None,
             is_behind_others: false,
             batch_ends: false,
         }

@@ -141,7 +141,11 @@ impl Args {
             let (row, time) =
                 (notation::row_as_json(&change.row), change.time.map(notation::milliseconds));
             let text = format!("{kind} {}", notation::row_as_text(&change.row));
-            self.print(json!({ "change": kind, "row": row, "time_ms": time }), text)?;
+            let mut line = json!({ "change": kind, "row": row, "time_ms": time });
+            if let Some(transaction) = change.transaction {
+                line["transaction"] = format!("{transaction:016x}").into();
+            }
+            self.print(line, text)?;
         }
         let (cursor, stops) = (hex::encode(cursor), once && is_synced);
         if self.json || stops {

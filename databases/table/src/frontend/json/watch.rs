@@ -22,6 +22,9 @@ struct Line {
     change: &'static str,
     row: Row,
     time_ms: Option<u64>,
+    /// In hexadecimal, since many readers of JSON would round it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -97,7 +100,8 @@ async fn lines(call: &Call, response: WatchResponse) -> Result<Vec<u8>, Failed> 
             Kind::Expired => "expired",
         };
         let time_ms = Some(change.time_ms).filter(|&ms| ms > 0);
-        write_line(&Line { change: kind, row, time_ms }, &mut lines)?;
+        let transaction = (change.transaction > 0).then(|| format!("{:016x}", change.transaction));
+        write_line(&Line { change: kind, row, time_ms, transaction }, &mut lines)?;
     }
     write_line(&json!({ "cursor": hex::encode(cursor), "synced": synced }), &mut lines)?;
     Ok(lines)

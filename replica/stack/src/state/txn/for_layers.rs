@@ -53,6 +53,14 @@ impl DerefMut for LayerTxn {
 }
 
 impl LayerTxn {
+    /// Gives the command that `apply` applies a [transaction's ID](Txn::transaction).
+    pub fn as_part_of<T>(&mut self, transaction: u64, apply: impl FnOnce(&mut Self) -> T) -> T {
+        self.txn.transaction = Some(transaction.max(1));
+        let applied = apply(self);
+        self.txn.transaction = None;
+        applied
+    }
+
     /// Takes the requests of one type that were left since this was last called, in order, each
     /// with who left it. Every request must be taken before its entry ends.
     pub fn take_asks<T: Any>(&mut self) -> Vec<(Tag, T)> {

@@ -3428,6 +3428,7 @@ type RowChange struct {
 	Kind          RowChange_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=stratum.table.v1.RowChange_Kind" json:"kind,omitempty"`
 	Row           *Row                   `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`                      // as it is now; if it is gone, only its key and the version of its removal
 	TimeMs        uint64                 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // since 1970, by its shard's log; 0 for KIND_EXISTING
+	Transaction   uint64                 `protobuf:"varint,4,opt,name=transaction,proto3" json:"transaction,omitempty"`     // a random ID that all changes of one transaction share, in any table; else 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3479,6 +3480,13 @@ func (x *RowChange) GetRow() *Row {
 func (x *RowChange) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *RowChange) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
 	}
 	return 0
 }
@@ -3950,11 +3958,12 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\rWatchResponse\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.stratum.table.v1.RowChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
-	"\x06synced\x18\x03 \x01(\bR\x06synced\"\xd4\x01\n" +
+	"\x06synced\x18\x03 \x01(\bR\x06synced\"\xf6\x01\n" +
 	"\tRowChange\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .stratum.table.v1.RowChange.KindR\x04kind\x12'\n" +
 	"\x03row\x18\x02 \x01(\v2\x15.stratum.table.v1.RowR\x03row\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"O\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12 \n" +
+	"\vtransaction\x18\x04 \x01(\x04R\vtransaction\"O\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_WRITTEN\x10\x00\x12\x10\n" +
 	"\fKIND_DELETED\x10\x01\x12\x10\n" +

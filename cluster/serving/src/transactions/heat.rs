@@ -1,5 +1,5 @@
 //! Which of a transaction's partitions is the busiest. That one should decide, since a partition that is
-//! held takes only one transaction in three commits.
+//! held takes only one transaction in two commits.
 
 use parking_lot::Mutex;
 use stratum_stack::{Database, Place};

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 
 from common import SMALL, Cluster, need, sh, verdict
 
-ROOM, KILLS = 64, 100
+ROOM, KILLS = 256, 100
 cluster = Cluster(shards=4, tune=SMALL)
 sh("go", "build", "-C", "clients/go", "-o", program := f"{cluster.root}/controlplane", "./examples/controlplane")
 nodes, told = ",".join(node.entry["table"] for node in cluster.nodes), defaultdict(set)

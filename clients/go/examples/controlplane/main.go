@@ -14,7 +14,7 @@ import (
 	"stratum.example/stratum"
 )
 
-const callers, tenants, hosts, addresses, room = 20, 20, 50, 4096, 64
+const callers, tenants, hosts, addresses, room = 20, 20, 50, 16384, 256
 
 func main() {
 	ctx := context.Background()
@@ -44,6 +44,7 @@ func churn(ctx context.Context, plane Plane) {
 		name, number := fmt.Sprintf("svc-%x", rand.Uint64()), rand.N(addresses)
 		address := fmt.Sprintf("10.0.%d.%d", number/256, number%256)
 		if !check(plane.Create(ctx, name, anyOf(tenants), anyOf(hosts), address)) {
+			fmt.Println("refused", name)
 			continue
 		}
 		fmt.Println("created", name)

@@ -71,6 +71,7 @@ pub struct Transacting<'a, D: Database> {
     job: Parts<D>,
     may_reorder: bool,
     has_digest: bool,
+    refusal: Option<Failure>,
 }
 
 /// What all of a node's transactions in one database share.
@@ -119,12 +120,16 @@ impl<D: Database> Served<D> {
         let first = self.write(first, Attachments::default());
         let (others, guards, places, digest) = Default::default();
         let job = Parts { first, others, guards, places, digest };
-        Transacting { served: self, job, may_reorder: false, has_digest: false }
+        Transacting { served: self, job, may_reorder: false, has_digest: false, refusal: None }
     }
 
     /// For work that no client pays for, or can hold up.
     fn for_node(&self) -> Self {
         self.by(&stratum_access::Account::UNLIMITED).within(crate::PATIENCE)
+    }
+
+    async fn coordinate(&self, parts: Parts<D>) -> Result<Transacted<D>, Failure> {
+        self.perform_at_leader(parts.places[0], &Transact(Arc::new(parts))).await
     }
 
     /// In a task of its own, so that a client which stops reading its replies holds up no other.
@@ -199,8 +204,22 @@ impl<D: Database> Transacting<'_, D> {
         Self { has_digest: true, ..self }
     }
 
+    /// For one that its frontend has metered. If a quota has refused it, it changes nothing, but a retry
+    /// still gets its first answer.
+    pub fn unless_refused(self, refusal: Option<Failure>) -> Self {
+        Self { refusal, ..self }
+    }
+
+    async fn meter_and_send(self) -> Result<Transacted<D>, Failure> {
+        let others = self.job.others.iter().map(|it| &**it);
+        match self.served.meter_writes([&self.job.first.command].into_iter().chain(others)) {
+            Ok(tickets) => tickets.end_with(self.send().await),
+            Err(over) => Box::pin(self.unless_refused(Some(over.failure)).send()).await,
+        }
+    }
+
     async fn send(self) -> Result<Transacted<D>, Failure> {
-        let Self { served, mut job, may_reorder, has_digest } = self;
+        let Self { served, mut job, may_reorder, has_digest, refusal } = self;
         served.channel::<Transact<D>>().map_err(|_| {
             FailureKind::Invalid.because("call `Served::transacting` as the node starts")
         })?;
@@ -211,22 +230,22 @@ impl<D: Database> Transacting<'_, D> {
         job.places = places_of(&job)?;
         served.admit(Kind::Transaction)?;
         served.shared.counters.calls.inc();
+        if !has_digest && job.first.attachments.has_headers() {
+            job.digest = digest_of_parts::<D>(&job.first.command, &job.others);
+        }
+        if let Some(refusal) = refusal {
+            let explain = job.first.refuse(refusal)?;
+            return Box::pin(served.coordinate(job)).await.map_err(explain);
+        }
         if may_reorder && let Some(part) = served.hotter_part(&job.places) {
             served.host().mark("transaction.reordered");
             return Ok(Transacted::Reorder { part });
         }
-        if !has_digest && job.first.attachments.has_headers() {
-            job.digest = digest_of_parts::<D>(&job.first.command, &job.others);
+        if !served.awaits_delivery(&job.first) {
+            return served.coordinate(job).await;
         }
-        let mut explain = None;
-        if served.awaits_delivery(&job.first) {
-            explain = Some(Box::pin(served.deliver_for(&mut job.first)).await?);
-        }
-        let outcome = served.perform_at_leader(job.places[0], &Transact(Arc::new(job))).await;
-        match explain {
-            Some(explain) => outcome.map_err(explain),
-            None => outcome,
-        }
+        let explain = Box::pin(served.deliver_for(&mut job.first)).await?;
+        served.coordinate(job).await.map_err(explain)
     }
 }
 
@@ -235,7 +254,7 @@ impl<'a, D: Database> IntoFuture for Transacting<'a, D> {
     type IntoFuture = BoxFuture<'a, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        Box::pin(self.send())
+        Box::pin(self.meter_and_send())
     }
 }
 

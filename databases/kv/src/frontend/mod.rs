@@ -20,6 +20,7 @@ mod lease_rights;
 mod leases;
 mod listings;
 mod locks;
+mod metering;
 mod pages;
 mod probes;
 mod queries;
@@ -45,6 +46,7 @@ use stratum_types::NodeId;
 use tonic::Status;
 
 pub use self::auth::Auth;
+pub use self::checks::RequestLimits;
 use self::listings::Listings;
 pub use self::rights::needs;
 use self::watch::Hub;
@@ -65,6 +67,7 @@ pub struct Settings {
     pub history: Duration,
     /// How many leases there may be. One client may have a quarter of them.
     pub leases_max: u64,
+    pub requests: RequestLimits,
     /// Where clients reach a node's frontend.
     pub url_of: Box<dyn Fn(NodeId) -> Option<String> + Send + Sync>,
     /// Whether puts are being refused for want of disk space.
@@ -109,7 +112,7 @@ impl Frontend {
     /// # Panics
     /// If the stack has no liveness layer.
     pub fn open(served: Served<Kv>, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
-        let served = queries::answering_all(served).within(PATIENCE);
+        let served = queries::answering_all(served).within(PATIENCE).metered_by_frontend();
         let (host, (pinned, pinning)) = (served.host().clone(), served.pin(handle.clone()));
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),

@@ -7,10 +7,11 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use prost::Message;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
-use stratum_serving::{Calls, Owed, Replies, Served};
-use stratum_stack::{Answer, Dataset, DatasetId};
+use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
+use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{Failure, Mutation};
 use stratum_table_api::shallow::reply::Response;
@@ -18,6 +19,7 @@ use stratum_types::wire;
 
 use super::global::look_ups::{LookUp, Next};
 use super::global::writes::minds;
+use super::metering::{self, Admission};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
@@ -48,7 +50,7 @@ pub(super) struct Exchange {
     pub arrived: Instant,
 }
 
-type Stranger = (Owed, Request, Result<Arc<Dataset>, Failure>);
+type Stranger = (Owed, Request, usize, Result<Arc<Dataset>, Failure>);
 
 enum Ended {
     Written(Answer<Table>),
@@ -88,10 +90,10 @@ impl Exchange {
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
         let checked = checks::request(&request).and_then(|()| rights::call(&self.permit, &request));
         if let Err(failure) = checked {
-            return self.outbox.refuse(tag, failure);
+            return self.refuse(tag, failure);
         }
-        let bytes = bytes + decoded_bytes(&request);
-        let Some(owed) = self.calls.admit(tag, bytes, request.is_write()) else {
+        let held = bytes + decoded_bytes(&request);
+        let Some(owed) = self.calls.admit(tag, held, request.is_write()) else {
             return self.outbox.shed(tag);
         };
         let owed = owed.arrived_at(self.arrived);
@@ -99,10 +101,10 @@ impl Exchange {
             let served = self.served().clone();
             return self.strangers.push(Box::pin(async move {
                 let table = find(&served, request.table()).await;
-                (owed, request, table)
+                (owed, request, bytes, table)
             }));
         };
-        self.begin(owed, request, &table);
+        self.begin(owed, request, bytes, &table);
     }
 
     /// The same, if the get is sound and its table is known. Says whether it took the call.
@@ -113,11 +115,30 @@ impl Exchange {
         if !may_read || checks::key_parts(partition, sort).is_err() {
             return false;
         }
-        match self.calls.admit(tag, bytes, false).map(|owed| owed.arrived_at(self.arrived)) {
-            Some(owed) => self.calls.read(owed, Read::get(table, partition, sort)),
-            None => self.outbox.shed(tag),
+        let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
+            self.outbox.shed(tag);
+            return true;
+        };
+        let call = Call { table: &self.last_name, row: sort, bytes, ..Effect::Read.on(partition) };
+        match self.served().meter().check(&mut owed.ticket, call) {
+            Ok(()) => {
+                self.calls.read(owed.arrived_at(self.arrived), Read::get(table, partition, sort))
+            }
+            Err(over) => self.outbox.refuse(self.calls.withdraw(owed), metering::refusal(over)),
         }
         true
+    }
+
+    /// For a call that has not been admitted.
+    pub fn refuse(&mut self, tag: u64, failure: Failure) {
+        self.served().meter().count_refusal();
+        self.outbox.refuse(tag, failure);
+    }
+
+    /// The same, as overloaded.
+    pub fn shed(&mut self, tag: u64) {
+        self.served().meter().count_refusal();
+        self.outbox.shed(tag);
     }
 
     fn known(&mut self, name: &[u8]) -> Option<&Arc<Dataset>> {
@@ -133,11 +154,11 @@ impl Exchange {
     /// woken when there is more.
     pub fn advance(&mut self, context: &mut Context) -> bool {
         self.last_table = None;
-        while let Poll::Ready(Some((owed, request, table))) =
+        while let Poll::Ready(Some((owed, request, bytes, table))) =
             self.strangers.poll_next_unpin(context)
         {
             match table {
-                Ok(table) => self.begin(owed, request, &table),
+                Ok(table) => self.begin(owed, request, bytes, &table),
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             }
         }
@@ -153,17 +174,25 @@ impl Exchange {
         }
     }
 
+    /// The second step counts as a call of its own, so that quotas see the row's bytes.
     fn continue_look_ups(&mut self) {
         for (tag, look_up, entries) in std::mem::take(&mut self.outbox.look_ups) {
             let bytes = look_up.bytes() + entries.as_ref().map_or(0, wire::size);
-            let next = look_up.next(&self.frontend, &self.permit, entries);
-            let bytes = bytes + if let Next::Finish(_) = next { PART_BYTES } else { 0 };
-            match (self.calls.admit(tag, bytes, false), next) {
-                (None, _) => self.outbox.shed(tag),
-                (Some(owed), Next::Get(read)) => self.calls.read(owed, read),
-                (Some(owed), Next::Finish(finishing)) => {
-                    self.await_reply(owed, finishing.map(|page| page.map(Response::LookUp)));
+            let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
+                self.outbox.shed(tag);
+                continue;
+            };
+            let call = Call { table: &look_up.name, ..Effect::Read.on(b"") };
+            if let Err(over) = self.served().meter().check(&mut owed.ticket, call) {
+                self.outbox.refuse(self.calls.withdraw(owed), metering::refusal(over));
+                continue;
+            }
+            match look_up.next(&self.frontend, &self.permit, entries) {
+                Next::Get(read) => self.calls.read(owed, read),
+                Next::Finish(rest) if self.calls.admit_more(&mut owed, PART_BYTES) => {
+                    self.await_reply(owed, rest.map(|it| it.map(Response::LookUp)));
                 }
+                Next::Finish(_) => self.outbox.shed(self.calls.withdraw(owed)),
             }
         }
     }
@@ -177,9 +206,10 @@ impl Exchange {
     }
 
     fn answer_long_calls(&mut self, context: &mut Context) {
-        while let Poll::Ready(Some((owed, answer))) =
+        while let Poll::Ready(Some((mut owed, answer))) =
             pin!(tokio::task::unconstrained(self.long_calls.next())).poll(context)
         {
+            let answer = std::mem::take(&mut owed.ticket).end_with(answer);
             let tag = self.calls.withdraw(owed);
             match answer {
                 Ok(Ended::Written(answer)) => self.outbox.written(tag, answer),
@@ -189,7 +219,15 @@ impl Exchange {
         }
     }
 
-    fn begin(&mut self, owed: Owed, request: Request, table: &Dataset) {
+    fn begin(&mut self, mut owed: Owed, request: Request, bytes: usize, table: &Dataset) {
+        let (mut tickets, refusal) =
+            match metering::admit(self.served(), &mut owed.ticket, &request, bytes) {
+                Admission::Granted(tickets) => (tickets, None),
+                Admission::OnlyIfRetry(refusal) => (Default::default(), Some(refusal)),
+                Admission::Refused(why) => {
+                    return self.outbox.refuse(self.calls.withdraw(owed), why);
+                }
+            };
         let permit = &self.permit;
         let prepared = match request {
             Request::Get(get) => {
@@ -198,8 +236,13 @@ impl Exchange {
             }
             Request::Transact(request) => {
                 let answering =
-                    transactions::answer(self.frontend.clone(), permit.clone(), request);
-                return self.await_reply(owed, answering.map(|it| it.map(Response::Transact)));
+                    transactions::answer(self.frontend.clone(), permit.clone(), request, refusal);
+                return self.await_reply(owed, async move {
+                    let answer = answering.await;
+                    let results = answer.iter().flat_map(|it| &it.results);
+                    tickets.count_answers(results.map(Message::encoded_len));
+                    tickets.end_with(answer).map(Response::Transact)
+                });
             }
             Request::LookUp(request) => {
                 let checked = self.frontend.tables.check_format();
@@ -214,27 +257,15 @@ impl Exchange {
                 writes::prepare_conditional(&self.frontend, permit, table, write)
             }
         };
-        match prepared {
-            Ok((command, attachments)) if self.may_change_global_index(table, &command) => {
-                let (tag, bytes) =
-                    (self.calls.withdraw(owed), 4 * wire::size(&command) + 3 * PART_BYTES);
-                let Some(owed) = self.calls.admit(tag, bytes, true) else {
-                    return self.outbox.shed(tag);
-                };
-                let tables = self.frontend.tables.by(self.permit.account());
-                self.long_calls.push(Box::pin(async move {
-                    (
-                        owed,
-                        tables
-                            .write(command, attachments)
-                            .await
-                            .map(Ended::Written)
-                            .map_err(translate),
-                    )
-                }));
+        match (prepared, refusal) {
+            (Ok((command, attachments)), None) if self.may_change_global_index(table, &command) => {
+                self.write_indexed(owed, command, attachments);
             }
-            Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
-            Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
+            (Ok((command, attachments)), None) => self.calls.propose(owed, command, attachments),
+            (Ok((command, attachments)), Some(why)) => {
+                self.calls.recall(owed, command, attachments, why)
+            }
+            (Err(failure), _) => self.outbox.refuse(self.calls.withdraw(owed), failure),
         }
     }
 
@@ -244,10 +275,20 @@ impl Exchange {
             return false;
         }
         self.last_indexes.take_if(|(last, _)| *last != settings);
-        minds(
-            &self.last_indexes.get_or_insert_with(|| (settings, global::indexes_of(table))).1,
-            write,
-        )
+        let look = || (settings, global::indexes_of(table));
+        minds(&self.last_indexes.get_or_insert_with(look).1, write)
+    }
+
+    fn write_indexed(&mut self, mut owed: Owed, write: Command, attachments: Attachments) {
+        // It is copied for each of its steps, and most such writes have two or three parts.
+        if !self.calls.admit_more(&mut owed, 3 * (wire::size(&write) + PART_BYTES)) {
+            return self.outbox.shed(self.calls.withdraw(owed));
+        }
+        let tables = self.frontend.tables.by(self.permit.account());
+        self.long_calls.push(Box::pin(async move {
+            let answer = tables.write(write, attachments).await;
+            (owed, answer.map(Ended::Written).map_err(translate))
+        }));
     }
 }
 

@@ -20,6 +20,7 @@ pub(super) async fn answer(
     frontend: Arc<Frontend>,
     permit: Permit,
     request: pb::TransactRequest,
+    refusal: Option<stratum_stack::Failure>,
 ) -> Result<TransactResponse, Failure> {
     let (pb::TransactRequest { id, parts, may_reorder, fence }, served) =
         (request, frontend.served.by(permit.account()));
@@ -34,6 +35,7 @@ pub(super) async fn answer(
                 fence: fence.as_ref().map(|lock| writes::fence(table.id, lock)),
                 // A fence is of the first part's table, so that must stay first.
                 may_reorder: may_reorder && fence.is_none(),
+                refusal: refusal.clone(),
             };
         }
         is_indexed |= minds(&global::indexes_of(&table), &command);

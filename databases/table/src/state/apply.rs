@@ -116,14 +116,9 @@ impl Database for Table {
             [_] => u8::from(!matches!(command, Command::Write { .. })),
             _ => 2,
         };
-        // Sessions keep the rows that are returned.
-        let has_gets = matches!(command, Command::WriteIf { gets, .. } | Command::PlannedWrite { gets, .. } if !gets.is_empty());
         Description {
-            priority: if has_gets || mutations.iter().any(adds) {
-                Priority::Data
-            } else {
-                Priority::Cleanup
-            },
+            priority: if mutations.iter().any(adds) { Priority::Data } else { Priority::Cleanup },
+            returns_data: matches!(command, Command::WriteIf { gets, .. } | Command::PlannedWrite { gets, .. } if !gets.is_empty()),
             kind,
             needs_clock_poll: mutations.iter().any(has_ttl),
             digest: if let Command::PlannedWrite { plan, .. } = command {
@@ -157,6 +152,11 @@ impl Sharded for Table {
 
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         super::keys::hash_in_key(key)
+    }
+
+    fn data_prefixes(table: DatasetId) -> Vec<Vec<u8>> {
+        use super::keys::Space::{Entries, Index, Rows};
+        [Rows, Index, Entries].map(|space| space.of(table).to_vec()).into()
     }
 
     fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {

@@ -30,7 +30,7 @@ pub(crate) struct LookUp {
     pub table: DatasetId,
     pub wanted: Wanted,
     /// Only the node that the client called has these.
-    name: String,
+    pub name: String,
     values: Vec<u8>,
 }
 

@@ -32,6 +32,8 @@ pub(crate) struct Terms {
     /// For the other parts in the first's table.
     pub fence: Option<Fence>,
     pub may_reorder: bool,
+    /// A quota's.
+    pub refusal: Option<Failure>,
 }
 
 impl Terms {
@@ -45,7 +47,8 @@ impl Terms {
         let all = parts.fold(first, Transacting::and).with_all(self.attachments.clone());
         // A higher token may have been shown only to another part's shard.
         let guards = self.fence.clone().map(ShardLocal).into_iter();
-        guards.fold(all, Transacting::guarding_others).may_reorder(self.may_reorder)
+        let all = guards.fold(all, Transacting::guarding_others);
+        all.may_reorder(self.may_reorder).unless_refused(self.refusal.clone())
     }
 }
 
@@ -127,6 +130,16 @@ impl Tables {
         let forecasts = forecasts.filter(|all| {
             writes.len() + all.iter().map(|(_, it)| it.moves.len()).sum::<usize>() <= PARTS_MAX
         });
+        if let ([write], None, Some([(_, foreseen)])) =
+            (writes, &terms.refusal, forecasts.as_deref())
+            && foreseen.moves.is_empty()
+        {
+            let plain = self.0.propose(Command::clone(write)).with_all(terms.attachments.clone());
+            return Ok(match plain.await? {
+                Ok(reply) => Transacted::Applied(vec![reply]),
+                Err(rejection) => Transacted::Rejected { part: 0, rejection },
+            });
+        }
         let consequences = match &forecasts {
             Some(all) => Some(self.consequences(all, guesses_claims).await?),
             None => None,

@@ -27,7 +27,7 @@ use anyhow::{Context, anyhow, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use stratum_client::{Error, Mutation, Settings, Table};
+use stratum_client::{Description, Error, Mutation, Settings, Table};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use self::bookmark::Bookmark;
@@ -42,6 +42,8 @@ pub const LANES: usize = 4;
 /// In each lane. Its client gathers them into one batch for each node, and a shard into few
 /// entries.
 const WRITES_IN_FLIGHT: usize = 2048;
+/// About the same for entries of global indexes, each of which is a part of a transaction.
+const ENTRIES_IN_FLIGHT: usize = 256;
 const CHUNKS_AHEAD: usize = 3;
 /// The header of CSV is looked for in so much of the input.
 const HEAD_BYTES: u64 = 1 << 20;
@@ -89,7 +91,7 @@ impl Import {
         let settings = Settings { backing_off_max: usize::MAX, ..settings };
         let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
         let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
-        let id = lanes[0].describe().await?.id;
+        let Description { id, global_indexes, .. } = lanes[0].describe().await?;
         let takes_row_ends = lanes[0].takes_row_ends().await?;
         let destination = Destination { name: self.table.clone(), id, lanes };
         let Source { input, format, size, mut bookmark } = self.open(&destination).await?;
@@ -115,7 +117,7 @@ impl Import {
                 Some(first) => bookmark.fence(&destination.lanes, first).await?,
                 None => destination.lanes.clone(),
             };
-            let written = write_in_lanes(&lanes, writes).await;
+            let written = write_in_lanes(&lanes, writes, global_indexes.len()).await;
             // Writes go by name. IDs are never used twice, so if this one stands they all went to
             // it.
             let described = destination.lanes[0].describe().await.map(|table| table.id);
@@ -205,11 +207,20 @@ fn read_ahead(
     stream::unfold(parsing, next).boxed()
 }
 
-async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Result<Samples> {
+async fn write_in_lanes(
+    lanes: &[Table],
+    mut writes: Vec<Write>,
+    global_indexes: usize,
+) -> anyhow::Result<Samples> {
+    let rows = writes.iter().map(|write| write.mutations.len()).sum::<usize>().max(1);
+    let in_flight = match global_indexes {
+        0 => WRITES_IN_FLIGHT,
+        count => (ENTRIES_IN_FLIGHT * writes.len() / (count * rows)).max(4),
+    };
     let (share, mut writing) = (writes.len().div_ceil(lanes.len()), JoinSet::new());
     for table in lanes {
         let own = writes.split_off(writes.len().saturating_sub(share));
-        writing.spawn(write_all(table.clone(), own));
+        writing.spawn(write_all(table.clone(), own, in_flight));
     }
     let mut samples = Samples::default();
     for written in writing.join_all().await {
@@ -218,13 +229,13 @@ async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Resu
     Ok(samples)
 }
 
-async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> {
+async fn write_all(table: Table, writes: Vec<Write>, in_flight: usize) -> anyhow::Result<Samples> {
     let table = &table;
     let write = |Write { partition, mutations, first_line, lasting }| async move {
         let written = write_in_pieces(table, partition, &mutations).await.map(|it| (lasting, it));
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };
-    let mut writing = stream::iter(writes).map(write).buffer_unordered(WRITES_IN_FLIGHT);
+    let mut writing = stream::iter(writes).map(write).buffer_unordered(in_flight);
     let mut samples = Samples::default();
     while let Some(((key, expires_at_ms), version)) = writing.try_next().await? {
         samples.note(key, version, expires_at_ms);

@@ -94,10 +94,10 @@ func TestTablesAreDescribedAndDropped(t *testing.T) {
 	ok(table.AwaitIndex(ctx, "n"))
 	ok(table.ConfigureFeed(ctx, time.Minute))
 	it := must(table.Describe(ctx))
-	expect(t, it, Description{it.ID, 2, map[string]bool{"n": true}, time.Minute})
+	expect(t, it, Description{it.ID, 2, map[string]bool{"n": true}, time.Minute, nil})
 	ok(table.DropIndex(ctx, "n"))
 	ok(table.ConfigureFeed(ctx, 0))
-	expect(t, must(table.Describe(ctx)), Description{it.ID, 2, map[string]bool{}, 0})
+	expect(t, must(table.Describe(ctx)), Description{it.ID, 2, map[string]bool{}, 0, nil})
 	expectError(t, table.AwaitIndex(ctx, "n"), ErrInvalid)
 
 	must(table.Add(ctx, "p", "s", "n", 1))

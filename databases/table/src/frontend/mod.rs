@@ -4,11 +4,12 @@
 //! `rights`, and hands it to the serving path as one of the `reads`, `writes` or `transactions`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
-//! more. `json` makes the same calls for HTTP.
+//! more. `global` has all that a global index adds to those. `json` makes the same calls for HTTP.
 
 mod batch_get;
 mod checks;
 mod exchange;
+mod global;
 mod json;
 mod kinds;
 mod metering;
@@ -28,13 +29,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use rights::needs;
-pub use server::{Services, open};
+pub use server::{Services, call_alone, open, open_without_port};
 use stratum_host::{Counter, Host};
 use stratum_serving::Served;
 use stratum_stack::{Dataset, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 pub use tables::Tables;
 
+use self::global::writes::Terms;
 use self::reads::Read;
 use crate::Table;
 

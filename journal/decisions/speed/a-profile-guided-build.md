@@ -20,15 +20,18 @@ One command builds a program that counts, trains it, and builds again with thin 
 
 The third first failed as the first had, in silence: the referee *kills* a cluster that it has started. Only the number of files showed it. The script now starts and stops the cluster itself.
 
+**Then the compiler ignored the counts, in silence too.** Only the second build had link-time optimization, and Cargo hashes that setting into every function's name. The program was 9% cheaper all the same, which we first took for the profile's gain.
+A missing section of hot code gave it away, and the script now fails without one.
+
 The training also leaves out the referee's closing comparison of replicas. With eight loads in one cluster it took over its 30 s on a crowded machine, with a plain build too, and it would have been much of the profile.
 
 ## The gain
-`kestrel.json` at 150,000, on five nearly full cores of a crowded machine, in turn. Each figure is the median of three phases of 2 s. The guided build had frame pointers.
+`kestrel.json` at 150,000, on five nearly full cores of a crowded machine, in turn. Each figure is the median of three phases of 2 s. The third build is that failure, so it shows what thin link-time optimization gains by itself. It had frame pointers.
 
 | | server cores |
 | --- | --- |
 | 97c10ed1 | 3.33, 3.43, 3.33 |
 | 753d9c29, plain | 3.14, 3.46, 3.20 |
-| 753d9c29, guided | 2.89, 3.16, 2.89 |
+| 753d9c29, with that optimization and no profile | 2.89, 3.16, 2.89 |
 
 [The benchmarks](../../../docs/benchmarks.md#the-main-figure) have both builds on an idle machine.

@@ -53,6 +53,19 @@ That is for a sequencer that is short of cores, as [on 400 servers](../../runs/w
 
 **A connection's gathered frames** go into one buffer for each thread. Each turn had allocated one, and then grown it. Those copies were 0.3 µs a call. This was not timed by itself either.
 
+## The hottest memory was in small pages
+A node starts without huge pages, and takes them up at its next look after 48 MB. Under a load that is a second later, by when it has 250 MB: all of its tasks, timers and buffers, and its first rows.
+The kernel collapses only 100 MB a minute. RocksDB's blocks come from the C library, and never got any. A large node now collapses both, and again whenever it has grown by a quarter.
+
+That was too small to see between runs, so we did it from outside to two followers of four in one running cluster, at 80,000 calls a second, and compared their loops' CPU with the others' before and after.
+
+| | the two followers' CPU, in eight clusters |
+| --- | --- |
+| their data in huge pages | 0.97, 0.99, 0.97, 0.96, 0.93, 0.93, 0.96, 0.93 |
+| and then their code, copied to huge pages | 0.94, 0.99, 0.96, 1.01, 0.96, 0.95, 0.97, 0.98 |
+
+The second was not built. It hides the program from profilers, and takes 70 MB. The guided build packs its hot code, which should give most of that.
+
 ## What lost
 Each row has the first two changes above.
 
@@ -75,4 +88,3 @@ With 2 ms between nodes, at 50,000, the loops do not nap, so none of this matter
 ## Wrong guesses
 - That a doorbell would be free, as it was on a crowded machine. There a woken loop displaces a compiler, and here it wakes a halted virtual core.
 - That longer turns would pay for it. Loops that help in a burst then come too late.
-- That some function would stand out once the build was [guided](a-profile-guided-build.md). The profile only got flatter.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use stratum_access::Budget;
 use stratum_host::{Host, Instant};
 
-use super::huge_pages::{self, private_bytes};
+use super::huge_pages::{self, HUGE_PAGE_BYTES, private_bytes};
 use super::reserve::Reserve;
 use super::store_memory::StoreMemory;
 
@@ -30,7 +30,7 @@ const EAGER_DELAY_MS: c_long = 10;
 const EAGER_FOR: Duration = Duration::from_secs(5);
 /// From this size on only whole huge pages are given back, since giving back a part splits one.
 const WHOLE_PAGES_BYTES: usize = 192 << 20;
-const HUGE_PAGE_KIB: c_long = 2048;
+const HUGE_PAGE_KIB: c_long = (HUGE_PAGE_BYTES >> 10) as c_long;
 /// A node is large from this size on.
 const LARGE_BYTES: usize = 512 << 20;
 /// With a smaller budget for its stores, the reserve alone would take it beyond that.
@@ -60,11 +60,16 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory
     let usual_delay = allocator::mi_option_get(allocator::PURGE_DELAY);
     let (needed, large, eager_until) = Default::default();
     let mut keeper = Keeper { needed, usual_delay, stores, large, eager_until };
+    let mut collapsed_at_bytes = 0;
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
         let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
         let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
         huge_pages::take_up_if_grown(bytes);
+        if keeper.large.is_some() && bytes / 5 * 4 > collapsed_at_bytes {
+            collapsed_at_bytes = bytes;
+            drop(host.unblock(huge_pages::collapse_small_pages));
+        }
         if keeper.eager_until.take_if(|until| *until <= host.now()).is_some() {
             keeper.set_delay();
         }

@@ -55,7 +55,7 @@ That is for a sequencer that is short of cores, as [on 400 servers](../../runs/w
 
 ## The hottest memory was in small pages
 A node starts without huge pages, and takes them up at its next look after 48 MB. Under a load that is a second later, by when it has 250 MB: all of its tasks, timers and buffers, and its first rows.
-The kernel collapses only 100 MB a minute. RocksDB's blocks come from the C library, and never got any. A large node now collapses both, and again whenever it has grown by a quarter.
+The kernel collapses only 100 MB a minute. RocksDB's blocks come from the C library, and never got any. A large node now collapses both, and looks again every minute.
 
 That was too small to see between runs, so we did it from outside to two followers of four in one running cluster, at 80,000 calls a second, and compared their loops' CPU with the others' before and after.
 

@@ -38,6 +38,7 @@ const LARGE_STORE_BYTES_MIN: usize = 1 << 30;
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
 const LARGE_LOOK_PAUSE: Duration = Duration::from_millis(200);
 const LARGE_PURGE_PAUSE: Duration = Duration::from_secs(900);
+const COLLAPSE_PERIOD: Duration = Duration::from_secs(60);
 /// In effect, never.
 const LARGE_DELAY_MS: c_long = 3_600_000;
 
@@ -60,14 +61,14 @@ pub(super) async fn keep_purging(host: Host, budget: Budget, stores: StoreMemory
     let usual_delay = allocator::mi_option_get(allocator::PURGE_DELAY);
     let (needed, large, eager_until) = Default::default();
     let mut keeper = Keeper { needed, usual_delay, stores, large, eager_until };
-    let mut collapsed_at_bytes = 0;
+    let mut collapse_due = host.now();
     loop {
         let pause = if keeper.large.is_some() { LARGE_LOOK_PAUSE } else { LOOK_PAUSE };
         let charging = host.timeout_at(host.next_tick(pause), budget.until_large_charge());
         let (is_charged, bytes) = (charging.await.is_ok(), private_bytes().unwrap_or(usize::MAX));
         huge_pages::take_up_if_grown(bytes);
-        if keeper.large.is_some() && bytes / 5 * 4 > collapsed_at_bytes {
-            collapsed_at_bytes = bytes;
+        if keeper.large.is_some() && host.now() >= collapse_due {
+            collapse_due = host.now() + COLLAPSE_PERIOD;
             drop(host.unblock(huge_pages::collapse_small_pages));
         }
         if keeper.eager_until.take_if(|until| *until <= host.now()).is_some() {

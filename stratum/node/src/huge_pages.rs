@@ -44,9 +44,11 @@ pub(super) fn collapse_small_pages() {
     }
 }
 
-/// The anonymous mappings in a listing of `smaps`, if they are worth collapsing.
+/// The anonymous mappings in a listing of `smaps`, if they are worth collapsing. None is if the node has no
+/// huge pages at all: the machine's owner may have switched them off, which a collapse would ignore.
 fn with_many_small_pages(mappings: &str) -> Vec<Range<usize>> {
     let (mut found, mut mapping, mut anonymous_kib) = (Vec::new(), None, 0);
+    let mut huge_kib = 0;
     for line in mappings.lines() {
         let kib = |amount: &str| amount.parse::<usize>().unwrap_or(0);
         let address = |hex| usize::from_str_radix(hex, 16).ok();
@@ -57,13 +59,14 @@ fn with_many_small_pages(mappings: &str) -> Vec<Range<usize>> {
             }
             ["Anonymous:", amount, _] => anonymous_kib = kib(amount),
             ["AnonHugePages:", amount, _] => {
+                huge_kib += kib(amount);
                 let small_kib = anonymous_kib.saturating_sub(kib(amount));
                 found.extend(mapping.take().filter(|_| small_kib >= COLLAPSED_KIB_MIN));
             }
             _ => {}
         }
     }
-    found
+    if huge_kib > 0 { found } else { Vec::new() }
 }
 
 /// It does nothing before Linux 6.1, or if no huge page is free.
@@ -103,5 +106,6 @@ mod tests {
             mapping("c000-d000 rw-p 00000000 00:00 0         [stack]", 8192, 0),
         ];
         assert_eq!(with_many_small_pages(&mappings.concat()), [0x1000..0x2000, 0xa000..0xb000]);
+        assert_eq!(with_many_small_pages(&mappings[2..].concat()), []);
     }
 }

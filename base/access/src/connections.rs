@@ -107,6 +107,10 @@ impl Quota {
 }
 
 impl Connections {
+    pub fn is_empty(&self) -> bool {
+        self.by_client.lock().is_empty()
+    }
+
     /// Counts one more, unless the client has reached a quota.
     pub fn add(
         self: &Arc<Self>,

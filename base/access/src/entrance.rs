@@ -54,6 +54,12 @@ impl Entrance {
         self.gate.as_ref().map(|(_, gate)| gate)
     }
 
+    /// Gives a way to tell whether any connection that came through here is still open.
+    pub fn has_connections(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let connections = self.connections.clone();
+        move || !connections.is_empty()
+    }
+
     /// For a port that takes `capacity` connections, and hears a few more before it turns them away.
     pub fn admit_surplus(&mut self, capacity: usize) {
         self.surplus_max = capacity.div_ceil(128);

@@ -50,6 +50,12 @@ impl<D: Database> Clone for Pinned<D> {
 }
 
 impl<D: Database> Served<D> {
+    /// Comes before making a large copy. A client has one turn, however many connections it has, and
+    /// that lasts until the result is dropped.
+    pub async fn take_turn_to_copy(&self) -> impl Send + use<D> {
+        self.shared.costly_calls.large_copies.take(self.account.payer()).await
+    }
+
     /// Ties calls to `replica`. The result works for as long as the task is kept.
     pub fn pin(&self, replica: Handle<D>) -> (Pinned<D>, Task) {
         let (cutting_off, cut_off) = watch::channel(());
@@ -185,10 +191,9 @@ impl<D: Database> Pinned<D> {
         }
     }
 
-    /// Comes before making a large copy that a [read](Self::read_large) needs. A client has one
-    /// turn, however many connections it has, and that lasts until the result is dropped.
+    /// Comes before making a large copy that a [read](Self::read_large) needs.
     pub async fn take_turn(&self) -> impl Send + use<D> {
-        self.served.shared.costly_calls.large_copies.take(self.served.account.payer()).await
+        self.served.take_turn_to_copy().await
     }
 
     /// Runs a read of any size, with no deadline. Its answer is charged to the client until the

@@ -1,15 +1,19 @@
-//! Serves each instance of the key-value store that has a replica on this node.
+//! Serves each instance of the key-value store from this node's replica of it, or else as a gateway.
+
+use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_access::users::TokenKey;
 use stratum_cluster::{Instance, InstanceFrontend, Node};
 use stratum_frontend::serve_grpc_and_http;
-use stratum_host::Listener;
+use stratum_host::{Host, Listener};
 use stratum_kv::Kv;
 use stratum_kv::frontend::{Auth, Frontend, Settings};
 use stratum_serving::Served;
+use stratum_serving::stream::Payers;
 use stratum_stack::{Handle, Priority};
 use stratum_types::LogId;
+use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::{Config, Port};
@@ -34,14 +38,37 @@ impl InstanceFrontend for EtcdFrontend {
             (served.host().clone(), self.settings(instance, kv.replica().shard()));
         let importing = super::import_reports::keep_reporting(&self.0, instance, kv.clone());
         let (frontend, _open) = Frontend::open(served, kv, settings);
-        let paths =
-            frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
-        let (identify, routes) = (frontend.clone().identify(), frontend.routes());
-        futures::join!(serve_grpc_and_http(host, entrance, routes, paths, identify), importing);
+        let gateways = frontend.serve_gateways(Payers::at(&entrance));
+        futures::join!(self.serve_port(host, frontend.clone(), entrance), gateways, importing);
+    }
+
+    async fn serve_as_gateway(
+        &self,
+        instance: &Instance,
+        served: Served<Kv>,
+        entrance: impl FnOnce() -> Entrance + Send,
+        mut departure: watch::Receiver<bool>,
+    ) {
+        let (host, entrance) = (served.host().clone(), entrance());
+        let shard = served.instance_shard().expect("it reaches only that instance");
+        let (frontend, _open) = Frontend::open_gateway(served, self.settings(instance, shard));
+        let (own, has_connections) = (frontend.clone(), entrance.has_connections());
+        let seeing_off = async move {
+            let _ = departure.wait_for(|&is_leaving| is_leaving).await;
+            own.until_drained(has_connections).await;
+        };
+        futures::join!(self.serve_port(host, frontend, entrance), seeing_off);
     }
 }
 
 impl EtcdFrontend {
+    async fn serve_port(&self, host: Host, frontend: Arc<Frontend>, entrance: Entrance) {
+        let paths =
+            frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
+        let (identify, routes) = (frontend.clone().identify(), frontend.routes());
+        serve_grpc_and_http(host, entrance, routes, paths, identify).await;
+    }
+
     fn settings(&self, instance: &Instance, shard: LogId) -> Settings {
         let Self(node, config) = self;
         // An instance that is made anew has another history, and so must not pass for its namesake.

@@ -86,8 +86,10 @@ fn the_json_gateway_answers_as_etcds_does() {
 
 #[test]
 fn every_field_has_etcds_name_in_json() {
-    let methods =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../databases/kv/src/frontend/gateway/methods.txt");
+    let methods = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../databases/kv/src/frontend/json_gateway/methods.txt"
+    );
     let descriptors = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&descriptors, stratum_kv::pb::DESCRIPTORS).unwrap();
     go_client(&["names", methods, descriptors.path().to_str().unwrap()]).finish().unwrap();

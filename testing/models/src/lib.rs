@@ -15,6 +15,7 @@
 
 pub mod archive;
 mod check;
+pub mod etcd_gateway;
 pub mod gateway;
 pub mod growth;
 pub mod histories;

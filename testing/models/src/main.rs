@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, gateway, growth, histories, lease, lifetimes, lives, log, losses, points,
-    read_rounds, transactions,
+    archive, check, etcd_gateway, gateway, growth, histories, lease, lifetimes, lives, log, losses,
+    points, read_rounds, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -74,7 +74,14 @@ enum Command {
         #[arg(long)]
         weaken: Option<transactions::Weakening>,
     },
-    /// A gateway's change of replica.
+    /// An etcd gateway's change of replica.
+    EtcdGateway {
+        #[command(flatten)]
+        bounds: etcd_gateway::Bounds,
+        #[arg(long)]
+        weaken: Option<etcd_gateway::Weakening>,
+    },
+    /// A ZooKeeper gateway's change of replica.
     Gateway {
         #[command(flatten)]
         bounds: gateway::Bounds,
@@ -113,6 +120,9 @@ fn main() -> ExitCode {
             check(transactions::Transactions { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::EtcdGateway { bounds, weaken } => {
+            check(etcd_gateway::EtcdGateway { bounds, weakening: weaken })
+        }
         Command::Gateway { bounds, weaken } => {
             check(gateway::Gateway { bounds, weakening: weaken })
         }

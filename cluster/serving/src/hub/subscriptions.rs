@@ -130,6 +130,11 @@ impl<P: Protocol> Subscriptions<P> {
         self.subscribers.get(&mailbox.number).is_some_and(|it| it.held.contains(&(label, topic)))
     }
 
+    pub fn topics_of(&self, mailbox: &Mailbox<P>) -> Vec<Topic> {
+        let held = self.subscribers.get(&mailbox.number).into_iter().flat_map(|it| &it.held);
+        held.map(|(_, topic)| topic.clone()).collect()
+    }
+
     /// How many mailboxes have a subscription, and about how many topics have one.
     pub fn subscribers_and_topics(&self) -> (usize, usize) {
         (self.subscribers.values().filter(|it| !it.held.is_empty()).count(), self.index.topics())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_stack::after_prefix;
 
 /// All subscribers of one key or prefix share the work of finding it, and one list of its notices.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +37,16 @@ impl Topic {
             None if range.until.is_none() && range.from.is_empty() => Self::Prefix(stem),
             _ => Self::Range(Arc::new(range)),
         }
+    }
+
+    /// Its first key, and the first that is past it, if there is one.
+    pub fn bounds(&self) -> (Bytes, Option<Bytes>) {
+        let until = match self {
+            Self::Prefix(prefix) => after_prefix(prefix).map(|it| Bytes::copy_from_slice(&it)),
+            Self::Key(key) | Self::KeyOnce(key) => Some([key, &[0][..]].concat().into()),
+            Self::Range(range) => range.until.clone(),
+        };
+        (self.first_key().clone(), until)
     }
 
     /// No key of the topic is before this one.

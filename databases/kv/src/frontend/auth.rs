@@ -1,6 +1,7 @@
 //! Whose rights a call has: those of its token's user, or else those of its connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue};
 use futures::FutureExt;
@@ -8,15 +9,17 @@ use futures::future::{BoxFuture, pending};
 use stratum_access::users::{Change, ChangeError, Login, Proof, Rejection, TokenKey, Users};
 use stratum_access::{Gate, Permit};
 use stratum_frontend::Identify;
+use stratum_layers::time::Issued;
 use tonic::Status;
 
+use super::token_clock::TokenAge;
 use super::users::rejected;
 use super::{Frontend, PATIENCE, no_leader};
 use crate::pb;
 
 /// Clients call these before they have a token. Each has its connection's rights then.
 const TOKENLESS: [&str; 4] = ["/Authenticate", "/AuthStatus", "/MemberList", "/Status"];
-/// The gateway takes metadata under a prefix too.
+/// The JSON gateway takes metadata under a prefix too.
 const TOKEN_HEADERS: [&str; 4] =
     ["token", "grpc-metadata-token", "authorization", "grpc-metadata-authorization"];
 
@@ -69,20 +72,35 @@ impl Frontend {
             return check_tokenless(path).map(|()| None);
         };
         self.refresh_token_time().await;
-        Ok(Some(Box::new(self.log_in_by(connection, &token).ok_or_else(invalid_token)?)))
+        let (now, mut uncertain) = (self.token_time(), None);
+        let mut login = self.log_in_by(connection, &token, |issued| {
+            uncertain = Some(issued.clone()).filter(|it| it.start() < it.end());
+            now - *issued.end()
+        });
+        if let Some(issued) = uncertain {
+            let age = Box::pin(self.ask(TokenAge { issued, now })).await?;
+            login = self.log_in_by(connection, &token, |_| age);
+        }
+        Ok(Some(Box::new(login.ok_or_else(invalid_token)?)))
     }
 
-    /// For the checks that are made before the gateway has a request's body.
+    /// For the checks that are made before the JSON gateway has a request's body.
     pub fn identify(self: Arc<Self>) -> Identify {
         Arc::new(move |connection, headers| {
-            Some(self.log_in_by(connection, &Metadata::of(headers).token?)?.permit)
+            let least_age = |issued: Issued| self.token_time() - *issued.end();
+            Some(self.log_in_by(connection, &Metadata::of(headers).token?, least_age)?.permit)
         })
     }
 
-    fn log_in_by(&self, connection: &Permit, token: &HeaderValue) -> Option<Login> {
+    fn log_in_by(
+        &self,
+        connection: &Permit,
+        token: &HeaderValue,
+        age: impl FnOnce(Issued) -> Duration,
+    ) -> Option<Login> {
         let Auth { gate, token_key, .. } = self.settings.auth.as_ref()?;
         let token = token.to_str().ok()?.trim_start_matches("Bearer ");
-        let login = gate.log_in_by_token(token_key, |it| self.token_age(it), connection, token)?;
+        let login = gate.log_in_by_token(token_key, age, connection, token)?;
         gate.are_users_enabled()?.then_some(login)
     }
 

@@ -1,32 +1,48 @@
 //! What the Cluster and Maintenance services tell. The members are the shard's replicas.
 
+use serde::{Deserialize, Serialize};
 use stratum_types::NodeId;
 use tonic::Status;
 
+use super::local::{Local, ReadTotals};
+use super::questions::Question;
 use super::{Frontend, translate};
-use crate::history::Totals;
+use crate::history::{Revision, Totals};
+use crate::machine::Proto;
 use crate::pb::{self, alarm_request::Action};
 
 /// Clients go by this. It is the first release whose answers to progress requests can be trusted.
 pub(super) const ETCD_VERSION: &str = "3.5.13";
 
-impl Frontend {
-    pub async fn members(&self, _: pb::Empty) -> Result<pb::MembersResponse, Status> {
+#[derive(Serialize, Deserialize)]
+pub(super) struct Members;
+
+impl Question for Members {
+    type Answer = Proto<pb::MembersResponse>;
+
+    async fn answer(self, local: &Local) -> Result<Self::Answer, Status> {
         let member = |node: NodeId| pb::Member {
             id: node.0.into(),
             name: node.to_string(),
-            client_urls: (self.settings.url_of)(node).into_iter().collect(),
+            client_urls: (local.settings.url_of)(node).into_iter().collect(),
         };
-        let members = self.handle.replica().members().replicas.into_iter().map(member).collect();
-        Ok(pb::MembersResponse { header: self.header(0), members })
+        let members = local.handle.replica().members().replicas.into_iter().map(member).collect();
+        Ok(Proto(pb::MembersResponse { header: None, members }))
     }
+}
 
-    pub async fn status(&self, _: pb::Empty) -> Result<pb::StatusResponse, Status> {
-        let reading = self.pinned.read_stale(|view| Ok((Totals::load(view)?, view.position())));
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReplicaStatus;
+
+impl Question for ReplicaStatus {
+    type Answer = (Revision, Proto<pb::StatusResponse>);
+
+    async fn answer(self, local: &Local) -> Result<Self::Answer, Status> {
+        let reading = local.pinned.read_stale(|view| Ok((Totals::load(view)?, view.position())));
         let ((totals, position), replica) =
-            (reading.await.map_err(translate)?, self.handle.replica());
-        Ok(pb::StatusResponse {
-            header: self.header(totals.revision),
+            (reading.await.map_err(translate)?, local.handle.replica());
+        let status = pb::StatusResponse {
+            header: None,
             version: ETCD_VERSION.into(),
             // Clients divide by it.
             db_size: totals.bytes.cast_signed().max(1),
@@ -35,12 +51,35 @@ impl Frontend {
             raft_index: position.0,
             raft_applied_index: position.0,
             raft_term: 1,
-        })
+        };
+        Ok((totals.revision, Proto(status)))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct IsOutOfSpace;
+
+impl Question for IsOutOfSpace {
+    type Answer = bool;
+
+    async fn answer(self, local: &Local) -> Result<bool, Status> {
+        Ok((local.settings.is_out_of_space)())
+    }
+}
+
+impl Frontend {
+    pub async fn members(&self, _: pb::Empty) -> Result<pb::MembersResponse, Status> {
+        let Proto(members) = self.ask(Members).await?;
+        Ok(pb::MembersResponse { header: self.header(0), ..members })
+    }
+
+    pub async fn status(&self, _: pb::Empty) -> Result<pb::StatusResponse, Status> {
+        let (revision, Proto(status)) = self.ask(ReplicaStatus).await?;
+        Ok(pb::StatusResponse { header: self.header(revision), ..status })
     }
 
     pub(super) async fn stale_header(&self) -> Result<Option<pb::Header>, Status> {
-        let totals = self.pinned.read_stale(Totals::load).await.map_err(translate)?;
-        Ok(self.header(totals.revision))
+        Ok(self.header(self.ask(ReadTotals::Stale).await?.revision))
     }
 
     /// There is never anything to do.
@@ -50,8 +89,8 @@ impl Frontend {
 
     /// The one alarm shows that the disks are full. It comes and goes by itself.
     pub async fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Status> {
-        let (header, is_raised) = (self.stale_header().await?, (self.settings.is_out_of_space)());
-        let member_id = self.handle.replica().node().0.into();
+        let (header, is_raised) = (self.stale_header().await?, self.ask(IsOutOfSpace).await?);
+        let member_id = self.member().0.into();
         let alarms = Vec::from_iter(
             is_raised.then(|| pb::Alarm { member_id, alarm: pb::alarm::Kind::Nospace.into() }),
         );

@@ -1,10 +1,10 @@
 //! Compacts old history unasked, as etcd's periodic compactor does.
 
-use super::Frontend;
+use super::local::Local;
 use crate::history::Totals;
 use crate::machine::Command;
 
-impl Frontend {
+impl Local {
     /// How long history lasts is a node's setting, so a timer in the log cannot decide it. Every
     /// frontend does this by itself, and one that finds it done already proposes nothing.
     pub(super) async fn keep_compacting(&self) {

@@ -270,14 +270,13 @@ fn replies<Out: Message + 'static>(
     login: Option<&Login>,
     answers: Streaming<Out>,
 ) -> Response {
-    let (replica, outdated) =
-        (frontend.handle.replica().clone(), frontend.until_outdated(permit, login));
+    let (leaving, outdated) = (frontend.until_leaving(), frontend.until_outdated(permit, login));
     let (drain, stopped) =
         (permit.drain().until_asked(), || Status::unavailable("etcdserver: server stopped"));
     let ending = async move {
         tokio::select! {
             biased;
-            () = replica.until_leaving() => stopped(),
+            () = leaving => stopped(),
             () = drain => stopped(),
             outdated = outdated => outdated,
         }

@@ -5,10 +5,13 @@
 //! that has no owner.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stratum_access::{Keys, Permit, Resource, Right};
 use stratum_stack::{Database, Fault, View};
 use tonic::Status;
 
+use super::local::Local;
+use super::questions::Question;
 use super::rights::keys;
 use super::{Frontend, translate};
 use crate::Refusal::Denied;
@@ -34,26 +37,14 @@ impl Frontend {
         if ids.iter().all(|&id| id == 0) || writes_all(permit) {
             return Ok(Vec::new());
         }
-        let (caller, ids) = (permit.clone(), ids.to_vec());
+        let (caller, ids) = (permit.holder_name().map(String::from), ids.to_vec());
         Box::pin(async move {
-            // An owner never changes, so its own calls need no read barrier.
-            let reading = self.pinned.read_stale(move |view| {
-                filter(&ids, |id| Ok(!Lease::load(view, id)?.is_some_and(|it| owns(&caller, &it))))
-            });
-            let (caller, ids) = (permit.clone(), reading.await.map_err(translate)?);
+            let ids = self.ask(Unowned { caller: caller.clone(), ids }).await?;
             if ids.is_empty() {
                 return Ok(ids);
             }
-            let look = move |view: &View| {
-                let (prefixes, spans) = writable(&caller);
-                filter(&ids, |id| match Lease::load(view, id)?.filter(|it| !owns(&caller, it)) {
-                    None => Ok(false),
-                    Some(lease) if lease.owner.is_none() => Ok(false),
-                    Some(_) if !Lease::has_key_beyond(view, id, &[], &[])? => Ok(true),
-                    Some(_) => Lease::has_key_beyond(view, id, &prefixes, &spans),
-                })
-            };
-            self.pinned.read(self.fresh_view().await?, look).await.map_err(translate)
+            let (prefixes, spans) = writable(permit);
+            self.ask(Unwritable { caller, ids, prefixes, spans }).await
         })
         .await
     }
@@ -94,8 +85,50 @@ impl Frontend {
     }
 }
 
-fn owns(permit: &Permit, lease: &Lease) -> bool {
-    lease.owner.as_deref() == permit.holder_name()
+/// Which of these leases are not known to be the caller's. An owner never changes, so its own calls
+/// need no read barrier.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unowned {
+    caller: Option<String>,
+    ids: Vec<LeaseId>,
+}
+
+impl Question for Unowned {
+    type Answer = Vec<LeaseId>;
+
+    async fn answer(self, local: &Local) -> Result<Vec<LeaseId>, Status> {
+        let Self { caller, ids } = self;
+        let reading = local.pinned.read_stale(move |view| {
+            filter(&ids, |id| Ok(Lease::load(view, id)?.is_none_or(|it| it.owner != caller)))
+        });
+        reading.await.map_err(translate)
+    }
+}
+
+/// Which of these leases are denied to a caller who may write only these keys.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Unwritable {
+    caller: Option<String>,
+    ids: Vec<LeaseId>,
+    prefixes: Vec<String>,
+    spans: Vec<Span>,
+}
+
+impl Question for Unwritable {
+    type Answer = Vec<LeaseId>;
+
+    async fn answer(self, local: &Local) -> Result<Vec<LeaseId>, Status> {
+        let Self { caller, ids, prefixes, spans } = self;
+        let look = move |view: &View| {
+            filter(&ids, |id| match Lease::load(view, id)?.filter(|it| it.owner != caller) {
+                None => Ok(false),
+                Some(lease) if lease.owner.is_none() => Ok(false),
+                Some(_) if !Lease::has_key_beyond(view, id, &[], &[])? => Ok(true),
+                Some(_) => Lease::has_key_beyond(view, id, &prefixes, &spans),
+            })
+        };
+        local.pinned.read(local.fresh_view().await?, look).await.map_err(translate)
+    }
 }
 
 fn writes_all(permit: &Permit) -> bool {

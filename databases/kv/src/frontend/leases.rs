@@ -6,14 +6,18 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, poll, stream};
+use serde::{Deserialize, Serialize};
 use stratum_access::Permit;
 use stratum_stack::{Fault, View};
 use tonic::Status;
 
+use super::local::Local;
+use super::queries::Revised;
+use super::questions::Question;
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::{Denied, TtlTooLarge};
 use crate::history::{Change, Lease, LeaseId, Revision, Stamp, TTL_SECONDS_MAX, Totals, Version};
-use crate::machine::{Command, LeaseQuota};
+use crate::machine::{Command, LeaseQuota, Proto};
 use crate::{Kv, pb};
 
 const TTL_SECONDS_MIN: i64 = 2;
@@ -66,17 +70,9 @@ impl Frontend {
         id: LeaseId,
     ) -> Result<pb::Done, Status> {
         let begun = self.propose(command).await?.revision;
-        // A lease of very many keys loses them in steps, and the answer says that all are gone.
-        let ending = self.pinned.read_until(move |view| {
-            // A view is older than the answer if this replica lags, or has been rebuilt since.
-            let revision = Totals::load(view)?.revision;
-            if revision < begun || Lease::is_ending(view, id)? {
-                return Ok(None);
-            }
-            Ok(Some(if revision == begun { Some(begun) } else { emptied_at(view, id, begun)? }))
-        });
+        let emptied = self.ask(AwaitRevocation { id, begun }).await;
         // It has taken effect, so no failure from here on may pass for a refusal.
-        Ok(pb::Done { header: self.header(ending.await.ok().flatten().ok_or_else(timed_out)?) })
+        Ok(pb::Done { header: self.header(emptied.ok().flatten().ok_or_else(timed_out)?) })
     }
 
     pub fn keep_alive(
@@ -98,7 +94,7 @@ impl Frontend {
                 let first = tokio::select! {
                     biased;
                     first = requests.try_next() => first?,
-                    () = frontend.handle.replica().until_cut_off() => return Err(no_leader()),
+                    () = frontend.until_cut_off() => return Err(no_leader()),
                 };
                 let Some(first) = first else { return Ok::<_, Status>(None) };
                 let (mut leases, mut charge) = (vec![first], frontend.account().hold(0));
@@ -136,32 +132,8 @@ impl Frontend {
     }
 
     async fn renew_all(&self, leases: &[pb::LeaseId]) -> Result<Vec<pb::LeaseResponse>, Status> {
-        // An imported lease would count as gone until the import is over.
-        self.pinned.read_stale(Totals::load).await.map_err(translate)?.check_is_open()?;
-        let ids = Vec::from_iter(leases.iter().map(|lease| lease.id.cast_unsigned()));
-        let renewing = self.liveness.keep_all_alive_confirmed::<Kv>(&ids);
-        let is_cut_off = self.handle.replica().was_found(|it| it.in_touch.is_err());
-        let wait = if is_cut_off { RENEWAL_WAIT_WHEN_CUT_OFF } else { RENEWAL_WAIT_MAX };
-        let renewed = self.host.timeout(wait, renewing).await;
-        let renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
-        let renewals = Vec::from_iter(leases.iter().map(|lease| lease.id).zip(renewed));
-        let own = renewals.clone();
-        let look = move |view: &View| {
-            let ttl = |&(id, is_renewed)| {
-                let lease = Lease::load(view, id)?.filter(|_| is_renewed);
-                Ok(lease.map_or(0, |lease| lease.ttl_seconds))
-            };
-            let ttls = own.iter().map(ttl).collect::<Result<Vec<_>, Fault>>()?;
-            Ok((Totals::load(view)?.revision, ttls))
-        };
-        let (mut revision, mut ttls) =
-            self.pinned.read_stale(look.clone()).await.map_err(translate)?;
-        // A replica that is rebuilding may have forgotten a lease, and must not say that it is
-        // gone.
-        if renewals.iter().zip(&ttls).any(|(&(_, is_renewed), &ttl)| is_renewed && ttl == 0) {
-            let reading = self.pinned.read(self.fresh_view().await?, look);
-            (revision, ttls) = reading.await.map_err(translate)?;
-        }
+        let ids = leases.iter().map(|lease| lease.id).collect();
+        let Renewed { revision, ttls } = self.renew_together(ids).await?;
         let header = self.header(revision);
         let answer =
             |(lease, ttl): (&pb::LeaseId, _)| pb::LeaseResponse { header, id: lease.id, ttl };
@@ -170,23 +142,128 @@ impl Frontend {
 
     pub async fn time_to_live(
         &self,
-        pb::TimeToLiveRequest { id, keys }: pb::TimeToLiveRequest,
+        request: pb::TimeToLiveRequest,
     ) -> Result<pb::TimeToLiveResponse, Status> {
-        let asking = self.host.timeout(PATIENCE, self.liveness.time_left::<Kv>(id.cast_unsigned()));
-        let left = asking.await.map_err(|_| timed_out())?.map_err(translate)?;
-        let (header, lease) =
-            self.read(pb::TimeToLiveRequest { id, keys: keys && left.is_some() }).await?;
-        Ok(match left.filter(|_| lease.granted_ttl > 0) {
-            Some(left) => {
-                pb::TimeToLiveResponse { header, id, ttl: left.as_secs().cast_signed(), ..lease }
-            }
-            None => pb::TimeToLiveResponse { header, id, ttl: -1, ..Default::default() },
-        })
+        let (revision, Proto(lease)) = self.ask(TimeToLive(Proto(request))).await?;
+        Ok(pb::TimeToLiveResponse { header: self.header(revision), ..lease })
     }
 
-    pub async fn leases(&self, request: pb::Empty) -> Result<pb::LeasesResponse, Status> {
-        let (header, found) = self.read(request).await?;
-        Ok(pb::LeasesResponse { header, ..found })
+    pub async fn leases(&self, _: pb::Empty) -> Result<pb::LeasesResponse, Status> {
+        let (revision, Proto(found)) = self.ask(List).await?;
+        Ok(pb::LeasesResponse { header: self.header(revision), ..found })
+    }
+}
+
+/// A lease of very many keys loses them in steps, and the answer says that all are gone.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AwaitRevocation {
+    id: LeaseId,
+    begun: Revision,
+}
+
+impl Question for AwaitRevocation {
+    /// See [`emptied_at`].
+    type Answer = Option<Revision>;
+    const PATIENCE: Duration = Duration::from_mins(10);
+
+    async fn answer(self, local: &Local) -> Result<Option<Revision>, Status> {
+        let Self { id, begun } = self;
+        let ending = local.pinned.read_until(move |view| {
+            // A view is older than the answer if this replica lags, or has been rebuilt since.
+            let revision = Totals::load(view)?.revision;
+            if revision < begun || Lease::is_ending(view, id)? {
+                return Ok(None);
+            }
+            Ok(Some(if revision == begun { Some(begun) } else { emptied_at(view, id, begun)? }))
+        });
+        ending.await.map_err(translate)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Renew(pub Vec<LeaseId>);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Renewed {
+    pub revision: Revision,
+    /// In seconds, for each lease. It is zero if there is none.
+    pub ttls: Vec<i64>,
+}
+
+impl Question for Renew {
+    type Answer = Renewed;
+
+    async fn answer(self, local: &Local) -> Result<Renewed, Status> {
+        let (Self(leases), pinned) = (self, &local.pinned);
+        // An imported lease would count as gone until the import is over.
+        pinned.read_stale(Totals::load).await.map_err(translate)?.check_is_open()?;
+        let ids = Vec::from_iter(leases.iter().map(|id| id.cast_unsigned()));
+        let renewing = local.liveness.keep_all_alive_confirmed::<Kv>(&ids);
+        let is_cut_off = local.handle.replica().was_found(|it| it.in_touch.is_err());
+        let wait = if is_cut_off { RENEWAL_WAIT_WHEN_CUT_OFF } else { RENEWAL_WAIT_MAX };
+        let renewed = local.host.timeout(wait, renewing).await;
+        let renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
+        let renewals = Vec::from_iter(leases.into_iter().zip(renewed));
+        let own = renewals.clone();
+        let look = move |view: &View| {
+            let ttl = |&(id, is_renewed)| {
+                let lease = Lease::load(view, id)?.filter(|_| is_renewed);
+                Ok(lease.map_or(0, |lease| lease.ttl_seconds))
+            };
+            let ttls = own.iter().map(ttl).collect::<Result<_, Fault>>()?;
+            Ok(Renewed { revision: Totals::load(view)?.revision, ttls })
+        };
+        let found = pinned.read_stale(look.clone()).await.map_err(translate)?;
+        // A replica that is rebuilding may have forgotten a lease, and must not say that it is gone.
+        if renewals.iter().zip(&found.ttls).any(|(&(_, is_renewed), &ttl)| is_renewed && ttl == 0) {
+            return pinned.read(local.fresh_view().await?, look).await.map_err(translate);
+        }
+        Ok(found)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct TimeToLive(Proto<pb::TimeToLiveRequest>);
+
+impl Question for TimeToLive {
+    type Answer = Revised<pb::TimeToLiveResponse>;
+
+    async fn answer(self, local: &Local) -> Result<Self::Answer, Status> {
+        let Self(Proto(pb::TimeToLiveRequest { id, keys })) = self;
+        let asking =
+            local.host.timeout(PATIENCE, local.liveness.time_left::<Kv>(id.cast_unsigned()));
+        let left = asking.await.map_err(|_| timed_out())?.map_err(translate)?;
+        let (revision, Proto(lease)) =
+            local.read(pb::TimeToLiveRequest { id, keys: keys && left.is_some() }).await?;
+        let lease = match left.filter(|_| lease.granted_ttl > 0) {
+            Some(left) => pb::TimeToLiveResponse { id, ttl: left.as_secs().cast_signed(), ..lease },
+            None => pb::TimeToLiveResponse { id, ttl: -1, ..Default::default() },
+        };
+        Ok((revision, Proto(lease)))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Exists(pub LeaseId);
+
+impl Question for Exists {
+    type Answer = bool;
+
+    async fn answer(self, local: &Local) -> Result<bool, Status> {
+        let (_, Proto(lease)) =
+            local.read(pb::TimeToLiveRequest { id: self.0, keys: false }).await?;
+        Ok(lease.granted_ttl > 0)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct List;
+
+impl Question for List {
+    type Answer = Revised<pb::LeasesResponse>;
+
+    async fn answer(self, local: &Local) -> Result<Self::Answer, Status> {
+        local.read(pb::Empty {}).await
     }
 }
 

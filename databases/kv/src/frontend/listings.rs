@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_serving::Query;
 use stratum_stack::{Fault, View};
 
-use super::Frontend;
+use super::local::Local;
 use super::queries::{Answered, Found};
 use crate::history::{Revision, Span};
 use crate::machine::{self, KnownCount, Proto};
@@ -73,7 +73,7 @@ impl Listings {
     }
 }
 
-impl Frontend {
+impl Local {
     /// Like `read_from`, for a request that [is a page](machine::is_page).
     pub(super) async fn read_page(
         &self,
@@ -81,13 +81,11 @@ impl Frontend {
         request: pb::RangeRequest,
     ) -> Answered<pb::RangeRequest> {
         let (asked, span) = (request.revision, Span::new(&request.key, &request.range_end));
-        let (header, page) = match self.listings.nearest(asked, &span).filter(|_| !span.is_empty())
-        {
+        let (seen, page) = match self.listings.nearest(asked, &span).filter(|_| !span.is_empty()) {
             Some(known) => self.query_from(needed, NextPage(Proto(request), known)).await?,
             None => self.read_from(needed, request).await?,
         };
-        let revision = if asked > 0 { asked } else { header.unwrap_or_default().revision };
-        self.listings.note(revision, &span, &page);
-        Ok((header, page))
+        self.listings.note(if asked > 0 { asked } else { seen }, &span, &page.0);
+        Ok((seen, page))
     }
 }

@@ -11,6 +11,7 @@ use stratum_access::Permit;
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
+use super::leases::Exists;
 use super::{Frontend, Streaming, timed_out};
 use crate::history::Revision;
 use crate::pb::compare::{Operand, Relation, Target};
@@ -145,10 +146,11 @@ impl Frontend {
             let Some(Response::Range(found)) =
                 look.responses.into_iter().find_map(|op| op.response)
             else {
-                let asking = pb::TimeToLiveRequest { id: place.lease, keys: false };
-                return Err(match self.read(asking).await?.1.granted_ttl {
-                    0 => Status::unknown("mutex: session is expired"),
-                    _ => Status::aborted("mutex: the key was deleted while it waited; ask again"),
+                return Err(match self.ask(Exists(place.lease)).await? {
+                    false => Status::unknown("mutex: session is expired"),
+                    true => {
+                        Status::aborted("mutex: the key was deleted while it waited; ask again")
+                    }
                 });
             };
             let Some(ahead) = found.kvs.into_iter().next() else { return Ok(look.header) };

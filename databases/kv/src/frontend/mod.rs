@@ -1,11 +1,12 @@
-//! Serves the etcd v3 API from one replica.
+//! Serves the etcd v3 API, on any node.
 //!
 //! `grpc` checks each call's `rights`, and turns it into a method of [`Frontend`]: those of `keys`
-//! (after their `checks`), `watch`, `leases`, `locks`, `elections` and `cluster`. Their reads are
-//! `queries`. Writes and linearizable reads go to any fit replica, and the rest need this one.
+//! (after their `checks`), `watch`, `leases`, `locks`, `elections` and `cluster`. What those need of a
+//! replica they ask as `questions`: of the `local` one, or else through this node's `gateway`, of
+//! another node's `upstream`. Writes and linearizable `queries` go on from there to any fit replica.
 //!
 //! `auth` finds who a caller is, and `users` manages those. Over HTTP/1.1 there are the `probes`,
-//! and the `gateway` to the same methods in JSON.
+//! and the `json_gateway` to the same methods.
 
 mod auth;
 mod checks;
@@ -15,37 +16,42 @@ mod elections;
 mod gateway;
 mod grpc;
 mod isolation;
+mod json_gateway;
 mod keys;
 mod lease_rights;
 mod leases;
 mod listings;
+mod local;
 mod locks;
 mod pages;
 mod probes;
 mod queries;
+mod questions;
+mod records;
+mod renewals;
 mod repair;
 mod rights;
 mod source;
 mod token_clock;
+mod upstream;
 mod users;
 mod watch;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures::future::join4;
 use futures::stream::BoxStream;
 use stratum_access::Account;
 use stratum_host::{Counter, Host, Task};
-use stratum_layers::liveness::Liveness;
-use stratum_serving::{Pinned, Served};
-use stratum_stack::{Failure, FailureKind, Fault, Handle, View};
+use stratum_serving::Served;
+use stratum_stack::{Failure, FailureKind, Handle};
 use stratum_types::NodeId;
-use tonic::Status;
+use tokio::sync::mpsc;
+use tonic::{Code, Status};
 
 pub use self::auth::Auth;
-use self::listings::Listings;
+use self::gateway::Gateway;
+use self::local::Local;
 pub use self::rights::needs;
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
@@ -77,7 +83,12 @@ pub struct Settings {
 pub struct Frontend {
     shared: Arc<Shared>,
     /// For this client's calls.
-    pinned: Pinned<Kv>,
+    route: Route,
+}
+
+enum Route {
+    Direct(Local),
+    Gateway(Arc<Gateway>, Served<Kv>),
 }
 
 impl std::ops::Deref for Frontend {
@@ -91,87 +102,104 @@ impl std::ops::Deref for Frontend {
 /// What all of a node's calls share.
 pub struct Shared {
     host: Host,
-    handle: Handle<Kv>,
-    liveness: Arc<Liveness>,
-    settings: Settings,
-    hub: Hub,
-    key_orders: watch::KeyOrders,
-    listings: Listings,
+    settings: Arc<Settings>,
+    hub: Arc<Hub>,
     token_clock: token_clock::TokenClock,
-    /// It outlasts the cut by some seconds.
-    is_long_cut_off: AtomicBool,
+    renewals: mpsc::UnboundedSender<renewals::Renewal>,
     calls: Counter,
 }
 
 impl Frontend {
-    /// The frontend works for as long as the task is kept.
+    /// Serves from this node's replica, for as long as the task is kept.
     ///
     /// # Panics
     /// If the stack has no liveness layer.
     pub fn open(served: Served<Kv>, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
         let served = queries::answering_all(served).within(PATIENCE);
-        let (host, (pinned, pinning)) = (served.host().clone(), served.pin(handle.clone()));
-        let shared = Arc::new(Shared {
-            liveness: handle.layer().expect("the key-value store needs the liveness layer"),
-            hub: watch::Rules::start_hub(&handle),
-            key_orders: Default::default(),
-            listings: Listings::default(),
-            token_clock: Default::default(),
-            is_long_cut_off: AtomicBool::default(),
-            calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
-            host,
-            handle,
-            settings,
-        });
-        let frontend = Arc::new(Self { shared, pinned });
+        let ((pinned, pinning), settings) = (served.pin(handle), Arc::new(settings));
+        let local = Local::new(pinned, settings.clone());
+        Self::start(Route::Direct(local.clone()), settings, async move {
+            let _pinning = pinning;
+            local.run().await;
+        })
+    }
+
+    /// Serves from whichever replica [takes its stream](Self::serve_gateways), for as long as the task
+    /// is kept. Their stacks need the sessions layer.
+    pub fn open_gateway(served: Served<Kv>, settings: Settings) -> (Arc<Self>, Task) {
+        let (gateway, driver) = Gateway::new(&served);
+        let route = Route::Gateway(gateway, served);
+        Self::start(route, Arc::new(settings), async move { driver.run().await })
+    }
+
+    fn start(
+        route: Route,
+        settings: Arc<Settings>,
+        work: impl Future<Output = ()> + Send + 'static,
+    ) -> (Arc<Self>, Task) {
+        let (host, hub) = match &route {
+            Route::Direct(local) => (local.host.clone(), local.hub.clone()),
+            Route::Gateway(gateway, served) => (served.host().clone(), gateway.hub.clone()),
+        };
+        let (renewals, arrivals) = mpsc::unbounded_channel();
+        let calls = host.metrics().counter("kv_calls", "Calls to the etcd API");
+        let token_clock = Default::default();
+        let shared = Arc::new(Shared { host, settings, hub, token_clock, renewals, calls });
+        let frontend = Arc::new(Self { shared, route });
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {
-            let _pinning = pinning;
-            join4(
-                own.hub.run(&own.host),
-                own.keep_compacting(),
-                own.resume_what_is_stuck(),
-                own.keep_checking_isolation(),
-            )
-            .await;
+            futures::join!(own.hub.run(&own.host), own.clone().keep_renewing(arrivals), work);
         });
         (frontend, task)
     }
 
+    /// For a gateway whose node has begun to drain its connections. Ends when the node may stop.
+    pub async fn until_drained(&self, has_connections: impl Fn() -> bool) {
+        if let Route::Gateway(gateway, _) = &self.route {
+            gateway.until_drained(has_connections).await;
+        }
+    }
+
     /// The same frontend, at a client's expense.
     pub fn for_client(&self, account: Account) -> Arc<Self> {
-        Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.by(&account) })
+        let route = match &self.route {
+            Route::Direct(local) => Route::Direct(local.by(&account)),
+            Route::Gateway(gateway, served) => Route::Gateway(gateway.clone(), served.by(&account)),
+        };
+        Arc::new(Self { shared: self.shared.clone(), route })
     }
 
     fn served(&self) -> &Served<Kv> {
-        self.pinned.served()
+        match &self.route {
+            Route::Direct(local) => local.served(),
+            Route::Gateway(_, served) => served,
+        }
     }
 
     fn account(&self) -> &Account {
         self.served().account()
     }
 
+    /// The replica that answers.
+    fn member(&self) -> NodeId {
+        match &self.route {
+            Route::Direct(local) => local.handle.replica().node(),
+            Route::Gateway(gateway, _) => gateway.member(),
+        }
+    }
+
     fn header(&self, revision: Revision) -> Option<pb::Header> {
-        let member_id = self.handle.replica().node().0.into();
+        let member_id = self.member().0.into();
         Some(pb::Header { cluster_id: self.settings.cluster_id, member_id, revision, raft_term: 1 })
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
-        Ok(self.served().propose(command).await.map_err(translate)??)
-    }
-
-    /// A view that shows every write that was answered before this call.
-    async fn fresh_view(&self) -> Result<View, Status> {
-        self.served().view_of(&self.handle).await.map_err(translate)
-    }
-
-    fn stale_view(&self) -> Result<View, Status> {
-        self.handle.read_stale().map_err(translate)
-    }
-
-    /// Has the replica rebuild if a read met a fault.
-    fn sound<T>(&self, read: Result<T, Fault>) -> Result<T, Status> {
-        read.map_err(|fault| translate(self.handle.report(fault)))
+        match &self.route {
+            Route::Direct(local) => local.propose(command).await,
+            Route::Gateway(gateway, served) => {
+                Box::pin(gateway.propose(served.account(), command)).await
+            }
+        }
     }
 }
 
@@ -197,6 +225,12 @@ fn timed_out() -> Status {
 
 fn no_leader() -> Status {
     Status::unavailable("etcdserver: no leader")
+}
+
+/// Whether another replica, or this one after a failover, may do better.
+fn is_passing(status: &Status) -> bool {
+    status.code() == Code::Unavailable
+        && [no_leader(), timed_out()].iter().any(|it| it.message() == status.message())
 }
 
 fn overloaded() -> Status {

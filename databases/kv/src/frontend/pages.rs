@@ -5,19 +5,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use prost::Message;
+use serde::{Deserialize, Serialize};
 use stratum_access::Charge;
 use stratum_frontend::run_aside;
-use stratum_stack::{Abort, FailureKind, View};
-use tonic::Status;
+use stratum_stack::{Abort, View};
+use tonic::{Code, Status};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::checks::check_range;
+use super::local::{Local, ReadTotals};
+use super::questions::Question;
 use super::{Frontend, Streaming, overloaded, translate};
 use crate::history::{Revision, Totals};
-use crate::machine::{Page, first_keys};
+use crate::machine::{Page, Proto, first_keys};
 use crate::pb;
 use crate::pb::range_request::SortTarget;
-use crate::refusal::Checked;
 
 /// Pages begin small, and grow or shrink towards this size.
 const PAGE_BYTES: usize = 512 << 10;
@@ -83,11 +85,14 @@ impl Frontend {
         self: &Arc<Self>,
         mut request: pb::RangeRequest,
     ) -> Result<(Totals, Pages), Status> {
-        let totals_in = |view| self.pinned.read(view, Totals::load);
-        let mut totals = totals_in(self.stale_view()?).await.map_err(translate)?;
-        if !request.serializable || totals.revision < request.revision {
-            totals = totals_in(self.fresh_view().await?).await.map_err(translate)?;
+        let mut totals = None;
+        if request.serializable {
+            totals = Some(self.ask(ReadTotals::Stale).await?);
         }
+        let totals = match totals.filter(|it| it.revision >= request.revision) {
+            Some(totals) => totals,
+            None => self.ask(ReadTotals::Fresh).await?,
+        };
         request.revision = or_newest(request.revision, &totals);
         let pages = Pages {
             frontend: self.clone(),
@@ -119,27 +124,20 @@ impl Pages {
 
     async fn read(&mut self, rest: &pb::RangeRequest) -> Result<(Page, Charge), Status> {
         loop {
-            let (pinned, rest, keys) = (self.frontend.pinned.clone(), rest.clone(), self.page_keys);
-            let read = move |view: &View| match page(view, &rest, keys) {
-                Ok(page) => Ok(Ok(page)),
-                Err(Abort::Rejected(refusal)) => Ok(Err(refusal)),
-                Err(Abort::Fault(fault)) => Err(fault),
-            };
-            let reading = async move { pinned.read_stale(read).await };
+            let (frontend, keys) = (self.frontend.clone(), self.page_keys);
+            let question = FirstKeys { of: Proto(rest.clone()), keys };
+            let reading = async move { frontend.ask(question).await };
             let found = run_aside(&self.frontend.host, self.frontend.account(), reading, |found| {
-                found.iter().flatten().map(Page::bytes).sum()
+                found.iter().map(Page::bytes).sum()
             });
             let too_large = match found.await {
                 Ok((Ok(page), charge)) => {
-                    let page = page?;
                     self.page_keys = (keys * PAGE_BYTES / page.bytes().max(1))
                         .clamp(1, PAGE_KEYS_MAX.min(4 * keys));
                     return Ok((page, charge));
                 }
-                Ok((Err(failure), _)) if failure.kind == FailureKind::OverBudget => {
-                    translate(failure)
-                }
-                Ok((Err(failure), _)) => return Err(translate(failure)),
+                Ok((Err(why), _)) if why.code() == Code::ResourceExhausted => why,
+                Ok((Err(why), _)) => return Err(why),
                 Err(_) => overloaded(),
             };
             if keys == 1 {
@@ -156,8 +154,25 @@ impl Page {
     }
 }
 
-fn page(view: &View, rest: &pb::RangeRequest, keys: usize) -> Checked<Page> {
-    first_keys(view, &Totals::load(view)?, rest, keys)
+/// The first so many keys of a range, which names its revision.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FirstKeys {
+    of: Proto<pb::RangeRequest>,
+    keys: usize,
+}
+
+impl Question for FirstKeys {
+    type Answer = Page;
+
+    async fn answer(self, local: &Local) -> Result<Page, Status> {
+        let Self { of: Proto(range), keys } = self;
+        let read = move |view: &View| match first_keys(view, &Totals::load(view)?, &range, keys) {
+            Ok(page) => Ok(Ok(page)),
+            Err(Abort::Rejected(refusal)) => Ok(Err(refusal)),
+            Err(Abort::Fault(fault)) => Err(fault),
+        };
+        Ok(local.pinned.read_stale(read).await.map_err(translate)??)
+    }
 }
 
 fn or_newest(revision: Revision, totals: &Totals) -> Revision {

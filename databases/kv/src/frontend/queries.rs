@@ -8,7 +8,8 @@ use stratum_stack::{Abort, Fault, View};
 use tonic::Status;
 
 use super::listings::NextPage;
-use super::{Frontend, translate};
+use super::local::Local;
+use super::translate;
 use crate::history::{Deletion, Lease, Revision, Totals, Version};
 use crate::machine::{self, Proto};
 use crate::refusal::Checked;
@@ -47,6 +48,10 @@ impl<R: ReadOnly> Query for Proto<R> {
 }
 
 impl<R: ReadOnly> Found<R> {
+    fn into_answer(self) -> Answered<R> {
+        Ok((self.0, self.1?))
+    }
+
     pub(super) fn in_view(
         view: &View,
         answer: impl FnOnce(&Totals) -> Checked<R::Response>,
@@ -60,10 +65,10 @@ impl<R: ReadOnly> Found<R> {
     }
 }
 
-impl Frontend {
+impl Local {
     /// A linearizable read.
     pub(super) async fn read<R: ReadOnly>(&self, request: R) -> Answered<R> {
-        self.with_header(self.served().read(Proto(request)).await.map_err(translate)?)
+        self.served().read(Proto(request)).await.map_err(translate)?.into_answer()
     }
 
     /// Reads what this replica has, if that reaches the `needed` revision, and otherwise afresh.
@@ -82,18 +87,16 @@ impl Frontend {
                 (Totals::load(view)?.revision >= needed).then(|| query.read(view)).transpose()
             });
             if let Some(found) = reading.await.map_err(translate)? {
-                return self.with_header(found);
+                return found.into_answer();
             }
         }
-        self.with_header(self.served().read(query).await.map_err(translate)?)
-    }
-
-    fn with_header<R: ReadOnly>(&self, Found(revision, response): Found<R>) -> Answered<R> {
-        Ok((self.header(revision), response?.0))
+        self.served().read(query).await.map_err(translate)?.into_answer()
     }
 }
 
-pub(super) type Answered<R> = Result<(Option<pb::Header>, <R as ReadOnly>::Response), Status>;
+/// A response that has no header, and the revision for that.
+pub(super) type Revised<T> = (Revision, Proto<T>);
+pub(super) type Answered<R> = Result<Revised<<R as ReadOnly>::Response>, Status>;
 
 impl ReadOnly for pb::RangeRequest {
     const NAME: &'static str = "range";

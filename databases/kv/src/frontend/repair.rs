@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use stratum_stack::{Feature, View};
 
-use super::Frontend;
+use super::local::Local;
 use crate::machine::{Command, may_be_stuck};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-impl Frontend {
+impl Local {
     /// Nothing that begins in the second format loses its timer, so one look or one command in that
     /// format settles it. To resume what is not stuck does no harm.
     pub(super) async fn resume_what_is_stuck(&self) {

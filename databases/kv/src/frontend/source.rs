@@ -9,7 +9,7 @@ use stratum_access::Charge;
 use stratum_frontend::Requests;
 use tonic::Status;
 
-use super::gateway::ANSWER_COPIES;
+use super::json_gateway::ANSWER_COPIES;
 
 pub(super) enum Source {
     Grpc(Requests),
@@ -21,7 +21,7 @@ pub(super) enum Source {
 }
 
 impl Source {
-    /// As [`Requests::charge_decoded`]. The gateway has charged for the fields already.
+    /// As [`Requests::charge_decoded`]. The JSON gateway has charged for the fields already.
     pub fn charge_decoded(&mut self, fields: usize, bytes: usize) -> Result<(), Status> {
         match self {
             Self::Grpc(requests) => requests.charge_decoded(fields, bytes),

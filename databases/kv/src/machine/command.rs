@@ -101,6 +101,21 @@ impl<'de, M: prost::Message + Default> Deserialize<'de> for Proto<M> {
     }
 }
 
+/// For a field that is a list of messages, and only goes between nodes.
+pub(crate) mod as_protobufs {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(all: &[impl prost::Message], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(all.iter().map(|it| Bytes::from(it.encode_to_vec())))
+    }
+
+    pub fn deserialize<'de, M: prost::Message + Default, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Vec<M>, D::Error> {
+        Ok(Vec::<Proto<M>>::deserialize(from)?.into_iter().map(|it| it.0).collect())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use stratum_types::wire;

@@ -22,6 +22,7 @@ use stratum_layers::time::Time;
 use stratum_stack::{Database, DatasetId, Description, Fault, Layer, Priority, Txn, Upcoming};
 use stratum_types::wire;
 
+pub(crate) use self::command::as_protobufs;
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
 pub use self::import::Record;
 pub(crate) use self::large_deletion::may_be_stuck;

@@ -76,8 +76,9 @@ pub fn is_page(request: &pb::RangeRequest) -> bool {
 }
 
 /// The start of a range, in the order of the keys.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Page {
+    #[serde(with = "super::as_protobufs")]
     pub kvs: Vec<pb::KeyValue>,
     /// Of the keys that were passed, whether or not they are in `kvs`.
     pub count: i64,

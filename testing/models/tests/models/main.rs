@@ -34,6 +34,7 @@ macro_rules! cases {
 }
 
 mod archive;
+mod etcd_gateway;
 mod gateway;
 mod growth;
 mod histories;

@@ -2,6 +2,7 @@
 
 use stratum_access::{Account, Budget, Entrance};
 
+#[derive(Default)]
 pub struct Payers(Budget);
 
 impl Payers {

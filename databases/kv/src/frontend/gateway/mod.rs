@@ -1,172 +1,180 @@
-//! etcd's JSON gateway: the same methods over plain HTTP. A request is turned into protobuf, takes the
-//! path of a gRPC call with all of its checks, and has its answers turned back.
+//! A frontend's way to a replica from a node that has none: one stream to some node's [`upstream`](super::upstream).
+//!
+//! The gateway has all that belongs to a client: its rights, its watchers' cursors and its unanswered
+//! `calls`, among which `writes` are numbered. So it can take them to another replica, and the client
+//! notices nothing. `testing/models/src/etcd_gateway.rs` has the rules.
 
-mod encoded;
-mod methods;
+mod calls;
+mod writes;
 
-use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::{DefaultBodyLimit, Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::{IntoResponse, Response};
-use axum::routing::post;
-use axum::{Extension, Json, Router};
-use bytes::Bytes;
-use futures::{StreamExt, stream};
-use http_body_util::{BodyExt, BodyStream};
-use serde_json::json;
-use stratum_access::{Permit, SMALL_BYTES_MAX};
-use tonic::{Code, Status};
+use parking_lot::Mutex;
+use prost::Message;
+use stratum_host::{Host, Instant};
+use stratum_serving::Served;
+use stratum_serving::stream::{Broken, Downstream, Record, Uplink, put_record, records};
+use stratum_types::{NodeId, wire};
+use tokio::sync::watch;
 
-use self::methods::Method;
-use super::auth::Metadata;
-use super::grpc::{MESSAGE_BYTES_MAX, answer, not_served};
-use super::source::Source;
-use super::{Frontend, overloaded, probes};
+use self::calls::OpenCalls;
+use self::writes::WriteSessions;
+use super::records::{Opening, Progress, down, up};
+use super::watch::{Hub, Rules};
+use crate::{Kv, pb};
 
-/// About what a JSON value takes while it is turned into protobuf, besides its bytes.
-const VALUE_BYTES: usize = 512;
-/// About how many times longer an answer is as JSON than as protobuf.
-pub(super) const ANSWER_COPIES: usize = 4;
-/// As good as none, and far from overflowing a clock.
-const TIMEOUT_MAX: Duration = Duration::from_hours(24 * 365);
+/// With no word for so many ticks from a replica that is in touch, this is more than a failover.
+const TICKS_TO_OUTAGE: u32 = 30;
+/// In each tick.
+const UNSUBSCRIBED_MAX: usize = 8192;
+/// A node that is to stop gives idle clients this long to heed GOAWAY, which may be held back for 750 ms.
+const DRAIN_WAIT: Duration = Duration::from_millis(1350);
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-impl Frontend {
-    /// All that the port serves over plain HTTP, but for `/metrics`, which is the node's.
-    pub fn http_routes(self: Arc<Self>) -> Router {
-        let gateway = post(serve).layer(DefaultBodyLimit::max(2 * MESSAGE_BYTES_MAX));
-        let routes = probes::routes().route("/v3/{*path}", gateway.clone());
-        routes.route("/v3beta/{*path}", gateway).with_state(self)
+pub(super) struct Gateway {
+    host: Host,
+    uplink: Uplink<Kv>,
+    pub hub: Arc<Hub>,
+    calls: Mutex<OpenCalls>,
+    sessions: WriteSessions,
+    /// The replica that last sent anything.
+    member: AtomicU32,
+    is_in_outage: AtomicBool,
+    cut_offs: watch::Receiver<()>,
+}
+
+/// Drives a gateway. Its clients' streams end when this is dropped.
+pub(super) struct Driver {
+    gateway: Arc<Gateway>,
+    cutting_off: watch::Sender<()>,
+    /// The stream's last confirmation, and the ticks since. A gateway that was itself paused has had none.
+    unconfirmed: Mutex<(Instant, u32)>,
+}
+
+impl Gateway {
+    pub fn new(served: &Served<Kv>) -> (Arc<Self>, Driver) {
+        let shard = served.instance_shard().expect("a gateway is for one instance");
+        let (cutting_off, cut_offs) = watch::channel(());
+        let (calls, sessions, member, is_in_outage, unconfirmed) = Default::default();
+        let gateway = Arc::new(Self {
+            host: served.host().clone(),
+            uplink: Uplink::new(served.clone(), shard),
+            hub: Arc::new(Rules::start_mirror(served.host())),
+            calls,
+            sessions,
+            member,
+            is_in_outage,
+            cut_offs,
+        });
+        (gateway.clone(), Driver { gateway, cutting_off, unconfirmed })
     }
 
-    /// Runs a translation that needs so many `bytes`. A client's large ones leave the thread, and go
-    /// one at a time.
-    async fn transcode<T: Send + 'static>(
-        &self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if bytes <= SMALL_BYTES_MAX {
-            return work();
+    pub fn member(&self) -> NodeId {
+        NodeId(self.member.load(Relaxed))
+    }
+
+    /// As [`Pinned::cut_offs`](stratum_serving::Pinned::cut_offs). The stream stays open while any is kept.
+    pub fn cut_offs(&self) -> watch::Receiver<()> {
+        let mut cut_offs = self.cut_offs.clone();
+        cut_offs.mark_unchanged();
+        cut_offs
+    }
+
+    /// Since a replica that was in touch with its shard last heard from here.
+    pub fn time_unconfirmed(&self) -> Duration {
+        self.host.now() - self.uplink.confirmed()
+    }
+
+    /// Ends when a node that has begun to drain its connections may stop.
+    pub async fn until_drained(&self, has_connections: impl Fn() -> bool) {
+        let deadline = self.host.now() + DRAIN_WAIT;
+        while has_connections() && (self.host.now() < deadline || !self.calls.lock().is_empty()) {
+            self.host.sleep(DRAIN_CHECK_INTERVAL).await;
         }
-        let held = (self.pinned.take_turn().await, self.account().hold(bytes));
-        let working = move || {
-            let _held = held;
-            work()
-        };
-        self.host.unblock(working).await
     }
 
-    async fn json_of(&self, method: &'static Method, frame: Bytes) -> Vec<Bytes> {
-        let _waiting = self.account().hold(frame.len());
-        self.transcode(ANSWER_COPIES * frame.len(), || method.json_of(frame)).await
+    /// It is lost if there is no stream just now.
+    fn tell(&self, kind: u8, channel: u64, body: &impl serde::Serialize) {
+        self.uplink.send(self.uplink.stream(), |batch| {
+            put_record(batch, kind, channel, |batch| wire::encode_into(body, batch));
+        });
     }
 }
 
-async fn serve(
-    State(frontend): State<Arc<Frontend>>,
-    Extension(permit): Extension<Permit>,
-    Path(path): Path<String>,
-    headers: HeaderMap,
-    body: Bytes,
-) -> Response {
-    let frontend = frontend.for_client(permit.account().clone());
-    let answering = async {
-        let calling = call(frontend.clone(), &permit, &path, Metadata::of(&headers), body);
-        let Some(given) = headers.get("grpc-timeout") else { return calling.await };
-        let limit = given.to_str().ok().and_then(parse_timeout);
-        let limit = limit.ok_or_else(|| Status::invalid_argument("invalid grpc-timeout"))?;
-        let timed = frontend.host.timeout(limit, calling).await;
-        timed.map_err(|_| Status::deadline_exceeded("context deadline exceeded"))?
-    };
-    match answering.await {
-        Ok(body) => ([(header::CONTENT_TYPE, "application/json")], body).into_response(),
-        Err(status) => {
-            let (code, why) = (status.code(), status.message());
-            (http_status(code), Json(json!({ "error": why, "code": code as i32, "message": why })))
-                .into_response()
+impl Driver {
+    pub async fn run(&self) {
+        self.gateway.uplink.run(self).await;
+    }
+
+    /// Clients would be served elsewhere if this node is cut off. In an outage of the whole shard they
+    /// are told so too, and those who come back may stay for a while.
+    fn check_contact(&self, has_clients: bool) {
+        let Gateway { uplink, is_in_outage, .. } = &*self.gateway;
+        let (confirmed, ticks) = &mut *self.unconfirmed.lock();
+        let has_news = std::mem::replace(confirmed, uplink.confirmed()) != *confirmed;
+        *ticks = if has_news || !has_clients { 0 } else { *ticks + 1 };
+        is_in_outage.store(uplink.is_cut_off() || *ticks >= TICKS_TO_OUTAGE, Relaxed);
+        if uplink.is_cut_off() || (*ticks > 0 && *ticks % TICKS_TO_OUTAGE == 0) {
+            self.gateway.host.mark("kv.gateway_cut_off");
+            self.cutting_off.send_replace(());
         }
     }
 }
 
-/// In gRPC's form: a number, and one letter for its unit.
-fn parse_timeout(text: &str) -> Option<Duration> {
-    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
-    let of_count = match unit {
-        "H" => Duration::from_hours,
-        "M" => Duration::from_mins,
-        "S" => Duration::from_secs,
-        "m" => Duration::from_millis,
-        "u" => Duration::from_micros,
-        "n" => Duration::from_nanos,
-        _ => return None,
-    };
-    Some(of_count(count.parse::<u32>().ok()?.into()).min(TIMEOUT_MAX))
-}
-
-async fn call(
-    frontend: Arc<Frontend>,
-    permit: &Permit,
-    path: &str,
-    metadata: Metadata,
-    body: Bytes,
-) -> Result<Body, Status> {
-    let method = Method::at(path).ok_or_else(|| not_served(path))?;
-    let values = body.iter().filter(|byte| b",{".contains(byte)).count();
-    let bytes = body.len() + values * VALUE_BYTES;
-    permit.account().check_room_for(bytes).map_err(|_| overloaded())?;
-    let requests = frontend.transcode(bytes, move || method.requests_in(&body)).await?;
-    let source =
-        Source::Json { requests: requests.into_iter(), charge: permit.account().hold(bytes) };
-    let replies = answer(&frontend, method.grpc_path, permit, metadata, source).await?.into_body();
-    if !method.is_stream {
-        let reply = replies.collect().await.map_err(|why| Status::internal(why.to_string()))?;
-        let line = frontend.json_of(method, reply.to_bytes()).await.pop();
-        return line.map(Body::from).ok_or_else(|| Status::internal("the method gave no answer"));
+impl Downstream for Driver {
+    /// Every replica has the same history, so each can resume as well as any other.
+    fn position(&self) -> u64 {
+        0
     }
-    let lines = BodyStream::new(replies).filter_map(move |frame| {
-        let frontend = frontend.clone();
-        async move {
-            let lines = match frame.ok()?.into_data() {
-                Ok(messages) => frontend.json_of(method, messages).await,
-                Err(end) => vec![last_line(&Status::from_header_map(end.trailers_ref()?)?)?],
-            };
-            let mut unsent = frontend.account().hold(lines.iter().map(Bytes::len).sum());
-            Some(stream::iter(lines).inspect(move |line| unsent.set(unsent.bytes() - line.len())))
-        }
-    });
-    // Each line is a chunk of its own, as in etcd. Some clients read a chunk as one answer.
-    Ok(Body::from_stream(lines.flatten().map(Ok::<_, Infallible>)))
-}
 
-/// A stream that ends well has none.
-fn last_line(status: &Status) -> Option<Bytes> {
-    let (code, http) = (status.code(), http_status(status.code()));
-    let error = json!({ "error": {
-        "grpc_code": code as i32,
-        "http_code": http.as_u16(),
-        "http_status": http.canonical_reason(),
-        "message": status.message(),
-    }});
-    (code != Code::Ok).then(|| format!("{error}\n").into())
-}
+    fn write_opening(&self, batch: &mut Vec<u8>) {
+        let opening = self.gateway.hub.with(|rules, all| {
+            let topics = all.topics();
+            rules.wants_previous &= !topics.is_empty();
+            Opening { heard: rules.revision, topics, wants_previous: rules.wants_previous }
+        });
+        wire::encode_into(&opening, batch);
+        self.gateway.calls.lock().forget_parts();
+    }
 
-fn http_status(code: Code) -> StatusCode {
-    match code {
-        Code::InvalidArgument | Code::OutOfRange | Code::FailedPrecondition => {
-            StatusCode::BAD_REQUEST
+    /// Each call sends itself again.
+    fn resume(&self) {}
+
+    fn take(&self, batch: &[u8]) -> Result<(), Broken> {
+        let (gateway, mut events) = (&self.gateway, Vec::new());
+        for Record { kind, channel, body } in records(batch) {
+            match kind {
+                down::EVENT => events.push(pb::Event::decode(body).map_err(|_| Broken)?),
+                down::PROGRESS => {
+                    let progress: Progress = wire::decode_message(body)?;
+                    gateway.member.store(progress.member_id, Relaxed);
+                    let events = std::mem::take(&mut events);
+                    gateway.hub.publish(|rules, to| rules.hear_news(events, &progress, to));
+                }
+                down::PART => gateway.calls.lock().take_part(channel, body, false),
+                down::ANSWER => gateway.calls.lock().take_part(channel, body, true),
+                _ => return Err(Broken),
+            }
         }
-        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
-        Code::PermissionDenied => StatusCode::FORBIDDEN,
-        Code::NotFound => StatusCode::NOT_FOUND,
-        Code::AlreadyExists | Code::Aborted => StatusCode::CONFLICT,
-        Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
-        Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
-        Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        Code::DeadlineExceeded => StatusCode::GATEWAY_TIMEOUT,
-        _ => StatusCode::INTERNAL_SERVER_ERROR,
+        Ok(())
+    }
+
+    fn tick(&self) -> bool {
+        let gateway = &self.gateway;
+        // One receiver is only for making others.
+        let has_clients = self.cutting_off.receiver_count() > 1 || !gateway.calls.lock().is_empty();
+        self.check_contact(has_clients);
+        gateway.calls.lock().end_overdue(gateway.host.now(), gateway.uplink.is_cut_off());
+        gateway.sessions.forget_idle(gateway.host.now());
+        // Under the hub's lock, so that it cannot overtake a new watcher's subscription.
+        gateway.hub.with(|_, all| {
+            let topics = all.take_unwanted(UNSUBSCRIBED_MAX);
+            if !topics.is_empty() {
+                gateway.tell(up::UNSUBSCRIBE, 0, &topics);
+            }
+        });
+        has_clients
     }
 }

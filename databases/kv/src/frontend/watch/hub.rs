@@ -4,33 +4,84 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use prost::Message;
+use stratum_host::Host;
 use stratum_serving::hub::{self, FanOut, Overflow, Protocol, Topic};
 use stratum_stack::{Handle, Played, View};
 
-use crate::Kv;
-use crate::history::{Revision, Span, Totals, weight};
+use crate::frontend::records::Progress;
+use crate::history::{Change, Revision, Span, Totals, weight};
 use crate::machine::Event;
+use crate::{Kv, pb};
 
 pub type Hub = hub::Hub<Rules>;
 
+#[derive(Clone)]
+pub enum Notice {
+    Applied(Arc<Event>),
+    /// At a gateway.
+    Told(Arc<pb::Event>),
+}
+
+impl Notice {
+    pub fn revision(&self) -> Revision {
+        match self {
+            Self::Applied(event) => event.change.stamp.revision,
+            Self::Told(event) => event.kv.as_ref().map_or(0, |kv| kv.mod_revision),
+        }
+    }
+
+    /// With what it put.
+    pub fn into_change(self) -> Option<(Change, Option<Bytes>)> {
+        let Self::Applied(event) = self else { return None };
+        Some((event.change.clone(), event.value.clone()))
+    }
+}
+
 pub struct Rules {
-    handle: Handle<Kv>,
+    host: Host,
+    /// A gateway has none.
+    handle: Option<Handle<Kv>>,
     /// Every later event is still to be published.
-    pub(super) revision: Revision,
+    pub revision: Revision,
+    /// Whether any watcher may want previous values, which a gateway cannot read for itself.
+    pub wants_previous: bool,
 }
 
 impl Rules {
     pub fn start_hub(handle: &Handle<Kv>) -> Hub {
         Hub::new(handle.clone(), || {
             let totals = handle.read_stale().ok().and_then(|view| Totals::load(&view).ok());
-            Self { handle: handle.clone(), revision: totals.map_or(0, |totals| totals.revision) }
+            let (host, revision) = (handle.host().clone(), totals.map_or(0, |it| it.revision));
+            Self { host, handle: Some(handle.clone()), revision, wants_previous: false }
         })
+    }
+
+    pub fn start_mirror(host: &Host) -> Hub {
+        Hub::mirror(Self { host: host.clone(), handle: None, revision: 0, wants_previous: false })
+    }
+
+    /// Takes one batch's [news](super::Follower), at a gateway.
+    pub fn hear_news(
+        &mut self,
+        events: Vec<pb::Event>,
+        progress: &Progress,
+        to: &mut FanOut<Self>,
+    ) {
+        if progress.has_gap {
+            to.interrupt_all(self.revision);
+        }
+        for event in events.into_iter().map(Arc::new) {
+            let key = event.kv.as_ref().map_or(&[][..], |kv| &kv.key);
+            to.publish(&[key], &Notice::Told(event.clone()));
+        }
+        self.revision = self.revision.max(progress.revision);
     }
 }
 
 impl Protocol for Rules {
     type Database = Kv;
-    type Notice = Arc<Event>;
+    type Notice = Notice;
     /// A stream has been posted nothing sure after this revision.
     type Lapse = Revision;
     const HAS_HISTORY: bool = true;
@@ -42,9 +93,9 @@ impl Protocol for Rules {
                 fan_out.interrupt_all(self.revision - 1);
             }
             if fan_out.has_audience() {
-                fan_out.publish(&[&event.change.key], event);
+                fan_out.publish(&[&event.change.key], &Notice::Applied(event.clone()));
                 if !fan_out.has_audience() {
-                    self.handle.host().mark("kv.dealing_cut_short");
+                    self.host.mark("kv.dealing_cut_short");
                 }
             }
         }
@@ -55,17 +106,20 @@ impl Protocol for Rules {
         match Totals::load(view) {
             Ok(totals) => self.revision = totals.revision,
             // It rebuilds, which makes another gap.
-            Err(fault) => drop(self.handle.report(fault)),
+            Err(fault) => drop(self.handle.as_ref().map(|it| it.report(fault))),
         }
         before
     }
 
-    fn overflow(first_missed: &Arc<Event>, _: Overflow) -> Revision {
-        first_missed.change.stamp.revision - 1
+    fn overflow(first_missed: &Notice, _: Overflow) -> Revision {
+        first_missed.revision() - 1
     }
 
-    fn weight(event: &Arc<Event>) -> usize {
-        weight(event.change.key.len() + event.value.as_ref().map_or(0, Bytes::len))
+    fn weight(notice: &Notice) -> usize {
+        weight(match notice {
+            Notice::Applied(it) => it.change.key.len() + it.value.as_ref().map_or(0, Bytes::len),
+            Notice::Told(event) => event.encoded_len(),
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stratum_access::Account;
 use stratum_stack::View;
 
-use crate::frontend::Frontend;
+use crate::frontend::local::Local;
 use crate::history::{KeyOrder, Revision};
 
 /// Each takes four bytes for a change.
@@ -20,20 +20,20 @@ pub struct KeyOrders(Mutex<VecDeque<(Revision, Reading)>>);
 
 type Reading = Shared<BoxFuture<'static, Option<Arc<KeyOrder>>>>;
 
-impl Frontend {
+impl Local {
     /// There is none if it cannot be read just now.
     pub(super) fn key_order(&self, view: &View, revision: Revision) -> Reading {
         let mut kept = self.key_orders.0.lock();
         if let Some((_, reading)) = kept.iter().find(|(it, _)| *it == revision) {
             return reading.clone();
         }
-        let (frontend, view) = (self.for_client(Account::UNLIMITED), view.clone());
+        let (local, view) = (self.by(&Account::UNLIMITED), view.clone());
         let reading = async move {
             let read_part =
-                |end| frontend.pinned.read(view.clone(), move |it| KeyOrder::part_before(it, end));
+                |end| local.pinned.read(view.clone(), move |it| KeyOrder::part_before(it, end));
             let read = KeyOrder::read(revision, read_part).await;
             if read.is_err() {
-                frontend.key_orders.0.lock().retain(|(it, _)| *it != revision);
+                local.key_orders.0.lock().retain(|(it, _)| *it != revision);
             }
             read.ok().map(Arc::new)
         };

@@ -3,12 +3,15 @@
 //! A watcher is a cursor in the history. While it is behind it reads the store, a `page` at a time,
 //! and only as fast as its client takes them. Once it has caught up it lives on what the `hub`
 //! posts. If that breaks off, it is behind again. So it misses nothing until it is compacted away,
-//! and then it is told.
+//! and then it is told. At a gateway the hub has its events from one `follower` at the replica, and the
+//! pages of `history` come from there too.
 //!
 //! Pages of history begin small, and double while there is more. All but the smallest are paced for
 //! each client: thousands of streams would else outrun their sockets, and have their client
 //! evicted. A stream yields often, so that it keeps within its client's share of the thread.
 
+mod follower;
+mod history;
 mod hub;
 mod key_orders;
 mod page;
@@ -24,12 +27,15 @@ use stratum_host::Instant;
 use stratum_serving::hub::{Mail, Mailbox};
 use tonic::{Code, Status};
 
+pub(super) use self::follower::Follower;
+use self::history::Turn;
+pub(super) use self::history::{AwaitNews, History, Start};
+use self::hub::Notice;
 pub(super) use self::hub::{Hub, Rules};
 pub(super) use self::key_orders::KeyOrders;
-use self::page::{Page, bytes_of};
-use super::{Frontend, Streaming, no_leader, overloaded};
-use crate::history::{Revision, Span, Stamp, Totals};
-use crate::machine::Event;
+use self::page::{Interest, Page, bytes_of};
+use super::{Frontend, Route, Streaming, no_leader, overloaded};
+use crate::history::{Revision, Totals};
 use crate::pb;
 
 const MAILBOX_BYTES_MAX: usize = 4 << 20;
@@ -59,11 +65,11 @@ const NO_WATCH: WatchId = -1;
 
 struct Watcher {
     request: pb::WatchCreate,
-    span: Span,
+    interest: Interest,
     /// It has been sent all that it wants before this. Unless it is behind, it has also been sent,
     /// or is about to be, all up to [`Stream::heard`].
     next: Revision,
-    /// As when it began, unless its first revision was compacted by then.
+    /// See [`History`].
     records_imported: Option<u64>,
     /// It has had no events since progress was last reported.
     is_quiet: bool,
@@ -85,7 +91,7 @@ struct Stream {
     /// The mailbox has been emptied up to this revision.
     heard: Revision,
     /// Whose turn is still to come in this round, with the events that were posted to each.
-    turns: BTreeMap<WatchId, Vec<Arc<Event>>>,
+    turns: BTreeMap<WatchId, Vec<Notice>>,
     outbox: VecDeque<pb::WatchResponse>,
     /// It has been emptied into `turns`, and is kept because it pays for those events.
     mail: Option<Mail<Rules>>,
@@ -127,7 +133,7 @@ impl Frontend {
         wants_leader: bool,
         answer_copies: usize,
     ) -> Streaming<pb::WatchResponse> {
-        let mut cut_off = self.pinned.cut_offs();
+        let mut cut_off = self.cut_offs();
         let stream = Stream {
             // A client that has no more to ask may still listen.
             requests: requests.chain(stream::pending()).boxed(),
@@ -172,19 +178,29 @@ pub(super) fn resumable(status: Status, wants_leader: bool) -> Status {
 }
 
 impl Watcher {
-    /// A compaction that came after it began ends it only once its next changes are swept away. An import
-    /// or a leap does so at once, since no change tells of those.
-    fn has_history(&self, totals: &Totals) -> bool {
-        self.next >= totals.earliest()
-            || (self.records_imported == Some(totals.records_imported)
-                && totals.leapt_to <= Some(self.next)
-                && totals.swept <= Stamp::first_of(self.next))
-    }
-
-    /// Call it whenever there is no room for a page.
-    fn has_waited_too_long_for(&mut self, page: &Page, now: Instant) -> bool {
+    /// Call it whenever there is no room for a page of so many bytes.
+    fn has_waited_too_long_for(&mut self, bytes: usize, now: Instant) -> bool {
         let waited = now - *self.no_room_since.get_or_insert(now);
-        waited > if page.bytes() > PUT_BYTES_MAX { ROOM_WAIT_MAX } else { ROOM_WAIT_IN_CROWD_MAX }
+        waited > if bytes > PUT_BYTES_MAX { ROOM_WAIT_MAX } else { ROOM_WAIT_IN_CROWD_MAX }
+    }
+}
+
+impl Frontend {
+    /// `posted` has all of a watcher's events up to `heard`.
+    fn page_of_posted(
+        &self,
+        interest: &Interest,
+        posted: Vec<Notice>,
+        heard: Revision,
+    ) -> Result<Turn, Status> {
+        let Route::Direct(local) = &self.route else {
+            return Ok(Turn::Page(Page::of_told(interest, &posted, PAGE_BYTES), heard));
+        };
+        let view = local.stale_view()?;
+        if !local.sound(Totals::load(&view))?.shows(heard) {
+            return Ok(Turn::Stalled);
+        }
+        Ok(Turn::Page(local.sound(Page::of_applied(interest, &view, posted, PAGE_BYTES))?, heard))
     }
 }
 
@@ -232,14 +248,11 @@ impl Stream {
             self.serve(request?).await?;
         }
 
-        if self.owes_progress {
-            self.frontend.hub.until_rested().await;
-        }
         // From now on the mailbox gets the events after this revision.
         let (mut mail, revision) =
             self.frontend.hub.with(|rules, _| (self.mailbox.take_all(), rules.revision));
         for (id, event) in &mut mail {
-            let at = event.change.stamp.revision;
+            let at = event.revision();
             let is_news = self.watchers.get(&id).is_some_and(|it| at >= it.next) && at > self.heard;
             if is_news && !self.behind.contains(&id) {
                 self.turns.entry(id).or_default().push(event);
@@ -250,7 +263,7 @@ impl Stream {
             for (&id, watcher) in
                 self.watchers.iter_mut().filter(|(id, _)| self.behind.insert(**id))
             {
-                let first_posted = self.turns.get(&id).map(|it| it[0].change.stamp.revision);
+                let first_posted = self.turns.get(&id).map(|it| it[0].revision());
                 watcher.next = watcher.next.max(first_posted.unwrap_or(whole.max(self.heard) + 1));
             }
         }
@@ -260,69 +273,60 @@ impl Stream {
     }
 
     /// Sends a watcher one page: of what was `posted`, or of the history if it is behind.
-    async fn take_turn(&mut self, id: WatchId, posted: Vec<Arc<Event>>) -> Result<(), Status> {
+    async fn take_turn(&mut self, id: WatchId, posted: Vec<Notice>) -> Result<(), Status> {
         let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        let mut page_bytes = PAGE_BYTES;
-        if let Some(first) = posted.first() {
-            watcher.next = first.change.stamp.revision;
+        let (frontend, mut page_bytes) = (&self.frontend, PAGE_BYTES);
+        let turn = if let Some(first) = posted.first() {
+            watcher.next = first.revision();
+            frontend.page_of_posted(&watcher.interest, posted, self.heard)
         } else {
             page_bytes = watcher.page_bytes;
             if page_bytes > PAGE_BYTES_MIN {
-                self.permit
-                    .account()
-                    .pace(&self.frontend.host, BYTE_TIME * page_bytes as u32)
-                    .await;
+                self.permit.account().pace(&frontend.host, BYTE_TIME * page_bytes as u32).await;
             }
-        }
-        let view = self.frontend.stale_view()?;
-        let totals = self.frontend.sound(Totals::load(&view))?;
-        // The mailbox has nothing up to `heard` any more, so the view must.
-        let (page, newest) = if totals.revision < self.heard || totals.import.is_some() {
-            (Ok(None), self.heard)
-        } else if !posted.is_empty() {
-            let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));
-            (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
-        } else if watcher.has_history(&totals) {
-            (
-                Page::of_history(&self.frontend, watcher, &view, &totals, page_bytes).await,
-                totals.revision,
-            )
-        } else {
-            self.cancel(
-                id,
-                pb::WatchResponse { compact_revision: totals.earliest(), ..Default::default() },
-            );
-            return Ok(());
+            let Watcher { next, records_imported, .. } = *watcher;
+            let (interest, reaching) = (watcher.interest.clone(), self.heard);
+            frontend.ask(History { interest, next, records_imported, reaching, page_bytes }).await
         };
-        let page = self.frontend.sound(page)?;
-        self.work += page.as_ref().map_or(0, |page| page.work);
-        let has_no_revision = page.as_ref().is_some_and(|page| page.rest == Some(watcher.next));
-        match page {
-            Some(_) if has_no_revision && page_bytes >= PAGE_BYTES_MAX => {
-                self.cancel_as_compacted(
-                    id,
-                    "one revision has too many events; read the keys again",
-                );
+        let wanted_bytes = match turn {
+            Ok(Turn::Page(page, newest)) => {
+                self.work += page.work;
+                let has_no_revision = page.rest == Some(watcher.next);
+                if has_no_revision && page_bytes >= PAGE_BYTES_MAX {
+                    let why = "one revision has too many events; read the keys again";
+                    self.cancel_as_compacted(id, why);
+                    return Ok(());
+                }
+                if self.page_charge.try_set(self.answer_copies * page.bytes()).is_ok() {
+                    watcher.page_bytes = match page.rest {
+                        Some(_) if has_no_revision => 2 * page_bytes,
+                        Some(_) => (2 * page_bytes).min(PAGE_BYTES),
+                        None => PAGE_BYTES_MIN,
+                    };
+                    watcher.no_room_since.take_if(|_| !has_no_revision);
+                    self.send(id, page, newest);
+                    return Ok(());
+                }
+                Some(page.bytes())
             }
-            Some(page) if self.page_charge.try_set(self.answer_copies * page.bytes()).is_ok() => {
-                watcher.page_bytes = match page.rest {
-                    Some(_) if has_no_revision => 2 * page_bytes,
-                    Some(_) => (2 * page_bytes).min(PAGE_BYTES),
-                    None => PAGE_BYTES_MIN,
-                };
-                watcher.no_room_since.take_if(|_| !has_no_revision);
-                self.send(id, page, newest);
+            Ok(Turn::Stalled) => None,
+            Ok(Turn::Compacted(compact_revision)) => {
+                self.cancel(id, pb::WatchResponse { compact_revision, ..Default::default() });
+                return Ok(());
             }
-            Some(page) if watcher.has_waited_too_long_for(&page, self.frontend.host.now()) => {
-                let why = "this client holds too much of the node's memory for the events of one \
-                    revision; read the keys again, or raise one_client_memory_mib";
-                self.cancel_as_compacted(id, why);
-            }
-            _ => {
-                watcher.page_bytes = PAGE_BYTES_MIN;
-                self.is_stalled = true;
-                self.behind.insert(id);
-            }
+            // There was no room for it on its way to this gateway.
+            Err(why) if why.code() == Code::ResourceExhausted => Some(2 * page_bytes),
+            Err(why) => return Err(why),
+        };
+        let now = self.frontend.host.now();
+        if wanted_bytes.is_some_and(|bytes| watcher.has_waited_too_long_for(bytes, now)) {
+            let why = "this client holds too much of the node's memory for the events of one \
+                revision; read the keys again, or raise one_client_memory_mib";
+            self.cancel_as_compacted(id, why);
+        } else {
+            watcher.page_bytes = PAGE_BYTES_MIN;
+            self.is_stalled = true;
+            self.behind.insert(id);
         }
         Ok(())
     }

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use stratum_access::Right;
-use stratum_stack::Feature;
 use tonic::Status;
 
 use super::hub::topic_of;
-use super::{NO_WATCH, PAGE_BYTES_MIN, Stream, WatchId, Watcher};
+use super::page::Interest;
+use super::{AwaitNews, NO_WATCH, PAGE_BYTES_MIN, Start, Stream, WatchId, Watcher};
 use crate::frontend::rights;
-use crate::history::{Span, Totals};
+use crate::history::Span;
 use crate::pb::{self, event::Kind, watch_request::Request};
 
 /// About what a watcher takes in its stream, besides its keys.
@@ -20,25 +20,25 @@ impl Stream {
         match request.request {
             Some(Request::Create(create)) => self.create(create).await?,
             Some(Request::Cancel(cancel)) => self.cancel(cancel.watch_id, Default::default()),
-            Some(Request::Progress(_)) => self.owes_progress = true,
+            Some(Request::Progress(_)) => {
+                self.frontend.ask(AwaitNews).await?;
+                self.owes_progress = true;
+            }
             None => {}
         }
         Ok(())
     }
 
     async fn create(&mut self, mut request: pb::WatchCreate) -> Result<(), Status> {
-        let view = self.frontend.fresh_view().await?;
-        let totals = self.frontend.sound(Totals::load(&view))?;
-        let (now, counts_imports) = (totals.revision, view.has(Feature::ImportsHaveOwnRows));
+        let (totals, counts_imports) = self.frontend.ask(Start).await?;
+        let now = totals.revision;
         // Copied, or they would keep the whole buffer that they came in.
         request.key =
             Bytes::copy_from_slice(if request.key.is_empty() { &[0] } else { &request.key });
         request.range_end = Bytes::copy_from_slice(&request.range_end);
-        request.filters = [Kind::Put, Kind::Delete]
-            .map(i32::from)
-            .into_iter()
-            .filter(|kind| request.filters.contains(kind))
-            .collect();
+        let filters = std::mem::take(&mut request.filters);
+        let [wants_puts, wants_deletions] =
+            [Kind::Put, Kind::Delete].map(|kind| !filters.contains(&kind.into()));
         let span = Span::new(&request.key, &request.range_end);
         let header = self.frontend.header(now);
         let created = pb::WatchResponse { header, created: true, ..Default::default() };
@@ -50,7 +50,10 @@ impl Stream {
         }
         let subscribe = || {
             let topic = topic_of(&span);
-            self.frontend.hub.with(|_, all| all.subscribe(&self.mailbox, watch_id, topic))
+            self.frontend.hub.with(|rules, all| {
+                rules.wants_previous |= request.prev_kv;
+                all.subscribe(&self.mailbox, watch_id, topic)
+            })
         };
         let objection = self.objection(&request, &span);
         if let Some(why) = objection.or_else(|| subscribe().err().map(|_| NO_ROOM)) {
@@ -69,8 +72,13 @@ impl Stream {
         let next = if request.start_revision == 0 { now + 1 } else { request.start_revision };
         self.watchers_charge.set(self.watchers_charge.bytes() + bytes_of(&request));
         let watcher = Watcher {
+            interest: Interest {
+                span,
+                wants_puts,
+                wants_deletions,
+                wants_previous: request.prev_kv,
+            },
             request,
-            span,
             next,
             records_imported: (counts_imports && next >= totals.earliest())
                 .then_some(totals.records_imported),
@@ -103,7 +111,7 @@ impl Stream {
     /// Ends a watch, with an answer that gives the `reason`.
     pub(super) fn cancel(&mut self, watch_id: WatchId, reason: pb::WatchResponse) {
         let Some(watcher) = self.watchers.remove(&watch_id) else { return };
-        let topic = topic_of(&watcher.span);
+        let topic = topic_of(&watcher.interest.span);
         self.frontend.hub.with(|_, all| all.unsubscribe(&self.mailbox, watch_id, topic));
         self.watchers_charge.set(self.watchers_charge.bytes() - bytes_of(&watcher.request));
         self.behind.remove(&watch_id);

@@ -53,7 +53,7 @@ lint: quick-lint slow-lint
 quick-lint: tools
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
-	for script in generate-docs floods test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
+	for script in etcd-speed generate-docs floods test; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script || exit; done
 	for script in benchmark kestrel; do $(LINTERS)/mypy --strict --cache-dir target/mypy scripts/$$script scripts/benchmarks || exit; done
 	! gofmt -l testing clients/go | grep .
 	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done

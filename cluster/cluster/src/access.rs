@@ -19,10 +19,10 @@ pub(crate) const GRANTS: &str = "access/";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long a node is given to hear of a change, and to say whether it has.
 const HEARING_WAIT: Duration = Duration::from_secs(3);
-const CONFIRM_WAIT: Duration = Duration::from_secs(4);
+pub(crate) const CONFIRM_WAIT: Duration = Duration::from_secs(4);
 
-/// Of the registers that a gate goes by, for each client.
-type Versions = BTreeMap<String, Version>;
+/// Those that a gate goes by.
+pub(crate) type Registers = BTreeMap<String, Versioned>;
 
 /// Asks whether a node's gate has this version of a client's grants, or a later one.
 #[derive(Serialize, Deserialize)]
@@ -106,41 +106,58 @@ impl Node {
 
     /// The gate is filled only once it is needed: by a client with a certificate, a peer, or a program that serves ports.
     pub(crate) async fn follow_grants(&self) {
-        let versions = watch::Sender::new(Versions::new());
-        let _serving = self.serve_confirmations(versions.subscribe());
+        let known = watch::Sender::new(Registers::new());
+        let _serving = self.serve_confirmations(known.subscribe());
         self.gate().until_needed().await;
         let mut changes = self.meta().watch_prefix(GRANTS);
         // The watch may start from an old state, and cannot say that there are no grants at all.
         // A listing brings it up to date.
-        while self.meta().list(GRANTS).await.is_err() {
-            self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
-        }
-        let (mut registers, mut users) = (changes.take(), Some(Default::default()));
-        loop {
-            for (key, register) in &registers {
-                let client = &key[GRANTS.len()..];
-                match &**key {
-                    USERS => users = Some(users::decode(register)),
-                    _ => self.gate().set(client, decode(register)),
-                }
+        let listing = async {
+            while self.meta().list(GRANTS).await.is_err() {
+                self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
             }
-            users.take().into_iter().for_each(|users| self.gate().set_users(users));
-            let heard = registers.iter().map(|(key, it)| (key[GRANTS.len()..].into(), it.version));
-            versions.send_modify(|all| all.extend(heard));
-            self.gate().mark_filled();
-            registers = changes.changed().await;
+        };
+        tokio::select! {
+            biased;
+            () = listing => {}
+            () = self.keep_borrowing_grants(&known) => {}
+        }
+        // A MetaStore that was rebuilt may have lost some of what was borrowed.
+        let mut first = Registers::from_iter(
+            known.borrow().keys().map(|key| (key.clone(), Versioned::default())),
+        );
+        first.extend(changes.take());
+        self.go_by_grants(&known, first);
+        let _lending = self.lend_grants(known.subscribe());
+        loop {
+            self.go_by_grants(&known, changes.changed().await);
         }
     }
 
-    fn serve_confirmations(&self, versions: watch::Receiver<Versions>) -> Handler {
+    pub(crate) fn go_by_grants(&self, known: &watch::Sender<Registers>, changed: Registers) {
+        let mut users = self.gate().are_users_enabled().is_none().then(Default::default);
+        for (key, register) in &changed {
+            match &**key {
+                USERS => users = Some(users::decode(register)),
+                _ => self.gate().set(&key[GRANTS.len()..], decode(register)),
+            }
+        }
+        users.into_iter().for_each(|users| self.gate().set_users(users));
+        known.send_modify(|all| all.extend(changed));
+        self.gate().mark_filled();
+    }
+
+    fn serve_confirmations(&self, known: watch::Receiver<Registers>) -> Handler {
         let (host, gate) = (self.host().clone(), self.gate().clone());
         self.peers().serve(move |_, AwaitGrants { client, version }, responder| {
             gate.mark_needed();
-            let (timer, mut versions) = (host.clone(), versions.clone());
+            let (timer, mut known, key) =
+                (host.clone(), known.clone(), format!("{GRANTS}{client}"));
             let confirming = async move {
-                let has_it =
-                    |all: &Versions| *all.get(&client).unwrap_or(&Version::ZERO) >= version;
-                let heard = async { versions.wait_for(has_it).await.is_ok() };
+                let has_it = |all: &Registers| {
+                    all.get(&key).map_or(Version::ZERO, |it| it.version) >= version
+                };
+                let heard = async { known.wait_for(has_it).await.is_ok() };
                 responder.reply(&timer.timeout(HEARING_WAIT, heard).await.unwrap_or(false));
             };
             host.spawn(confirming).detach();

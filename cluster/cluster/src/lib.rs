@@ -22,6 +22,7 @@ mod access;
 mod admin;
 pub mod backup;
 mod bare;
+mod borrowed_grants;
 mod controller;
 mod directory;
 mod fleet;

@@ -147,7 +147,7 @@ features! {
         SessionPasswordsAreHashed,
         /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
         BackupsSealLogins,
-        /// A node without a replica ends ZooKeeper's protocol itself, and has one stream to a replica.
+        /// A node without a replica ends ZooKeeper's and etcd's protocols itself, and has one stream to a replica.
         Gateways,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,

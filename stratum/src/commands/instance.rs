@@ -5,6 +5,7 @@ use std::io::{IsTerminal, stderr, stdin};
 use anyhow::{Context, ensure};
 use stratum_cluster::backup::{InstanceRestoration, Restorable};
 use stratum_cluster::{Instance, InstanceChange, InstanceStatus, NewInstance};
+use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::Database;
 
@@ -41,13 +42,16 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Show the few nodes of each zone that a namespace's clients should call
+    /// Show the few nodes of each zone that an instance's clients should call
     Gateways {
         #[arg(default_value = Instance::DEFAULT)]
         name: String,
         /// Print only this zone's connection string
         #[arg(long)]
         zone: Option<String>,
+        /// For a key-value store, and not a namespace
+        #[arg(long)]
+        etcd: bool,
     },
     /// Make an instance from what a backup has of one, while the cluster serves
     Restore {
@@ -96,7 +100,9 @@ impl Args {
                 println!("{}", serde_json::to_string_pretty(&list(&admin)?)?);
             }
             Command::List { json: false } => list(&admin)?.iter().for_each(print),
-            Command::Gateways { name, zone } => print_gateways(&admin, &name, zone)?,
+            Command::Gateways { name, zone, etcd } => {
+                print_gateways(&admin, if etcd { Kv::NAME } else { Namespace::NAME }, &name, zone)?
+            }
             Command::Restore {
                 name: saved_name,
                 moment,
@@ -136,9 +142,14 @@ pub(super) fn list(admin: &AdminClient) -> anyhow::Result<Vec<InstanceStatus>> {
     admin.get("/v1/instances")
 }
 
-fn print_gateways(admin: &AdminClient, name: &str, zone: Option<String>) -> anyhow::Result<()> {
-    let is_it = |it: &InstanceStatus| it.name == name && it.database == Namespace::NAME;
-    let unknown = || format!("there is no namespace {name:?}; see `stratum instance list`");
+fn print_gateways(
+    admin: &AdminClient,
+    database: &str,
+    name: &str,
+    zone: Option<String>,
+) -> anyhow::Result<()> {
+    let is_it = |it: &InstanceStatus| it.name == name && it.database == database;
+    let unknown = || format!("there is no {database} {name:?}; see `stratum instance list`");
     let InstanceStatus { gateways, addresses, .. } =
         list(admin)?.into_iter().find(is_it).with_context(unknown)?;
     ensure!(!gateways.is_empty(), "that node names no gateways; upgrade it, or call another");

@@ -6,6 +6,7 @@
 //	streams ENDPOINTS                          RangeStream beside Range, as the user app
 //	names METHODS DESCRIPTORS                  the gateway's names in JSON beside etcd's
 //	load ENDPOINTS                             checked load, until standard input ends
+//	timing ENDPOINTS JOB SIZE [RATE]           one job of scripts/etcd-speed
 package main
 
 import (
@@ -43,8 +44,10 @@ func main() {
 		names(os.Args[2], os.Args[3])
 	case "load":
 		load(strings.Split(os.Args[2], ","))
+	case "timing":
+		timing(strings.Split(os.Args[2], ","), os.Args[3], number(4, 1), number(5, 0))
 	default:
-		panic("the commands are differential, recipes, streams, names and load")
+		panic("the commands are differential, recipes, streams, names, load and timing")
 	}
 }
 

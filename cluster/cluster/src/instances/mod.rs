@@ -44,7 +44,7 @@ pub struct InstanceStatus {
     pub replicas: Vec<NodeId>,
     /// Where clients reach it, on every node that is not being drained.
     pub addresses: BTreeMap<NodeId, String>,
-    /// By zone, the few nodes that its clients should call, if its protocol has gateways.
+    /// By zone, the few nodes that its clients should call.
     #[serde(default)]
     pub gateways: BTreeMap<String, Vec<NodeId>>,
 }

@@ -147,8 +147,7 @@ impl<F: InstanceFrontend> Instances<F> {
             let _ = departure.subscribe().wait_for(|&is_leaving| is_leaving).await;
             drop(staying);
         };
-        let entrance =
-            || self.entrance(&instance, entry.gateway_listener(drain, self.node.gate().clone()));
+        let entrance = || self.entrance(&instance, entry.gateway_listener(drain));
         let serving =
             self.frontend.serve_as_gateway(&instance, served, entrance, departure.subscribe());
         futures::join!(draining, serving);

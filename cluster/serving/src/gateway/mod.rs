@@ -2,8 +2,7 @@
 //!
 //! A node's port outlives its replica. Each connection goes to the frontend here if there is one that
 //! can serve. Otherwise it goes to this node's *gateway*, which ends the protocol itself, and has one
-//! [`stream`] to some replica for all its clients. A protocol that has no gateway is relayed, as all
-//! are before format 8.
+//! [`stream`] to some replica for all its clients. Until format 8 is final, it is relayed instead.
 
 mod legacy;
 pub mod stream;
@@ -15,7 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stratum_access::{Entrance, Gate};
+use stratum_access::Entrance;
 use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Feature, Handle};
@@ -30,7 +29,6 @@ use crate::Served;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A connection stays where it is first sent, so a replica that is just starting here is worth a wait.
 const START_WAIT: Duration = Duration::from_millis(300);
-const GRANTS_WAIT: Duration = Duration::from_millis(500);
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
 
 /// One node's way in to one instance of a database. Clones share it.
@@ -45,8 +43,7 @@ struct Shared<D: Database> {
     to_frontend: Mutex<Option<Arrivals>>,
     /// The connections of that frontend, by the node that accepted them.
     connections: Mutex<draining::Relays>,
-    /// There is none for a protocol that has no gateway.
-    to_gateway: Mutex<Option<(Arrivals, Drain, Gate)>>,
+    to_gateway: Mutex<Option<(Arrivals, Drain)>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
@@ -136,9 +133,9 @@ impl<D: Database> InstancePort<D> {
     }
 
     /// For the gateway. It gets the connections that no frontend here can serve, and they `drain` so.
-    pub fn gateway_listener(&self, drain: Drain, gate: Gate) -> Box<dyn Listener> {
+    pub fn gateway_listener(&self, drain: Drain) -> Box<dyn Listener> {
         let (to_gateway, arrivals) = mpsc::unbounded_channel();
-        *self.0.to_gateway.lock() = Some((to_gateway, drain, gate));
+        *self.0.to_gateway.lock() = Some((to_gateway, drain));
         Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
     }
 
@@ -164,8 +161,8 @@ impl<D: Database> InstancePort<D> {
                 if let Ok((stream, principal)) = handshake.await
                     && let Some(Self(instance)) = choose(&principal)
                 {
-                    let arrival = Arrival::new(stream, principal.clone(), address, ration);
-                    instance.pass_on(&principal, arrival).await;
+                    let arrival = Arrival::new(stream, principal, address, ration);
+                    instance.pass_on(arrival).await;
                 }
             });
             if (&mut admitting).now_or_never().is_none() {
@@ -180,10 +177,10 @@ impl<D: Database> Shared<D> {
         self.served.host()
     }
 
-    async fn pass_on(&self, principal: &Principal, arrival: Arrival) {
+    async fn pass_on(&self, arrival: Arrival) {
         let mut gateway = None;
         if self.serving_frontend().is_none() {
-            gateway = Box::pin(self.gateway_for(principal)).await;
+            gateway = Box::pin(self.gateway()).await;
         }
         let (to, drain) = match self.serving_frontend() {
             Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
@@ -192,15 +189,10 @@ impl<D: Database> Shared<D> {
         let _ = to.send(Arrival { drain, ..arrival });
     }
 
-    /// A gateway checks rights itself. A node that has started while the MetaStore is down cannot.
-    async fn gateway_for(&self, principal: &Principal) -> Option<(Arrivals, Drain)> {
+    async fn gateway(&self) -> Option<(Arrivals, Drain)> {
         self.served.common_format().has(Feature::Gateways).then_some(())?;
-        let (gateway, drain, gate) = self.to_gateway.lock().clone()?;
-        if *principal != Principal::Anyone {
-            self.host().timeout(GRANTS_WAIT, gate.users()).await.ok()?;
-        }
         self.is_about_to_serve().await;
-        Some((gateway, drain))
+        self.to_gateway.lock().clone()
     }
 
     async fn is_about_to_serve(&self) -> bool {

@@ -1,12 +1,13 @@
 use std::time::Duration;
 
 use stratum_kv::pb;
+use stratum_stack::Format;
 
-use crate::{HISTORY, delete_everything, everything, put, simulate};
+use crate::{HISTORY, delete_everything, everything, put, simulate, simulate_in};
 
 #[test]
 fn compaction_frees_every_row_in_steps_and_keeps_what_is_still_needed() {
-    simulate(async |rig| {
+    simulate_in(Format::NEWEST, async |rig| {
         rig.frontend.put(put("kept", "old")).await.unwrap();
         let rows_at_first = rig.shard.contents(1).await.len();
         for n in 0..5000 {

@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use stratum_kv::pb::{self, request_op::Request};
+use stratum_stack::Format;
 
 use crate::limits::{all_of, put_many};
 use crate::watches::{next, revisions, watch};
-use crate::{Rig, delete_everything, everything, put, simulate};
+use crate::{Rig, delete_everything, everything, put, simulate, simulate_in};
 
 const KEYS: u32 = 30_000;
 
@@ -172,7 +173,7 @@ fn a_leases_end_is_recorded_soon_though_its_keys_are_long() {
 
 #[test]
 fn a_compaction_that_overtakes_it_still_frees_every_row() {
-    simulate(async |rig| {
+    simulate_in(Format::NEWEST, async |rig| {
         rig.frontend.put(put("k0", "")).await.unwrap();
         put_many(&rig, 8 * KEYS / 3, 0).await;
         let compacting = async {

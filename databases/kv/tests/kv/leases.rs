@@ -12,9 +12,7 @@ use stratum_types::{NodeId, Principal};
 use tonic::Code::{PermissionDenied, ResourceExhausted};
 
 use crate::limits::put_many;
-use crate::{
-    LEASES_MAX, Rig, delete_everything, everything, open_frontend, put, simulate, simulate_in,
-};
+use crate::{LEASES_MAX, Rig, delete_everything, everything, put, simulate, simulate_in};
 
 async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
     Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)
@@ -182,8 +180,7 @@ fn a_revocation_is_denied_if_a_key_just_beyond_its_senders_role_gets_into_the_lo
     for range_end in [&b""[..], b"k0", b"k1"] {
         simulate(async |rig| {
             let stranger = writer_with_role(&[], &[(b"k", range_end)]).await;
-            let (id, (owner, _open)) =
-                (grant(&rig, 0).await.unwrap(), open_frontend(&rig.shard, 3));
+            let (id, (owner, _open)) = (grant(&rig, 0).await.unwrap(), rig.open_frontend(3));
             owner.put(pb::PutRequest { lease: id, ..put("k", "") }).await.unwrap();
             rig.sim.sleep(SETTLING).await;
             rig.shard.log.delay_appends(NodeId(2));
@@ -202,7 +199,7 @@ fn a_revocation_is_denied_if_a_key_just_beyond_its_senders_role_gets_into_the_lo
 #[test]
 fn a_revocation_is_denied_if_a_key_beyond_its_senders_rights_gets_into_the_log_first() {
     simulate(async |rig| {
-        let (id, (owner, _open)) = (grant(&rig, 0).await.unwrap(), open_frontend(&rig.shard, 3));
+        let (id, (owner, _open)) = (grant(&rig, 0).await.unwrap(), rig.open_frontend(3));
         let stranger = writer_of(&["a"]).await;
         rig.shard.log.delay_appends(NodeId(2));
         let overtaking = async {

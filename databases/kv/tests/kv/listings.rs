@@ -7,7 +7,7 @@ use stratum_kv::pb;
 use stratum_store::MemoryStore;
 
 use crate::limits::put_many;
-use crate::{delete_everything, everything, open_frontend, put, simulate};
+use crate::{delete_everything, everything, put, simulate};
 
 fn after(page: &pb::RangeResponse) -> Bytes {
     [&page.kvs.last().unwrap().key[..], &[0]].concat().into()
@@ -16,7 +16,7 @@ fn after(page: &pb::RangeResponse) -> Bytes {
 #[test]
 fn pages_from_several_nodes_have_the_keys_and_counts_of_their_revision_while_all_changes() {
     simulate(async |rig| {
-        let (other, _open) = open_frontend(&rig.shard, 3);
+        let (other, _open) = rig.open_frontend(3);
         let change = async |step: u32| {
             let key = Bytes::from(format!("k{}", step * 37 % 400));
             if step.is_multiple_of(3) {

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
 use self::Step::*;
-use crate::{Rig, everything, open_frontend, simulate};
+use crate::{Rig, everything, simulate};
 
 /// The node of the rig's frontend.
 const SLOW: NodeId = NodeId(2);
@@ -82,7 +82,7 @@ fn a_call_that_was_given_up_never_takes_the_lock_from_its_retry() {
         [RivalUnlocks, FirstPutLands, NodeHearsThatItWasGivenUp, CleanUpLands, ClientAsksAgain];
     for order in orders(&steps) {
         simulate(async |rig| {
-            let (log, (other, _open)) = (&rig.shard.log, open_frontend(&rig.shard, 3));
+            let (log, (other, _open)) = (&rig.shard.log, rig.open_frontend(3));
             let unlock = begin(&rig).await;
             log.delay_appends(SLOW);
             let (mut first, mut retry) = (Some(ask(&rig, &rig.frontend, CLIENT).await), None);
@@ -157,7 +157,7 @@ fn a_put_that_lands_after_its_client_has_come_and_gone_is_taken_back() {
 #[test]
 fn a_call_that_has_joined_the_line_is_never_answered_with_a_refusal() {
     simulate(async |rig| {
-        let (other, _open) = open_frontend(&rig.shard, 3);
+        let (other, _open) = rig.open_frontend(3);
         begin(&rig).await;
         rig.shard.log.hold_barriers(true);
         let call = ask(&rig, &rig.frontend, CLIENT).await;

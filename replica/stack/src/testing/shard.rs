@@ -41,17 +41,8 @@ impl TestShard {
 
     /// Kills a node if it runs, and starts it from what its store had flushed.
     pub async fn restart(&mut self, node: u32) {
-        let host = self.machine(node).boot();
-        let address = |node| format!("n{node}:7000");
-        let identity = Identity {
-            cluster: "test".into(),
-            node: NodeId(node),
-            incarnation: Incarnation { disk: DiskId(0), boot: BootId(host.random()) },
-            address: address(node),
-        };
-        let peers =
-            Peers::start(host.clone(), identity, &address(node)).await.expect("a free port");
-        (1..=self.size).for_each(|other| peers.set_address(NodeId(other), address(other)));
+        let peers = self.boot(node).await;
+        let host = peers.host();
         let store = Arc::new(MemoryStore::open(host.disk(), "store").expect("a working disk"));
         let parts = Parts {
             shard: LogId(1),
@@ -65,6 +56,21 @@ impl TestShard {
         if !self.measuring.is_empty() {
             self.measure_disk(node);
         }
+    }
+
+    /// Starts a node that knows the replicas' addresses, and has none itself.
+    pub async fn boot(&self, node: u32) -> Peers {
+        let host = self.machine(node).boot();
+        let address = |node| format!("n{node}:7000");
+        let identity = Identity {
+            cluster: "test".into(),
+            node: NodeId(node),
+            incarnation: Incarnation { disk: DiskId(0), boot: BootId(host.random()) },
+            address: address(node),
+        };
+        let peers = Peers::start(host, identity, &address(node)).await.expect("a free port");
+        (1..=self.size).for_each(|other| peers.set_address(NodeId(other), address(other)));
+        peers
     }
 
     /// From now on the nodes go by how full their disks are.

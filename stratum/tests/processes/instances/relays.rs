@@ -7,7 +7,7 @@ use std::time::Duration;
 use zookeeper_client::{Acl, Acls, AuthId, Client, CreateMode, Permission};
 
 use super::*;
-use crate::kv::go_client;
+use crate::kv::{go_client, real_etcd};
 use crate::start;
 
 /// The replica that answers a new connection.
@@ -64,8 +64,22 @@ fn each_zone_has_a_short_list_of_gateways_that_serve() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         assert!(Client::connect(&expected).await.unwrap().check_stat("/").await.unwrap().is_some());
     });
+    let for_etcd = [6, 7, 8].map(|it| cluster.node(NodeId(it)).etcd.clone().unwrap()).join(",");
+    is_listed("instance gateways --etcd --zone z1", &for_etcd).unwrap();
     assert_refused(cluster, "instance gateways --zone moon", "no node is in the zone");
     assert_refused(cluster, "instance gateways absent", "there is no namespace");
+}
+
+#[test]
+fn a_gateway_answers_as_etcd_does_and_serves_its_concurrency_package() {
+    let cluster = start(6, &[]);
+    move_shard(&cluster, LogId(1), 1..=5);
+    let gateway = cluster.node(NodeId(6)).etcd.as_ref().unwrap();
+    assert!(stratum_lab::scratch_cluster::comes_true(|| upstream(gateway) != NodeId(6)));
+    let (theirs, _etcd) = real_etcd(&cluster);
+    println!("{}", go_client(&["differential", gateway, &theirs, "1", "2000"]).finish().unwrap());
+    go_client(&["recipes", gateway]).finish().unwrap();
+    eventually(|| cluster.verify()).unwrap();
 }
 
 #[test]

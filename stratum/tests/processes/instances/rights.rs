@@ -1,4 +1,4 @@
-//! Choosing an instance over TLS, and what a client may do there, on a node that relays it.
+//! Choosing an instance over TLS, and what a client may do there, at a gateway.
 
 use std::io::Read;
 use std::net::TcpStream;
@@ -33,7 +33,7 @@ const PUT: [&str; 2] = ["kv/put", r#"{"key":"aw==","value":"cmVk"}"#];
 const WATCH: [&str; 2] = ["watch", r#"{"create_request":{"key":"aw=="}}"#];
 
 #[test]
-fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_relay() {
+fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_at_a_gateway() {
     let cluster = &start(6, &["--tls"]);
     let [red, blue] =
         [("red", PORT), ("blue", PORT + 1)].map(|(it, at)| create(cluster, "kv", it, at));
@@ -98,21 +98,20 @@ fn a_grant_on_one_instance_gives_nothing_on_another_and_rights_hold_through_a_re
 }
 
 #[test]
-fn relayed_connections_count_against_their_clients_quota_at_the_replica() {
+fn a_gateway_counts_connections_against_their_clients_quota() {
     let cluster = start(6, &["--tune", "one_client_connections=16"]);
     move_shard(&cluster, LogId(1), 1..=5);
-    let connect =
-        |node| TcpStream::connect(cluster.node(NodeId(node)).etcd.as_ref().unwrap()).unwrap();
-    let _as_many_as_allowed = [1, 2, 3, 4, 5].map(|node| [node; 16].map(connect));
-    let has_refused = |node| {
-        let log = std::fs::read_to_string(cluster.log_path(NodeId(node))).unwrap();
+    let connect = || TcpStream::connect(cluster.node(NodeId(6)).etcd.as_ref().unwrap()).unwrap();
+    let _as_many_as_allowed = [(); 16].map(|()| connect());
+    let has_refused = || {
+        let log = std::fs::read_to_string(cluster.log_path(NodeId(6))).unwrap();
         log.contains("127.0.0.1 more than 16 connections")
     };
-    assert!(!(1..=5).any(has_refused));
+    assert!(!has_refused());
     assert!(comes_true(|| {
-        let mut relayed = connect(6);
-        relayed.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-        let _until_closed = relayed.read(&mut [0]);
-        (1..=5).any(has_refused)
+        let mut surplus = connect();
+        surplus.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+        let _until_closed = surplus.read(&mut [0]);
+        has_refused()
     }));
 }

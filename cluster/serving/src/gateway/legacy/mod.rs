@@ -1,9 +1,7 @@
 //! Relays, which copy each connection's bytes to a frontend on a node with a replica.
 //!
-//! They serve until format 8 is final, etcd's port until that has a gateway, and clients with TLS at a
-//! node that has yet to hear the grants. The frontend cannot tell
-//! a relayed connection from another: both come through its listener, with the client's own principal
-//! and address.
+//! They serve until format 8 is final. The frontend cannot tell a relayed connection from another:
+//! both come through its listener, with the client's own principal and address.
 
 mod copying;
 pub(super) mod draining;

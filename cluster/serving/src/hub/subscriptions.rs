@@ -138,7 +138,7 @@ impl<P: Protocol> Subscriptions<P> {
 
     pub fn topics_of(&self, mailbox: &Mailbox<P>) -> Vec<Topic> {
         let held = self.subscribers.get(&mailbox.number).into_iter().flat_map(|it| &it.held);
-        held.map(|(_, topic)| topic.clone()).collect()
+        held.map(|((_, topic), _)| topic.clone()).collect()
     }
 
     /// How many mailboxes have a subscription, and about how many topics have one.

@@ -8,12 +8,12 @@ const DATA: u8 = 0;
 pub(crate) const HEADERS: u8 = 1;
 const PRIORITY_FRAME: u8 = 2;
 const PUSH_PROMISE: u8 = 5;
-const CONTINUATION: u8 = 9;
-const END_HEADERS: u8 = 4;
+pub(crate) const CONTINUATION: u8 = 9;
+pub(crate) const END_HEADERS: u8 = 4;
 pub(crate) const PADDED: u8 = 8;
 pub(crate) const PRIORITY: u8 = 0x20;
 const SHORT_FRAME_BYTES: usize = 512;
-const PRIORITY_BYTES: usize = 5;
+pub(crate) const PRIORITY_BYTES: usize = 5;
 
 type StreamId = u32;
 

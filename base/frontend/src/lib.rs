@@ -17,6 +17,7 @@ mod http;
 mod http2;
 mod inbox;
 mod lasting;
+mod odd_authority;
 mod opening;
 mod replies;
 mod requests;

@@ -1,41 +1,21 @@
-//! A connection whose first bytes have been looked at, and whose `:authority` is made valid.
-//!
-//! etcd's clients may send a URL or a list of nodes there, which `h2` refuses. Nothing here reads that
-//! header, so it is replaced by one letter. HPACK's table then holds all that the client's does, at the
-//! same indexes. A client whose first call needs no mending is not looked at again.
+//! A connection whose first bytes have been looked at. If its first call has an
+//! [odd authority](crate::odd_authority), all its headers are rewritten. Otherwise it is not looked at again.
 
-use std::io::{IoSlice, Result};
-use std::ops::Range;
+use std::io::{ErrorKind, IoSlice, Result};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use axum::http::uri::Authority;
 use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::frames::{HEAD_BYTES, HEADERS, PADDED, PREFACE_BYTES, PRIORITY};
-use crate::header_table::{integer, string};
+use crate::frames::{
+    CONTINUATION, END_HEADERS, HEAD_BYTES, HEADERS, PADDED, PREFACE_BYTES, PRIORITY, PRIORITY_BYTES,
+};
+use crate::odd_authority::{Literals, has_odd_authority};
 
-/// A longer frame of headers is passed on as it is.
-const HELD_BYTES_MAX: usize = 2048;
-/// In HPACK's static table.
-const AUTHORITY: usize = 1;
-/// A string in HPACK: its length, and its text.
-const SUBSTITUTE: [u8; 2] = [1, b'x'];
-/// HPACK's Huffman code is canonical. These are its symbols of 5 bits, of 6 and so on, as far as
-/// the names and addresses of hosts need.
-const SYMBOLS: [&[u8]; 9] = [
-    b"012aceiost",
-    b" %-./3456789=A_bdfghlmnpru",
-    b":BCDEFGHIJKLMNOPQRSTUVWYjkqvwxyz",
-    b"&*,;XZ",
-    b"",
-    b"!\"()?",
-    b"'+|",
-    b"#>",
-    b"\0$@[]~",
-];
-const SHORTEST_CODE_BITS: usize = 5;
+/// Every server takes a frame of this size, and this one takes no larger list of headers.
+const BLOCK_BYTES_MAX: usize = 16 << 10;
+const READ_BYTES: usize = 2 << 10;
 
 pub(crate) struct Opening {
     stream: Box<dyn Connection>,
@@ -44,103 +24,109 @@ pub(crate) struct Opening {
     /// How many bytes need no look, counted from the first that is held. There is none once no more
     /// frames do.
     next_frame: Option<usize>,
-    has_mended: bool,
+    literals: Option<Box<Literals>>,
+}
+
+/// What the frames of one block of headers hold.
+enum Block {
+    Unfinished,
+    Unfit,
+    /// With the bytes of its frames.
+    Whole(Vec<u8>, usize),
 }
 
 impl Opening {
     pub fn new(stream: Box<dyn Connection>, first: &[u8], is_http2: bool) -> Self {
-        Self {
-            stream,
-            held: first.into(),
-            next_frame: is_http2.then_some(PREFACE_BYTES),
-            has_mended: false,
-        }
+        let next_frame = is_http2.then_some(PREFACE_BYTES);
+        Self { stream, held: first.into(), next_frame, literals: None }
     }
 
-    fn look_at_frames(&mut self) {
-        while let Some(start) = self.next_frame
-            && let Some((head, rest)) = self.held.get(start..).and_then(|it| it.split_first_chunk())
-        {
-            let [high, middle, low, kind, flags, ..]: [u8; HEAD_BYTES] = *head;
-            let mut length = u32::from_be_bytes([0, high, middle, low]) as usize;
-            let body = start + HEAD_BYTES;
-            if kind == HEADERS && length <= HELD_BYTES_MAX && flags & (PADDED | PRIORITY) == 0 {
-                let Some(block) = rest.get(..length) else { return };
-                if let Some(odd) = find_odd_authority(block) {
-                    length -= odd.len() - SUBSTITUTE.len();
-                    self.held.splice(body + odd.start..body + odd.end, SUBSTITUTE);
-                    self.held[start..][..3].copy_from_slice(&(length as u32).to_be_bytes()[1..]);
-                    self.has_mended = true;
-                }
+    /// Passes over the next frame, or rewrites it, if enough of it is held. All before it has been passed on.
+    fn look_at_frame(&mut self) -> Result<()> {
+        let Some(&head) = self.held.first_chunk::<HEAD_BYTES>() else { return Ok(()) };
+        let [_, _, _, kind, flags, stream @ ..] = head;
+        if kind != HEADERS {
+            self.next_frame = Some(HEAD_BYTES + length_of(head));
+            return Ok(());
+        }
+        match block_in(&self.held) {
+            Block::Unfinished => {}
+            Block::Whole(block, bytes) if self.literals.is_some() || has_odd_authority(&block) => {
+                let block = self.literals.get_or_insert_default().rewrite(&block, BLOCK_BYTES_MAX);
+                let block = block.ok_or(ErrorKind::InvalidData)?;
+                let length = (block.len() as u32).to_be_bytes();
+                let flags = flags & !(PADDED | PRIORITY) | END_HEADERS;
+                let frame = [&length[1..], &[HEADERS, flags], &stream, &block].concat();
+                self.next_frame = Some(frame.len());
+                self.held.splice(..bytes, frame);
             }
-            self.next_frame = (kind != HEADERS || self.has_mended).then_some(body + length);
+            _ if self.literals.is_some() => return Err(ErrorKind::InvalidData.into()),
+            _ => self.next_frame = None,
         }
+        Ok(())
     }
 }
 
-/// Where its string is, if `h2` might refuse that and it is not empty.
-fn find_odd_authority(block: &[u8]) -> Option<Range<usize>> {
-    let mut rest = block;
-    loop {
-        let (index_bits, has_value) = match rest.first()? {
-            0x80.. => (7, false),
-            0x40.. => (6, true),
-            0x20.. => (5, false),
-            _ => (4, true),
-        };
-        let is_authority = match integer(&mut rest, index_bits)? {
-            _ if !has_value => continue,
-            0 => text_of(string(&mut rest)?).is_some_and(|name| name == b":authority"),
-            index => index == AUTHORITY,
-        };
-        let (start, value) = (block.len() - rest.len(), string(&mut rest)?);
-        if is_authority {
-            let is_valid = text_of(value).is_some_and(|text| Authority::try_from(text).is_ok());
-            return (!is_valid && !value.1.is_empty()).then(|| start..block.len() - rest.len());
-        }
-    }
+fn length_of([high, middle, low, ..]: [u8; HEAD_BYTES]) -> usize {
+    u32::from_be_bytes([0, high, middle, low]) as usize
 }
 
-/// There is none if it has a code beyond [`SYMBOLS`].
-fn text_of((is_coded, bytes): (bool, &[u8])) -> Option<Vec<u8>> {
-    if !is_coded {
-        return Some(bytes.into());
-    }
-    // The rank is that of the bits so far, among the codes of their length.
-    let (mut text, mut rank, mut bits) = (Vec::new(), 0, 0);
-    for bit in bytes.iter().flat_map(|byte| (0..8).rev().map(move |at| byte >> at & 1)) {
-        (rank, bits) = (2 * rank + usize::from(bit), bits + 1);
-        if bits >= SHORTEST_CODE_BITS {
-            let symbols = SYMBOLS.get(bits - SHORTEST_CODE_BITS)?;
-            text.extend(symbols.get(rank));
-            (rank, bits) = rank.checked_sub(symbols.len()).map_or((0, 0), |rank| (rank, bits));
+/// The first of the `frames` is of HEADERS.
+fn block_in(frames: &[u8]) -> Block {
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    while let Some((&head, rest)) = frames[bytes..].split_first_chunk::<HEAD_BYTES>() {
+        let ([_, _, _, kind, flags, stream @ ..], is_first) = (head, bytes == 0);
+        bytes += HEAD_BYTES + length_of(head);
+        let follows = is_first || (kind == CONTINUATION && frames[..HEAD_BYTES].ends_with(&stream));
+        if !follows || bytes > HEAD_BYTES + BLOCK_BYTES_MAX {
+            return Block::Unfit;
+        }
+        let Some(body) = rest.get(..length_of(head)) else { break };
+        let Some(part) = (if is_first { headers_in(body, flags) } else { Some(body) }) else {
+            return Block::Unfit;
+        };
+        parts.push(part);
+        if flags & END_HEADERS != 0 {
+            return Block::Whole(parts.concat(), bytes);
         }
     }
-    Some(text)
+    Block::Unfinished
+}
+
+/// Without the frame's padding and priority.
+fn headers_in(mut body: &[u8], flags: u8) -> Option<&[u8]> {
+    let padding = if flags & PADDED != 0 { *body.split_off_first()? } else { 0 };
+    let priority = if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 };
+    body.get(priority..body.len().checked_sub(padding.into())?)
 }
 
 impl AsyncRead for Opening {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<Result<()>> {
         loop {
+            if self.next_frame == Some(0) {
+                self.look_at_frame()?;
+            }
             let bytes = self.held.len().min(self.next_frame.unwrap_or(usize::MAX));
             if bytes > 0 {
                 let bytes = bytes.min(to.remaining());
                 to.put_slice(&self.held[..bytes]);
-                self.held = self.held[bytes..].into();
+                self.held.drain(..bytes);
+                if self.held.is_empty() {
+                    self.held = Vec::new();
+                }
                 self.next_frame = self.next_frame.map(|it| it - bytes);
                 return Poll::Ready(Ok(()));
             }
             if self.next_frame.is_none() {
                 return Pin::new(&mut self.stream).poll_read(cx, to);
             }
-            let mut space = [0; HELD_BYTES_MAX];
+            let mut space = [0; READ_BYTES];
             let mut more = ReadBuf::new(&mut space);
             ready!(Pin::new(&mut self.stream).poll_read(cx, &mut more))?;
             if more.filled().is_empty() {
                 self.next_frame = None;
             }
             self.held.extend_from_slice(more.filled());
-            self.look_at_frames();
         }
     }
 }
@@ -179,33 +165,46 @@ mod tests {
 
     #[tokio::test]
     async fn each_odd_authority_changes_if_the_first_does_however_the_bytes_are_cut() {
-        let opening = |authorities: [&str; 3]| {
-            let mut all = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0://://".to_vec();
-            for (text, length) in authorities.map(|it| (it, it.len() as u8)) {
-                all.extend([0, 0, 3 + length, HEADERS, 4, 0, 0, 0, 1, 0x83, 0x41, length]);
-                all.extend(text.bytes());
-            }
-            all
+        let opening = |blocks: [Vec<u8>; 3]| {
+            [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0://://"[..], &blocks.concat()]
+                .concat()
         };
+        let frame = |kind, flags, body: &[u8]| {
+            [&[0, (body.len() >> 8) as u8, body.len() as u8, kind, flags, 0, 0, 0, 1], body]
+                .concat()
+        };
+        let call = |kind: u8, text: &str| {
+            frame(
+                HEADERS,
+                END_HEADERS,
+                &[&[0x83, kind, text.len() as u8], text.as_bytes()].concat(),
+            )
+        };
+        let (indexed, plain) = (|it| call(0x41, it), |it| call(0x01, it));
+        let long_and_in_parts = [
+            frame(HEADERS, PADDED | PRIORITY, b"\x02\0\0\0\0\0\x83\x41\x7f\x81\x11\0\0"),
+            frame(CONTINUATION, END_HEADERS, &b"a:1,".repeat(576)),
+        ];
+        let again = frame(HEADERS, END_HEADERS, b"\x83\xbf");
+        let sound = ["[::1]:1", "http://a:1", "a:1"].map(indexed);
         for (sent, expected) in [
-            (["http://a:1", "a:1", "a:1,b:2"], ["x", "a:1", "x"]),
-            (["[::1]:1", "http://a:1", "a:1"], ["[::1]:1", "http://a:1", "a:1"]),
+            (["http://a:1", "a:1", "a:1,b:2"].map(indexed), ["x", "a:1", "x"].map(plain)),
+            ([indexed(""), indexed("a:1"), again], ["x", "a:1", "x"].map(plain)),
+            (
+                [long_and_in_parts.concat(), indexed(""), indexed("a:1")],
+                ["x", "x", "a:1"].map(plain),
+            ),
+            (sound.clone(), sound),
         ] {
-            let sent = opening(sent);
-            for piece in 1..=sent.len() {
+            let (sent, expected) = (opening(sent), opening(expected));
+            for piece in (1..=sent.len()).take(200).chain([sent.len()]) {
                 let ((mut client, server), mut read) = (tokio::io::duplex(piece), Vec::new());
                 let (mut server, rest) =
                     (Opening::new(Box::new(server), &sent[..3], true), &sent[3..]);
                 let sending = async move { client.write_all(rest).await };
                 tokio::try_join!(sending, server.read_to_end(&mut read)).unwrap();
-                assert_eq!(read, opening(expected));
+                assert_eq!(read, expected);
             }
         }
-    }
-
-    #[test]
-    fn an_example_of_rfc_7541_is_decoded() {
-        let coded = b"\x9d\x29\xad\x17\x18\x63\xc7\x8f\x0b\x97\xc8\xe9\xae\x82\xae\x43\xd3";
-        assert_eq!(text_of((true, coded)).unwrap(), b"https://www.example.com");
     }
 }

@@ -51,7 +51,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [Rows that expired together filled the disks](expiry-filled-disks.md)
 - [A compaction kept the values that its own revision had deleted](compaction-kept-deleted-values.md)
 - [Large deletions in a row held back earlier events](deletions-in-a-row-held-watchers.md)
-- [An empty `:authority` is refused (open)](empty-authority-refused.md)
+- [An empty `:authority` was refused](empty-authority-refused.md)
 - [A large lease's end cancelled or delayed watchers of other keys](large-revision-cost-every-watcher.md)
 - [The end of a lease of long keys fills disks that are at their budget (open)](lease-end-fills-disks.md)
 - [A compaction ended an election's observer](observer-ended-by-compaction.md)

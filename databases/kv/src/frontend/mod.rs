@@ -104,6 +104,7 @@ pub struct Shared {
     host: Host,
     settings: Arc<Settings>,
     hub: Arc<Hub>,
+    watch_pace: watch::Pace,
     token_clock: token_clock::TokenClock,
     renewals: mpsc::UnboundedSender<renewals::Renewal>,
     calls: Counter,
@@ -143,8 +144,9 @@ impl Frontend {
         };
         let (renewals, arrivals) = mpsc::unbounded_channel();
         let calls = host.metrics().counter("kv_calls", "Calls to the etcd API");
-        let token_clock = Default::default();
-        let shared = Arc::new(Shared { host, settings, hub, token_clock, renewals, calls });
+        let (watch_pace, token_clock) = Default::default();
+        let shared =
+            Arc::new(Shared { host, settings, hub, watch_pace, token_clock, renewals, calls });
         let frontend = Arc::new(Self { shared, route });
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {

@@ -19,7 +19,7 @@ pub(super) mod down {
     pub const EVENT: u8 = 0;
     /// It ends the news. See [`Progress`](super::Progress).
     pub const PROGRESS: u8 = 1;
-    /// The start or the middle of a large answer.
+    /// How many bytes of a large answer are still to come, as eight, and then the first of those.
     pub const PART: u8 = 2;
     /// An [outcome](crate::frontend::questions::Outcome), or the rest of one.
     pub const ANSWER: u8 = 3;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 use stratum_host::{Instant, Task};
@@ -132,6 +132,9 @@ impl Stream {
         let bytes = answer.unsent.len().min(PART_BYTES);
         let is_last = bytes == answer.unsent.len();
         put_record(batch, if is_last { down::ANSWER } else { down::PART }, answer.channel, |it| {
+            if !is_last {
+                it.put_u64_le(answer.unsent.len() as u64);
+            }
             it.extend_from_slice(&answer.unsent[..bytes]);
         });
         if is_last {

@@ -52,16 +52,18 @@ impl OpenCalls {
         self.by_channel.is_empty()
     }
 
-    pub fn take_part(&mut self, channel: u64, part: &[u8], is_last: bool) {
+    /// So many bytes are `left` of the answer, with this part.
+    pub fn take_part(&mut self, channel: u64, part: &[u8], left: usize) {
         let Some(call) = self.by_channel.get_mut(&channel) else { return };
-        let bytes = call.parts.len() + part.len();
-        if call.is_read && !call.charge.allows(bytes) {
+        let bytes = call.parts.len() + left;
+        if call.is_read && call.parts.is_empty() && !call.charge.allows(bytes) {
             return self.end(channel, Err(overloaded()));
         }
         call.charge.set(bytes);
+        call.parts.reserve_exact(left);
         call.parts.extend_from_slice(part);
         call.has_new_part = true;
-        if is_last {
+        if part.len() == left {
             self.end(channel, Ok(()));
         }
     }

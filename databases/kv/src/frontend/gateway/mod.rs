@@ -153,8 +153,15 @@ impl Downstream for Driver {
                     let events = std::mem::take(&mut events);
                     gateway.hub.publish(|rules, to| rules.hear_news(events, &progress, to));
                 }
-                down::PART => gateway.calls.lock().take_part(channel, body, false),
-                down::ANSWER => gateway.calls.lock().take_part(channel, body, true),
+                down::PART => {
+                    let (&left, part) = body.split_first_chunk().ok_or(Broken)?;
+                    gateway.calls.lock().take_part(
+                        channel,
+                        part,
+                        u64::from_le_bytes(left) as usize,
+                    );
+                }
+                down::ANSWER => gateway.calls.lock().take_part(channel, body, body.len()),
                 _ => return Err(Broken),
             }
         }

@@ -14,6 +14,7 @@ mod follower;
 mod history;
 mod hub;
 mod key_orders;
+mod pace;
 mod page;
 mod requests;
 
@@ -21,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use stratum_access::{Charge, Permit};
 use stratum_host::Instant;
@@ -33,6 +35,7 @@ pub(super) use self::history::{AwaitNews, History, Start};
 use self::hub::Notice;
 pub(super) use self::hub::{Hub, Rules};
 pub(super) use self::key_orders::KeyOrders;
+pub(super) use self::pace::Pace;
 use self::page::{Interest, Page, bytes_of};
 use super::{Frontend, Route, Streaming, no_leader, overloaded};
 use crate::history::{Revision, Totals};
@@ -101,6 +104,8 @@ struct Stream {
     /// Since it last let other tasks run.
     work: usize,
     is_stalled: bool,
+    /// This round has had events from the mailbox.
+    has_had_news: bool,
     owes_progress: bool,
     progress_due: Instant,
 }
@@ -150,6 +155,7 @@ impl Frontend {
             answer_copies,
             work: 0,
             is_stalled: false,
+            has_had_news: false,
             owes_progress: false,
             progress_due: self.host.now() + PROGRESS_PAUSE,
             frontend: self,
@@ -238,11 +244,16 @@ impl Stream {
             false if self.behind.is_empty() => host.sleep_until(self.progress_due),
             false => Box::pin(stratum_host::yield_now()),
         };
+        let rests_until = self.has_had_news.then(|| self.frontend.watch_pace.book(host.now()));
+        let news = async {
+            OptionFuture::from(rests_until.flatten().map(|end| host.sleep_until(end))).await;
+            self.mailbox.news().await;
+        };
         let request = tokio::select! {
             biased;
             request = self.requests.next() => request,
             () = pause => None,
-            () = self.mailbox.news() => None,
+            () = news => None,
         };
         if let Some(request) = request {
             self.serve(request?).await?;
@@ -267,6 +278,7 @@ impl Stream {
                 watcher.next = watcher.next.max(first_posted.unwrap_or(whole.max(self.heard) + 1));
             }
         }
+        self.has_had_news = !self.turns.is_empty();
         (self.heard, self.mail) = (self.heard.max(revision), Some(mail));
         self.turns.extend(self.behind.iter().map(|&id| (id, Vec::new())));
         Ok(())

@@ -233,11 +233,14 @@ impl Page {
 
     /// The events, in one part unless the client can put fragments together.
     pub fn parts(self, may_fragment: bool) -> Vec<Vec<pb::Event>> {
+        if !may_fragment || self.work <= MESSAGE_BYTES_MAX {
+            return Vec::from_iter(Some(self.events).filter(|it| !it.is_empty()));
+        }
         let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
         for event in self.events {
             bytes += weight(event.encoded_len());
             match parts.last_mut() {
-                Some(part) if !may_fragment || bytes <= MESSAGE_BYTES_MAX => part.push(event),
+                Some(part) if bytes <= MESSAGE_BYTES_MAX => part.push(event),
                 _ => {
                     bytes = weight(event.encoded_len());
                     parts.push(vec![event]);

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """An etcd client sends an empty `:authority`, as gRPC for C++ and Python does when grpc.default_authority is "".
 
-etcd ignores that header. Stratum resets each call. CONTROL=1 runs it on etcd.
+etcd ignores that header. Stratum reset each call. CONTROL=1 runs it on etcd.
 """
 from lib import need, verdict, wire
 from lib.compat_clients import Etcd, servers

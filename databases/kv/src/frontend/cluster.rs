@@ -11,8 +11,9 @@ use crate::history::{Revision, Totals};
 use crate::machine::Proto;
 use crate::pb::{self, alarm_request::Action};
 
-/// Clients go by this. It is the first release whose answers to progress requests can be trusted.
-pub(super) const ETCD_VERSION: &str = "3.5.13";
+/// Clients go by this. Before raising it, check that all which etcd's changelog has mended up to the
+/// new one holds here. See `journal/decisions/databases/what-sites-raise.md`.
+pub(super) const ETCD_VERSION: &str = "3.5.26";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Members;

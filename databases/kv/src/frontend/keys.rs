@@ -49,7 +49,7 @@ impl Frontend {
                 _ => Err(mismatch()),
             };
         }
-        check(&Request::Txn(request.clone()))?;
+        check(&Request::Txn(request.clone()), self.settings.requests)?;
         let (revision, Proto(found)) = self.ask(ReadOnlyTxn(Proto(request))).await?;
         Ok(pb::TxnResponse { header: self.header(revision), ..found })
     }
@@ -63,7 +63,7 @@ impl Frontend {
         &self,
         request: Request,
     ) -> Result<(Option<pb::Header>, Option<Response>), Status> {
-        check(&request)?;
+        check(&request, self.settings.requests)?;
         let op = pb::RequestOp { request: Some(request) };
         let reply = self.propose(Command::Write(Proto(op))).await?;
         let op = pb::ResponseOp::decode(reply.op).map_err(|_| mismatch())?;

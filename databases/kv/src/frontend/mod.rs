@@ -50,6 +50,7 @@ use tokio::sync::mpsc;
 use tonic::{Code, Status};
 
 pub use self::auth::Auth;
+pub use self::checks::RequestLimits;
 use self::gateway::Gateway;
 use self::local::Local;
 pub use self::rights::needs;
@@ -71,6 +72,7 @@ pub struct Settings {
     pub history: Duration,
     /// How many leases there may be. One client may have a quarter of them.
     pub leases_max: u64,
+    pub requests: RequestLimits,
     /// Where clients reach a node's frontend.
     pub url_of: Box<dyn Fn(NodeId) -> Option<String> + Send + Sync>,
     /// Whether puts are being refused for want of disk space.

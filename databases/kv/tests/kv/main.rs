@@ -135,6 +135,7 @@ fn settings(auth: Option<Auth>) -> Settings {
         cluster_id: 1,
         history: HISTORY,
         leases_max: LEASES_MAX,
+        requests: stratum_kv::frontend::RequestLimits::ETCD,
         url_of: Box::new(|_| None),
         is_out_of_space: Box::new(|| false),
         auth,

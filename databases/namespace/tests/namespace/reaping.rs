@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::{Change, Code};
-use stratum_namespace::protocol::opcode::{CREATE_TTL, MULTI};
+use stratum_namespace::protocol::opcode::{CREATE_TTL, MULTI, PING};
 use stratum_stack::Format;
 
 use crate::support::calls::*;
@@ -17,13 +17,26 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn time_until_gone(cluster: &Cluster, client: &mut Client, path: &str) -> Duration {
     let began = cluster.sim.elapsed();
     client.ok(get_and_watch(path)).await;
-    assert_eq!(client.next().await, Some(Message::Event(event(Change::Deleted, path))));
+    let heard = loop {
+        match cluster.sim.host().timeout(2 * SECOND, client.next()).await {
+            Ok(Some(Message::Pong)) => {}
+            Ok(heard) => break heard,
+            Err(_) => client.send([call(PING, ())]).await,
+        }
+    };
+    assert_eq!(heard, Some(Message::Event(event(Change::Deleted, path))));
     cluster.sim.elapsed() - began
 }
 
 #[test]
 fn a_container_goes_once_its_last_child_has() {
+    assert_container_lasts(Format::Seventh, 5, 15);
+    assert_container_lasts(Format::NEWEST, 45, 60);
+}
+
+fn assert_container_lasts(format: Format, seconds_min: u32, seconds_max: u32) {
     simulate(async |cluster| {
+        cluster.shard.log.set_cluster_format(format);
         let mut client = cluster.client(2).await;
         client.ok(create("/box", CONTAINER)).await;
         cluster.sim.sleep(SECOND).await;
@@ -33,7 +46,8 @@ fn a_container_goes_once_its_last_child_has() {
         cluster.sim.sleep(SECOND).await;
         client.ok(delete("/box/b")).await;
         let lasted = time_until_gone(cluster, &mut client, "/box").await;
-        assert!((5 * SECOND - PROMPT..15 * SECOND + PROMPT).contains(&lasted), "{lasted:?}");
+        let expected = seconds_min * SECOND - PROMPT..seconds_max * SECOND + PROMPT;
+        assert!(expected.contains(&lasted), "{lasted:?}");
     });
 }
 

@@ -11,12 +11,14 @@ use stratum_stack::{BriefReader, Fault, View};
 
 use super::hub::Notice;
 use super::{History, PAGE_BYTES_MIN};
-use crate::frontend::grpc::MESSAGE_BYTES_MAX;
+use crate::frontend::RequestLimits;
 use crate::frontend::local::Local;
 use crate::history::{
     Change, Deletion, KeyOrder, Revision, Span, Stamp, Totals, stamps_in, weight,
 };
 use crate::pb::{self, event::Kind};
+
+const FRAGMENT_BYTES_MAX: usize = RequestLimits::ETCD.message_bytes();
 
 /// What a watcher wants to hear of.
 #[derive(Clone, Serialize, Deserialize)]
@@ -233,14 +235,14 @@ impl Page {
 
     /// The events, in one part unless the client can put fragments together.
     pub fn parts(self, may_fragment: bool) -> Vec<Vec<pb::Event>> {
-        if !may_fragment || self.work <= MESSAGE_BYTES_MAX {
+        if !may_fragment || self.work <= FRAGMENT_BYTES_MAX {
             return Vec::from_iter(Some(self.events).filter(|it| !it.is_empty()));
         }
         let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
         for event in self.events {
             bytes += weight(event.encoded_len());
             match parts.last_mut() {
-                Some(part) if bytes <= MESSAGE_BYTES_MAX => part.push(event),
+                Some(part) if bytes <= FRAGMENT_BYTES_MAX => part.push(event),
                 _ => {
                     bytes = weight(event.encoded_len());
                     parts.push(vec![event]);

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 )
 
 const (
@@ -79,14 +81,29 @@ func timing(endpoints []string, job string, size, rate int) {
 	}
 }
 
-// Each watcher has a connection of its own, and must hear of every put, in order.
+// Each watcher has a connection and a lease of its own, and must hear of every put, once and in order.
+// The client hides a stream that ends, so those that it opens are counted.
 func timeWatchers(endpoints []string, anyClient func() *etcd.Client, watchers, rate int) {
 	var heard latencies
 	var hearing sync.WaitGroup
+	var streams atomic.Int64
+	counting := grpc.WithChainStreamInterceptor(
+		func(ctx context.Context, kind *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			streams.Add(1)
+			return open(ctx, kind, conn, method, options...)
+		})
+	puts := int64(rate) * int64(timedFor.Seconds())
+	end := must(anyClient().Get(ctx, "timed/")).Header.Revision + puts
 	for i := range watchers {
-		responses := connect(endpoints[i%len(endpoints):][:1]).Watch(ctx, "timed/", etcd.WithPrefix(), etcd.WithCreatedNotify())
+		client := connect(endpoints[i%len(endpoints):][:1], counting)
+		renewals := must(client.KeepAlive(ctx, must(client.Grant(ctx, 4)).ID))
+		go func() {
+			for range renewals {
+			}
+			panic("a lease was lost")
+		}()
+		responses := client.Watch(ctx, "timed/", etcd.WithPrefix(), etcd.WithCreatedNotify())
 		last := (<-responses).Header.Revision
-		end := last + int64(rate)*int64(timedFor.Seconds())
 		hearing.Go(func() {
 			for last < end {
 				response, isOpen := <-responses
@@ -101,12 +118,13 @@ func timeWatchers(endpoints []string, anyClient func() *etcd.Client, watchers, r
 			}
 		})
 	}
-	puts := atRate(rate, func(due time.Time) { must(anyClient().Put(ctx, skewedKey(), dated(due))) })
+	line := atRate(rate, func(due time.Time) { must(anyClient().Put(ctx, skewedKey(), dated(due))) })
 	hearing.Wait()
+	expect(must(anyClient().Get(ctx, "timed/")).Header.Revision == end, "a put took effect twice")
 	if watchers > 0 {
-		puts += fmt.Sprint("; heard in ", &heard)
+		line += fmt.Sprintf("; heard in %v; %d streams ended", &heard, streams.Load()-int64(2*watchers))
 	}
-	fmt.Println(puts)
+	fmt.Println(line)
 }
 
 // A call's time counts from when it was due.

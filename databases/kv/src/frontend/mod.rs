@@ -23,6 +23,7 @@ mod leases;
 mod listings;
 mod local;
 mod locks;
+mod metering;
 mod pages;
 mod probes;
 mod queries;
@@ -118,7 +119,7 @@ impl Frontend {
     /// # Panics
     /// If the stack has no liveness layer.
     pub fn open(served: Served<Kv>, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
-        let served = queries::answering_all(served).within(PATIENCE);
+        let served = queries::answering_all(served).within(PATIENCE).metered_by_frontend();
         let ((pinned, pinning), settings) = (served.pin(handle), Arc::new(settings));
         let local = Local::new(pinned, settings.clone());
         Self::start(Route::Direct(local.clone()), settings, async move {

@@ -1,11 +1,11 @@
 //! How many connections each client has at one port, and the memory that they take at all ports.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{Drain, Host, Instant};
+use stratum_host::{Drain, Gauge, Host, Instant};
 use stratum_types::Principal;
 
 use crate::{Account, Budget, Charge, MemoryLimits};
@@ -37,6 +37,7 @@ pub(crate) enum Quota {
 pub(crate) struct Connections {
     by_client: Mutex<BTreeMap<String, usize>>,
     quiet_until: Mutex<Instant>,
+    pub gauge: OnceLock<Gauge>,
 }
 
 /// The budget for what connections keep for as long as they are open. It is apart from that for
@@ -107,10 +108,6 @@ impl Quota {
 }
 
 impl Connections {
-    pub fn is_empty(&self) -> bool {
-        self.by_client.lock().is_empty()
-    }
-
     /// Counts one more, unless the client has reached a quota.
     pub fn add(
         self: &Arc<Self>,
@@ -124,6 +121,7 @@ impl Connections {
         let beyond = quotas.find(|quota| count >= quota.count());
         if beyond.is_none() {
             by_client.insert(client.into(), count + 1);
+            self.gauge.get().map(Gauge::inc);
         }
         drop(by_client);
         // Those that are turned away must not have others evicted. Their port bounds their number.
@@ -149,6 +147,7 @@ impl Drop for Counted {
         if self.beyond.is_some() {
             return;
         }
+        self.connections.gauge.get().map(Gauge::dec);
         let client = self.fixed_cost.account().client_name();
         let mut by_client = self.connections.by_client.lock();
         match by_client.get_mut(client) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use stratum_host::{Connection, Host, Listener, assert_not_control};
+use stratum_host::{Connection, Gauge, Host, Listener, assert_not_control};
 use stratum_types::Principal;
 
 use crate::connections::{Connections, Quota};
@@ -54,10 +54,9 @@ impl Entrance {
         self.gate.as_ref().map(|(_, gate)| gate)
     }
 
-    /// Gives a way to tell whether any connection that came through here is still open.
-    pub fn has_connections(&self) -> impl Fn() -> bool + Send + Sync + use<> {
-        let connections = self.connections.clone();
-        move || !connections.is_empty()
+    /// Has `gauge` count its open connections. Call it once, before the first is accepted.
+    pub fn count_connections_in(&self, gauge: Gauge) {
+        self.connections.gauge.get_or_init(|| gauge);
     }
 
     /// For a port that takes `capacity` connections, and hears a few more before it turns them away.

@@ -6,7 +6,7 @@ use stratum_access::Entrance;
 use stratum_access::users::TokenKey;
 use stratum_cluster::{Instance, InstanceFrontend, Node};
 use stratum_frontend::serve_grpc_and_http;
-use stratum_host::{Host, Listener};
+use stratum_host::{Gauge, Host, Listener, Metrics};
 use stratum_kv::Kv;
 use stratum_kv::frontend::{Auth, Frontend, RequestLimits, Settings};
 use stratum_serving::Served;
@@ -34,10 +34,11 @@ impl InstanceFrontend for EtcdFrontend {
         kv: Handle<Kv>,
         entrance: Entrance,
     ) {
-        let (host, settings) =
-            (served.host().clone(), self.settings(instance, kv.replica().shard()));
+        let (host, shard) = (served.host().clone(), kv.replica().shard());
+        let settings = self.settings(instance, shard);
         let importing = super::import_reports::keep_reporting(&self.0, instance, kv.clone());
         let (frontend, _open) = Frontend::open(served, kv, settings);
+        count_connections(&entrance, host.metrics().labelled("shard", shard));
         let gateways = frontend.serve_gateways(Payers::at(&entrance));
         futures::join!(self.serve_port(host, frontend.clone(), entrance), gateways, importing);
     }
@@ -52,13 +53,20 @@ impl InstanceFrontend for EtcdFrontend {
         let (host, entrance) = (served.host().clone(), entrance());
         let shard = served.instance_shard().expect("it reaches only that instance");
         let (frontend, _open) = Frontend::open_gateway(served, self.settings(instance, shard));
-        let (own, has_connections) = (frontend.clone(), entrance.has_connections());
+        let metrics = host.metrics().labelled("shard", shard).labelled("via", "gateway");
+        let (own, open) = (frontend.clone(), count_connections(&entrance, metrics));
         let seeing_off = async move {
             let _ = departure.wait_for(|&is_leaving| is_leaving).await;
-            own.until_drained(has_connections).await;
+            own.until_drained(|| open.get() > 0).await;
         };
         futures::join!(self.serve_port(host, frontend, entrance), seeing_off);
     }
+}
+
+fn count_connections(entrance: &Entrance, metrics: Metrics) -> Gauge {
+    let open = metrics.gauge("kv_connections", "Open connections to the etcd API");
+    entrance.count_connections_in(open.clone());
+    open
 }
 
 impl EtcdFrontend {

@@ -28,7 +28,7 @@ def connect():
     """For a moment after the move, the node may still have its replica."""
     try:
         etcd = Etcd(cluster._address(relay, "etcd"))
-        return etcd.put("a") and re.search(r"relayed_connections\S* [1-9]", cluster.http("GET", "/metrics", node=relay)[1]) and etcd
+        return etcd.put("a") and re.search(r'kv_connections\S*via="gateway"\S* [1-9]', cluster.http("GET", "/metrics", node=relay)[1]) and etcd
     except OSError:
         return None
 

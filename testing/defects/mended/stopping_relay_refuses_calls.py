@@ -7,7 +7,7 @@ import time
 from lib import Cluster, in_background, need, say, verdict, wait_for, wire
 from lib.compat_clients import Etcd, Session, put_request
 
-PASSED_ON = r'(?:relayed_connections|namespace_connections\S*via="gateway")'
+PASSED_ON = r'(?:kv|namespace)_connections\S*via="gateway"'
 
 cluster = Cluster(nodes=6)
 cluster.must("shard", "move", "s1", "n1,n2,n3,n4,n5")

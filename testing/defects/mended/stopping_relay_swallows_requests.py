@@ -20,7 +20,7 @@ from lib.compat_clients import Etcd, Session, put_request
 from lib.log_faults import CONTROL
 
 CROSSING_MAX = 20
-PASSED_ON = r'(?:relayed_connections|namespace_connections\S*via="gateway")'
+PASSED_ON = r'(?:kv|namespace)_connections\S*via="gateway"'
 
 cluster = Cluster(nodes=6)
 cluster.must("shard", "move", "s1", "n1,n2,n3,n4,n5")

@@ -29,3 +29,10 @@ gather at one replica. It now overloads every node at those times. Its seeds, ti
 `pipelined_sessions_see_one_history_in_order_through_faults` demands that an overload was met, and through gateways its first seed met none. It now overloads every node, and not one at random, since gateways gather at one replica.
 Its seeds and assertions are unchanged. The cause was inferred and not traced.
 An independent reader (a model) found the old test wrong, and the new one slightly weaker: it no longer overloads one node beside healthy ones. To keep the old faults and add one overload of all would mend that, and is not done.
+
+## When etcd's port followed
+- Four scripts set their scene by `relayed_connections`, and now count the same connections in `kv_connections{via="gateway"}`. What they judge is unchanged: `stopping_relay_refuses_calls`,
+  `stopping_relay_swallows_requests`, `stopping_relay_outruns_slow_commit` and `waiting_lock_holds_back_goaway`.
+- `relayed_connections_count_against_their_clients_quota_at_the_replica` became `a_gateway_counts_connections_against_their_clients_quota`, since the replica no longer has the connection.
+  A relay's quota at the replica now has no test on real processes. It holds only until format 8 is final.
+- The key-value store's tests run by both routes. Two that count every row of the store run only directly, since the sessions layer keeps rows for a gateway's writes.

@@ -52,7 +52,5 @@ kazoo's suite passes through a gateway. With 11 kills and pauses of its replica,
 ## What is not done
 - **A client of a node with a replica is still served directly**, so it moves when that replica loads a snapshot, and every such replica runs read rounds. A stream to the node's own replica works, and the simulation uses it.
   To make it the only route changes what many scripts observe, and was not measured.
-- **etcd is still relayed.** The stream in `cluster/serving` knows nothing of ZooKeeper.
-- **A node with TLS that has not heard the grants relays**, as after a restart while the MetaStore is down. Relays cannot be deleted until a replica can lend those.
 - A gateway's connection is still a task of its own. Equal reads in one batch are not merged. A replica charges nobody for a gateway's subscriptions.
 - The rates at which a replica takes and sheds gateways are reasoned from the profile, and not tuned.

@@ -43,6 +43,8 @@ enum Subject {
     Splits,
     /// The same, with etcd clients too.
     Kv,
+    /// The same, and those call gateways.
+    KvGateways,
     /// Tables with feeds, indexes and rows that expire, while shards split.
     Tables,
     /// The same, while the controller repairs, drains and balances.
@@ -87,6 +89,7 @@ impl Subject {
             Subject::Stack => stratum_sim::stack::simulate,
             Subject::Splits => stratum_sim::stack::simulate_splits,
             Subject::Kv => stratum_sim::stack::simulate_kv,
+            Subject::KvGateways => stratum_sim::stack::simulate_kv_gateways,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
             Subject::Transactions => stratum_sim::stack::simulate_transactions,

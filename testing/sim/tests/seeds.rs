@@ -163,6 +163,14 @@ fn the_key_value_store_keeps_its_promises() {
 }
 
 #[test]
+fn the_key_value_store_keeps_its_promises_through_gateways() {
+    let report = run(stratum_sim::stack::simulate_kv_gateways, 24);
+    assert_reached(&report, "serving", "stream_broke stream_abandoned");
+    assert_reached(&report, "kv", "asked_again news_replayed gateway_cut_off");
+    assert_reached(&report, "client", "lease_renewed watch_progressed");
+}
+
+#[test]
 fn feeds_and_indexes_agree_with_the_rows() {
     let report = run(stratum_sim::stack::simulate_tables, 32);
     assert_reached(&report, "watch", "followed_split resumed");

@@ -238,9 +238,18 @@ pub fn simulate_stray_donor(sim: &Sim) -> Result<(), String> {
 
 /// As [`simulate`], with the key-value store on the same log as the others.
 pub fn simulate_kv(sim: &Sim) -> Result<(), String> {
+    simulate_etcd_clients(sim, false)
+}
+
+/// The same through gateways, which change replica.
+pub fn simulate_kv_gateways(sim: &Sim) -> Result<(), String> {
+    simulate_etcd_clients(sim, true)
+}
+
+fn simulate_etcd_clients(sim: &Sim, has_gateways: bool) -> Result<(), String> {
     run(sim, |sim| {
         let mut system = StackSystem::draw(sim);
-        system.workloads.push(EtcdClients::new(&system.stage));
+        system.workloads.push(EtcdClients::new(&system.stage, has_gateways));
         system
     })
 }

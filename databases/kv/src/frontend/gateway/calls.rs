@@ -18,8 +18,6 @@ use crate::frontend::{PATIENCE, is_passing, no_leader, overloaded};
 
 /// After a replica has said that it cannot serve, unless another is found sooner.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A call is tried all the same at a gateway that is cut off, since the cut may be over.
-const WAIT_WHEN_CUT_OFF: Duration = Duration::from_millis(150);
 /// A stream that has so much unsent takes no more. Calls that have given up are not charged for theirs.
 const UNSENT_BYTES_MAX: usize = 256 << 20;
 
@@ -76,13 +74,13 @@ impl OpenCalls {
         }
     }
 
-    /// A call whose answer keeps coming is never overdue.
-    pub fn end_overdue(&mut self, now: Instant, is_cut_off: bool) {
+    /// A call is overdue at its deadline, or after `wait_max`, unless its answer keeps coming.
+    pub fn end_overdue(&mut self, now: Instant, wait_max: Option<Duration>) {
         let is_overdue = |_: &u64, call: &mut OpenCall| {
             if std::mem::take(&mut call.has_new_part) {
                 (call.began, call.deadline) = (now, call.deadline.max(now + PATIENCE));
             }
-            now >= call.deadline || (is_cut_off && now >= call.began + WAIT_WHEN_CUT_OFF)
+            now >= call.deadline || wait_max.is_some_and(|it| now >= call.began + it)
         };
         for (_, call) in self.by_channel.extract_if(.., is_overdue) {
             let _ = call.done.send(Err(no_leader()));

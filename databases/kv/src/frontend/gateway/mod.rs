@@ -21,12 +21,15 @@ use tokio::sync::watch;
 
 use self::calls::OpenCalls;
 use self::writes::WriteSessions;
+use super::PATIENCE;
 use super::records::{Opening, Progress, down, up};
 use super::watch::{Hub, Rules};
 use crate::{Kv, pb};
 
 /// With no word for so many ticks from a replica that is in touch, this is more than a failover.
 const TICKS_TO_OUTAGE: u32 = 30;
+/// A call is tried all the same at a gateway that is cut off, since the cut may be over.
+const WAIT_WHEN_CUT_OFF: Duration = Duration::from_millis(150);
 /// In each tick.
 const UNSUBSCRIBED_MAX: usize = 8192;
 /// A node that is to stop gives idle clients this long to heed GOAWAY, which may be held back for 750 ms.
@@ -173,7 +176,9 @@ impl Downstream for Driver {
         // One receiver is only for making others.
         let has_clients = self.cutting_off.receiver_count() > 1 || !gateway.calls.lock().is_empty();
         self.check_contact(has_clients);
-        gateway.calls.lock().end_overdue(gateway.host.now(), gateway.uplink.is_cut_off());
+        let wait_max = (gateway.uplink.is_cut_off().then_some(WAIT_WHEN_CUT_OFF))
+            .or(gateway.is_in_outage.load(Relaxed).then_some(PATIENCE));
+        gateway.calls.lock().end_overdue(gateway.host.now(), wait_max);
         gateway.sessions.forget_idle(gateway.host.now());
         // Under the hub's lock, so that it cannot overtake a new watcher's subscription.
         gateway.hub.with(|_, all| {

@@ -18,6 +18,7 @@ use stratum_cluster::{Node, Purpose};
 use stratum_host::{Host, Task};
 use stratum_kv::frontend::{Frontend, Settings};
 use stratum_kv::{Kv, pb};
+use stratum_serving::stream::Payers;
 use stratum_stack::{Replica, Stack};
 use stratum_types::{LogId, NodeId};
 
@@ -33,6 +34,8 @@ type Frontends = BTreeMap<NodeId, (Host, Weak<Frontend>)>;
 
 pub struct EtcdClients {
     stage: Stage,
+    /// Then even the clients of a node with a replica use one.
+    has_gateways: bool,
     frontends: Arc<Mutex<Frontends>>,
     history: History,
     /// The newest revision that any answer or event has had.
@@ -44,10 +47,19 @@ pub struct EtcdClients {
 }
 
 impl EtcdClients {
-    pub fn new(stage: &Stage) -> Arc<Self> {
+    pub fn new(stage: &Stage, has_gateways: bool) -> Arc<Self> {
         let history = History::new(&stage.sim, "the key-value store".into());
         let (frontends, shown, compacting, told, leases) = Default::default();
-        Arc::new(Self { stage: stage.clone(), frontends, history, shown, compacting, told, leases })
+        Arc::new(Self {
+            stage: stage.clone(),
+            has_gateways,
+            frontends,
+            history,
+            shown,
+            compacting,
+            told,
+            leases,
+        })
     }
 
     fn frontend(&self, node: NodeId) -> Result<(Host, Arc<Frontend>), String> {
@@ -96,6 +108,18 @@ impl EtcdClients {
     }
 }
 
+fn settings() -> Settings {
+    Settings {
+        cluster_id: 1,
+        history: Duration::ZERO,
+        leases_max: u64::MAX,
+        requests: stratum_kv::frontend::RequestLimits::ETCD,
+        url_of: Box::new(|_| None),
+        is_out_of_space: Box::new(|| false),
+        auth: None,
+    }
+}
+
 #[async_trait]
 impl Workload for EtcdClients {
     fn shard(&self) -> LogId {
@@ -109,28 +133,32 @@ impl Workload for EtcdClients {
     fn open_frontend(&self, node: &Node) -> Option<Task> {
         let (host, node, frontends) =
             (node.host().clone(), node.clone(), Arc::downgrade(&self.frontends));
-        let served = node.serve(&host, None);
+        let (served, id, own_host) = (node.serve(&host, None), node.id(), host.clone());
+        let list = move |frontend: &Arc<Frontend>| {
+            let entry = (own_host.clone(), Arc::downgrade(frontend));
+            frontends.upgrade().map(|frontends| frontends.lock().insert(id, entry));
+        };
+        let open_gateway = || Frontend::open_gateway(served.on_shard(self.shard()), settings());
+        let gateway = self.has_gateways.then(open_gateway).inspect(|(it, _)| list(it));
+        let has_gateways = self.has_gateways;
         let serve = move |replica: Replica| {
             let kv = replica.database::<Kv>().expect("it is served here");
-            let (host, history) = (kv.host().clone(), Duration::ZERO);
-            let settings = Settings {
-                cluster_id: 1,
-                history,
-                leases_max: u64::MAX,
-                requests: stratum_kv::frontend::RequestLimits::ETCD,
-                url_of: Box::new(|_| None),
-                is_out_of_space: Box::new(|| false),
-                auth: None,
-            };
-            let (frontend, open) = Frontend::open(served.clone(), kv, settings);
-            let entry = (host, Arc::downgrade(&frontend));
-            frontends.upgrade().map(|frontends| frontends.lock().insert(replica.node(), entry));
+            let (frontend, open) = Frontend::open(served.clone(), kv, settings());
+            if !has_gateways {
+                list(&frontend);
+            }
             async move {
-                let _open = (frontend, open);
-                std::future::pending().await
+                let _open = open;
+                match has_gateways {
+                    true => frontend.serve_gateways(Payers::default()).await,
+                    false => std::future::pending().await,
+                }
             }
         };
-        Some(host.spawn(async move { node.while_replica_of(Purpose::HOME, serve).await }))
+        Some(host.spawn(async move {
+            let _open = gateway;
+            node.while_replica_of(Purpose::HOME, serve).await;
+        }))
     }
 
     fn start_clients(self: Arc<Self>) -> Vec<Task> {

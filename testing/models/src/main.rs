@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, etcd_gateway, gateway, growth, histories, lease, lifetimes, lives, log, losses,
-    points, read_rounds, transactions,
+    archive, check, etcd_gateway, gateway, global_index, growth, histories, lease, lifetimes,
+    lives, log, losses, points, read_rounds, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -74,6 +74,13 @@ enum Command {
         #[arg(long)]
         weaken: Option<transactions::Weakening>,
     },
+    /// A unique global index.
+    GlobalIndex {
+        #[command(flatten)]
+        bounds: global_index::Bounds,
+        #[arg(long)]
+        weaken: Option<global_index::Weakening>,
+    },
     /// An etcd gateway's change of replica.
     EtcdGateway {
         #[command(flatten)]
@@ -118,6 +125,9 @@ fn main() -> ExitCode {
         }
         Command::Transactions { bounds, weaken } => {
             check(transactions::Transactions { bounds, weakening: weaken })
+        }
+        Command::GlobalIndex { bounds, weaken } => {
+            check(global_index::GlobalIndex { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::EtcdGateway { bounds, weaken } => {

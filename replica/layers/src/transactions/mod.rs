@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use stratum_stack::FailureKind::{Aborted, Moved, Overloaded};
 use stratum_stack::{
     Applied, Context, Entry, Era, Failure, Fault, Layer, LayerTxn, Place, Roles, Rule, Tag, View,
-    is_acceptance,
+    is_acceptance, with_note,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -33,7 +33,7 @@ pub use self::header::{
     Age, Attempt, AttemptId, Decision, Ending, Header, Prepared, Tally, Verdict, Vote,
 };
 pub use self::rows::Record;
-use self::rows::{Intent, Rows};
+use self::rows::{Intent, Kept, Rows};
 use crate::time::Time;
 
 /// Those who wait for a place are woken by its hash, with one bit for each stripe.
@@ -75,14 +75,14 @@ impl Transactions {
 
     /// Only a hint, since it may be ahead of any view.
     pub fn holder_of(&self, place: Place) -> Option<Age> {
-        self.rows.lock().intents.get(&place).map(|(intent, _)| intent.attempt.age)
+        self.rows.lock().intents.get(&place).map(|intent| intent.row.attempt.age)
     }
 
     /// How long this replica has known the oldest intent of those in its own places.
     pub fn longest_hold(&self) -> Duration {
         let (view, rows) = (self.context.view(), self.rows.lock());
         let is_own = |place: Place| view.as_ref().is_ok_and(|it| it.ownership().owns(place));
-        let noted = rows.intents.iter().filter(|it| is_own(*it.0)).map(|(_, (_, noted))| *noted);
+        let noted = rows.intents.iter().filter(|it| is_own(*it.0)).map(|(_, it)| it.noted);
         noted.min().map_or(Duration::ZERO, |oldest| self.context.host().now() - oldest)
     }
 
@@ -112,12 +112,12 @@ impl Transactions {
             overdue.has_foreign |= !view.ownership().owns(place);
             attempt.database == database && view.ownership().owns(place)
         };
-        for (intent, noted) in rows.intents.values() {
+        for Kept { row: intent, noted, .. } in rows.intents.values() {
             if is_own(&intent.attempt, intent.vote.place) && now - *noted >= intent_age {
                 overdue.intents.push((intent.attempt, intent.vote));
             }
         }
-        for (record, noted) in rows.records.values() {
+        for Kept { row: record, noted, .. } in rows.records.values() {
             // An entry that is not shown yet may still be skipped.
             let is_shown = record.position < view.position();
             if is_own(&record.attempt, record.attempt.decider)
@@ -139,7 +139,7 @@ impl Transactions {
             return rest.reject(txn, Overloaded.because(why));
         }
         let work_before = txn.entry_work();
-        let prepared = match rest.try_out(txn)? {
+        let prepared = match txn.as_part_of(intent.attempt.id.random, |txn| rest.try_out(txn))? {
             Ok(answer) if is_acceptance(&answer) => {
                 let vote = intent.vote;
                 intent.work = txn.entry_work() - work_before;
@@ -152,18 +152,14 @@ impl Transactions {
         Ok(Ok(wire::encode(&prepared)))
     }
 
-    fn decide(
-        &self,
-        txn: &mut LayerTxn,
-        attempt: Attempt,
-        tally: Tally,
-        rest: Entry,
-    ) -> Result<Result<Verdict, Failure>, Fault> {
-        let (votes, mut answers) = match tally {
+    fn decide(&self, txn: &mut LayerTxn, attempt: Attempt, tally: Tally, rest: Entry) -> Applied {
+        let noted =
+            |verdict, answer: Bytes| with_note(&Decision { attempt: attempt.id, verdict }, &answer);
+        let (votes, answers) = match tally {
             Tally::Accepted { votes, answers } => (votes, answers),
             Tally::Rejected { part, answer } => {
-                let verdict = Verdict::Rejected { part, answer };
-                return Ok(check_admitted(txn, rest)?.map(|()| verdict));
+                let admitted = check_admitted(txn, rest)?;
+                return Ok(admitted.map(|()| noted(Verdict::Rejected { part }, answer)));
             }
             Tally::Failed(failure) => return Ok(check_admitted(txn, rest)?.and(Err(failure))),
         };
@@ -175,18 +171,17 @@ impl Transactions {
         let outcome = match () {
             () if is_late => rest.reject(txn, Aborted.because("the transaction took too long"))?,
             () if txn.is_closed(attempt.decider.dataset)? => rest.reject(txn, closed())?,
-            () => rest.apply(txn)?,
+            () => txn.as_part_of(attempt.id.random, |txn| rest.apply(txn))?,
         };
         Ok(outcome.map(|answer| {
             if !is_acceptance(&answer) {
-                return Verdict::Rejected { part: 0, answer };
+                return noted(Verdict::Rejected { part: 0 }, answer);
             }
             if !votes.is_empty() {
                 let record = Record { attempt, votes, position: txn.position() };
                 self.rows.lock().add_record(txn, record, self.context.host().now());
             }
-            answers.insert(0, answer);
-            Verdict::Committed(answers)
+            noted(Verdict::Committed(answers), answer)
         }))
     }
 
@@ -203,7 +198,7 @@ impl Transactions {
         }
         let mut rows = self.rows.lock();
         let is_meant = |it: &&Intent| it.attempt.id == attempt && ending.is_for(it.vote);
-        let Some(intent) = rows.intents.get(&place).map(|(it, _)| it).filter(is_meant) else {
+        let Some(intent) = rows.intents.get(&place).map(|it| &it.row).filter(is_meant) else {
             return Ok(Ok(Bytes::new()));
         };
         if commits && let Err(postponed) = txn.admit_work(intent.work) {
@@ -213,7 +208,7 @@ impl Transactions {
         drop(rows);
         self.released.fetch_or(1 << stripe_of(place), Relaxed);
         if let Some(intent) = intent.filter(|_| commits) {
-            rest.keep_promise(txn, &intent.command)?;
+            txn.as_part_of(attempt.random, |txn| rest.keep_promise(txn, &intent.command))?;
         }
         Ok(Ok(Bytes::new()))
     }
@@ -225,7 +220,7 @@ impl Transactions {
         }
         let mut rows = self.rows.lock();
         match rows.records.get(&attempt.id) {
-            Some((record, _)) if record.votes.contains(&vote) => return Ok(Ending::Commit(vote)),
+            Some(record) if record.row.votes.contains(&vote) => return Ok(Ending::Commit(vote)),
             Some(_) => {}
             // Only an attempt from before a recovery or a restore can have begun further on.
             None => rows.raise_floor(txn, attempt.id.since.min(txn.position()) + 1),
@@ -238,7 +233,7 @@ impl Transactions {
         let mut foreign = Vec::new();
         if !ownership.is_undivided() {
             foreign.extend(rows.intents.keys().filter(|&&place| !ownership.owns(place)));
-            let all = rows.records.values().map(|(record, _)| record.attempt);
+            let all = rows.records.values().map(|record| record.row.attempt);
             attempts.extend(all.filter(|it| !ownership.owns(it.decider)).map(|it| it.id));
         }
         foreign.into_iter().for_each(|place| drop(rows.remove_intent(txn, place)));
@@ -269,11 +264,7 @@ impl Layer for Transactions {
                 let command = rest.to_addressed();
                 self.prepare(txn, Intent { attempt, vote, client, work: 0, command }, rest)
             }
-            Header::Decide { attempt, digest, tally } => {
-                let verdict = self.decide(txn, attempt, tally, rest)?;
-                Ok(verdict
-                    .map(|verdict| Decision { attempt: attempt.id, digest, verdict }.encode()))
-            }
+            Header::Decide { attempt, tally } => self.decide(txn, attempt, tally, rest),
             Header::Finish { attempt, ending } => self.finish(txn, attempt, ending, rest),
             Header::Resolve { attempt, vote } => {
                 Ok(self.resolve(txn, attempt, vote).map(|ending| wire::encode(&ending)))

@@ -73,6 +73,11 @@ impl<D: Database> Proposing<'_, D> {
         self.write.attachments.attach(attachment);
         self
     }
+
+    /// The same, for all that a frontend has gathered.
+    pub fn with_all(self, attachments: Attachments) -> Self {
+        Self { write: self.served.write(self.write.command, attachments), ..self }
+    }
 }
 
 impl<'a, D: Database> IntoFuture for Proposing<'a, D> {

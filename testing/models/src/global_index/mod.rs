@@ -13,7 +13,8 @@ pub use self::state::State;
 use self::state::{IDS, SHARDS, WRITERS};
 
 pub const EXACT: &str = "a ready index has a claim for each row, and no other";
-pub const UNIQUE: &str = "no write repeats a value once the index has been ready";
+pub const UNIQUE: &str =
+    "no write repeats a value from when the index is ready until it is dropped";
 pub const TRUE_DUPLICATE: &str = "a write is refused as a duplicate only if it is one";
 pub const TRUE_LOOK_UP: &str = "a look-up's answer was true at some moment of it";
 pub const NO_GARBAGE: &str = "a shard keeps no claim of an index that it lacks";
@@ -50,6 +51,10 @@ pub enum Weakening {
     ChildIsBuilt,
     /// A look-up whose row no longer has the value answers that none has.
     LookUpGivesUp,
+    /// A drop takes an index away while some shard still answers look-ups from it.
+    DropsAtOnce,
+    /// A shard that has heard of a drop goes on keeping its claims, though rows may no longer.
+    DroppingKeepsClaims,
     /// A shard takes claims of an index that it lacks.
     TakesAnyClaim,
     /// A loss leaves the shard's indexes as they were.
@@ -87,6 +92,7 @@ pub enum Step {
         row: usize,
     },
     Create,
+    BeginDrop,
     Drop,
     Deliver {
         shard: usize,
@@ -129,7 +135,7 @@ impl Model for GlobalIndex {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Create, Drop, Fill, NoteFilled, MakeReady, Split, Lose, ReadRow]);
+        steps.extend([Create, BeginDrop, Drop, Fill, NoteFilled, MakeReady, Split, Lose, ReadRow]);
         for shard in 0..SHARDS {
             let (row, value) = (shard, shard);
             steps.extend([Deliver { shard }, SeeFilled { shard }, Save { shard }]);
@@ -146,6 +152,7 @@ impl Model for GlobalIndex {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         self.take(&mut next, step)?;
+        self.forget_dropping_claims(&mut next);
         next.show_truth_to_look_up();
         Some(next)
     }

@@ -2,7 +2,7 @@
 // stratum/tests/processes/kv.rs run it; each command exits with 0 only if all was well.
 //
 //	differential STRATUM ETCD [SEED [CALLS]]   random calls to two empty servers
-//	recipes ENDPOINTS                          the concurrency package, and large things
+//	recipes ENDPOINTS [MEMBERS]                the concurrency package, and large things
 //	streams ENDPOINTS                          RangeStream beside Range, as the user app
 //	names METHODS DESCRIPTORS                  the gateway's names in JSON beside etcd's
 //	load ENDPOINTS                             checked load, until standard input ends
@@ -39,7 +39,8 @@ func main() {
 	case "streams":
 		streams(os.Args[2])
 	case "recipes":
-		recipes(strings.Split(os.Args[2], ","))
+		endpoints := strings.Split(os.Args[2], ",")
+		recipes(endpoints, number(3, len(endpoints)))
 	case "names":
 		names(os.Args[2], os.Args[3])
 	case "load":

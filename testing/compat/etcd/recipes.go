@@ -16,9 +16,12 @@ import (
 	lock "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 )
 
-func recipes(endpoints []string) {
+func recipes(endpoints []string, members int) {
 	client := connect(endpoints, againIfRefused)
-	expect(client.Sync(ctx) == nil && len(client.Endpoints()) == len(endpoints), "the members are %v", client.Endpoints())
+	expect(client.Sync(ctx) == nil && len(client.Endpoints()) == members, "the members are %v", client.Endpoints())
+	if members != len(endpoints) {
+		client = connect(endpoints, againIfRefused)
+	}
 	for _, recipe := range []func(*etcd.Client){mutexes, abandonedLock, elections, transfers, expiry, fragments} {
 		recipe(client)
 	}

@@ -78,7 +78,7 @@ fn a_gateway_answers_as_etcd_does_and_serves_its_concurrency_package() {
     assert!(stratum_lab::scratch_cluster::comes_true(|| upstream(gateway) != NodeId(6)));
     let (theirs, _etcd) = real_etcd(&cluster);
     println!("{}", go_client(&["differential", gateway, &theirs, "1", "2000"]).finish().unwrap());
-    go_client(&["recipes", gateway]).finish().unwrap();
+    go_client(&["recipes", gateway, "5"]).finish().unwrap();
     eventually(|| cluster.verify()).unwrap();
 }
 

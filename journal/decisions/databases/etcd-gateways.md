@@ -1,0 +1,1 @@
+# Gateways for etcd's clients

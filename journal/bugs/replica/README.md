@@ -62,3 +62,4 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A replica behind a trim took no snapshot while the MetaStore was down](trimmed-replica-waited-for-the-meta-store.md)
 - [In a log that was ahead, another node's count ended rows early (partly open)](another-nodes-count-ended-rows.md)
 - [One failed compaction ended back pressure until a restart](failed-compaction-ended-back-pressure.md)
+- [A store stayed locked after a full disk](store-stayed-locked-after-a-full-disk.md)

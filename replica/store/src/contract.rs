@@ -163,6 +163,10 @@ pub trait Store: Any + Send + Sync {
     fn reclaim(&self) -> Result<(), StoreError> {
         Ok(())
     }
+
+    /// Lets its folder be opened again, whoever still has this or its snapshots. It ends a
+    /// [`reclaim`](Self::reclaim), and nothing reaches the disk after the writes that are under way. *Slow.*
+    fn close(&self) {}
 }
 
 /// What a store takes on its disk, and is about to.

@@ -176,3 +176,46 @@ fn a_range_passes_no_run_of_tombstones_though_the_index_knew_nothing_of_those_ro
         assert!(keys.into_iter().eq((0..100).chain(10_000..10_100).chain(29_900..30_000).map(key)));
     }
 }
+
+#[test]
+fn a_reader_that_outlives_its_store_does_not_keep_that_from_being_opened_again() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let open = || RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+    let put = |store: &RocksStore, key: &[u8]| {
+        store.write(&mut [(key, Some(&b"value"[..]))].into_iter()).unwrap();
+    };
+    let has = |it: &dyn Snapshot| [b"a", b"b", b"c"].map(|key| it.get(key).unwrap().is_some());
+    let store = open();
+    store.enable_row_checksums();
+    put(&store, b"a");
+    let reader = store.snapshot();
+    put(&store, b"b");
+    drop(store);
+
+    let store = open();
+    put(&store, b"c");
+    store.reclaim().unwrap();
+    assert_eq!((has(&*reader), has(&*store.snapshot())), ([true, false, false], [true; 3]));
+    drop((reader, store));
+    assert_eq!(has(&*open().snapshot()), [true; 3]);
+}
+
+#[test]
+fn a_store_that_is_closed_opens_again_whoever_holds_it_and_takes_no_more_changes() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+    let open = || RocksStore::open(&engine, &folder.path().join("s1"));
+    let put = |store: &RocksStore, key: &[u8]| store.write(&mut [(key, Some(&[][..]))].into_iter());
+    let old = open().unwrap();
+    put(&old, b"a").unwrap();
+    let arriving = old.receive().unwrap();
+    old.close();
+    assert!(open().is_err(), "files that arrive could still be installed");
+    drop(arriving);
+
+    let new = open().unwrap();
+    put(&new, b"b").unwrap();
+    assert!(put(&old, b"c").is_err() && old.clear().is_err() && old.receive().is_err());
+    drop((old, new));
+    let rows = open().unwrap().snapshot();
+    assert_eq!([b"a", b"b", b"c"].map(|key| rows.get(key).unwrap().is_some()), [true, true, false]);
+}

@@ -222,7 +222,7 @@ impl Node {
         let mut retry = DiskRetry::default();
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
-            let log = shard_log.clone();
+            let (log, own_store) = (shard_log.clone(), store.clone());
             let (peers, costly_pace) = (self.peers().clone(), self.costly_pace().clone());
             let parts = Parts { shard, log, store, peers, quota: quota.clone(), costly_pace };
             // Starting loads every layer from the store.
@@ -240,6 +240,8 @@ impl Node {
                 retry.until_writable(self.host()).await;
                 tracing::info!("the disk works again, so the replica of {shard} starts over");
                 self.host().mark("cluster.replica_healed");
+                // A reclaim, a reader or a client's connection may keep the store for minutes.
+                self.host().unblock(move || own_store.close()).await;
             };
             tokio::select! {
                 biased;
@@ -295,7 +297,14 @@ impl Node {
         loop {
             let node = self.clone();
             let error = match self.host().unblock(move || node.open_own_store(shard)).await {
-                Ok(store) => return store,
+                Ok(store) if last_error.is_none() => return store,
+                Ok(store) => {
+                    tracing::info!(
+                        "the store of {shard} is open, after {:.0?}",
+                        self.host().now() - began
+                    );
+                    return store;
+                }
                 Err(error) => error,
             };
             self.host().mark("cluster.store_reopened");

@@ -91,6 +91,7 @@ pub(super) fn wait_for_compaction(
     let failures = || db.property_int_value(BACKGROUND_ERRORS);
     let earlier_failures = failures()?;
     loop {
+        generation.check_writable()?;
         let files = count()?;
         engine.throttle.note_backlog((files + 1).saturating_sub(due));
         if files < files_max || failures()? > earlier_failures || has_standing_error(db) {

@@ -12,7 +12,7 @@ use rocksdb::{DB, IngestExternalFileOptions, Options};
 use crate::StoreError;
 
 /// In the database's folder, which RocksDB syncs before it writes the record.
-const PENDING: &str = "pending";
+pub(super) const PENDING: &str = "pending";
 
 /// After a failure, the database must be opened again before it takes another file.
 pub(super) fn ingest(db: &DB, file: &Path) -> Result<(), StoreError> {

@@ -7,18 +7,37 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
-use super::generation::{CLOSE_CHECK, CLOSE_WAIT_MAX, Generation, Setup};
+use super::generation::{CLOSE_CHECK, CLOSE_WAIT_MAX, Generation, Setup, is_open_already};
+use super::pending::PENDING;
 use crate::StoreError;
 
 const CURRENT: &str = "current";
 
 pub(super) struct Root {
     pub path: PathBuf,
-    /// It is locked, since RocksDB's own lock does not cover a store that will not open.
     folder: File,
+    /// `None` once it is [unlocked](Self::unlock).
+    lock: Mutex<Option<RootLock>>,
+}
+
+/// Keeps the folder from being opened again, since RocksDB's own lock does not cover a store that will
+/// not open. Whatever changes the folder has a share in it meanwhile.
+#[derive(Clone)]
+pub(super) struct RootLock {
+    _shared: Arc<Locked>,
+}
+
+struct Locked(File);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        // A child process may have the handle for a moment.
+        let _else_it_is_when_closed = flock(&self.0, FlockOperation::Unlock);
+    }
 }
 
 impl Root {
@@ -27,7 +46,11 @@ impl Root {
         let (folder, began) = (File::open(path)?, Instant::now());
         loop {
             match flock(&folder, FlockOperation::NonBlockingLockExclusive) {
-                Ok(()) => return Ok(Self { path: path.to_owned(), folder }),
+                Ok(()) => {
+                    let lock = RootLock { _shared: Arc::new(Locked(folder)) };
+                    let (folder, lock) = (File::open(path)?, Mutex::new(Some(lock)));
+                    return Ok(Self { path: path.to_owned(), folder, lock });
+                }
                 Err(Errno::WOULDBLOCK) if began.elapsed() < CLOSE_WAIT_MAX => {
                     std::thread::sleep(CLOSE_CHECK);
                 }
@@ -38,8 +61,13 @@ impl Root {
         }
     }
 
+    pub fn share_lock(&self) -> Result<RootLock, StoreError> {
+        self.lock.lock().clone().ok_or_else(closed)
+    }
+
+    /// It takes effect once the changes that are under way have ended.
     pub fn unlock(&self) {
-        let _else_it_is_when_closed = flock(&self.folder, FlockOperation::Unlock);
+        *self.lock.lock() = None;
     }
 
     /// Makes the first if there has never been one, or its making was cut short.
@@ -58,11 +86,31 @@ impl Root {
         let number = String::from_utf8_lossy(&pointer).trim().parse();
         let number =
             number.map_err(|_| StoreError::Damaged(format!("{CURRENT:?} is unreadable")))?;
-        let generation = Generation::open(&self.path, number, setup)?;
+        let generation = match Generation::open(&self.path, number, setup) {
+            Err(error) if is_open_already(&error) => self.move_on_from(number, setup)?,
+            opened => opened?,
+        };
         // The sync that was to make this one current may have failed.
         self.folder.sync_all()?;
-        let kept = Generation::folder(&self.path, number);
+        let kept = Generation::folder(&self.path, generation.number);
         self.contents()?.iter().filter(|it| **it != kept).try_for_each(|it| remove(it))?;
+        Ok(generation)
+    }
+
+    /// Gives the files of a generation that has outlived its store to a new one. A reader may never let go,
+    /// and RocksDB may never finish closing, but neither can write rows: only a store does, and it has this lock.
+    fn move_on_from(&self, number: u64, setup: &Setup) -> Result<Arc<Generation>, StoreError> {
+        let next =
+            1 + self.contents()?.iter().filter_map(|it| number_of(it)).fold(number, u64::max);
+        let [old, new] = [number, next].map(|it| Generation::folder(&self.path, it));
+        let linked = link_database(&old, &new).map_err(StoreError::from);
+        let generation = linked.and_then(|()| Generation::open(&self.path, next, setup));
+        // The old one may have compacted meanwhile, so a file that is missing is no damage.
+        let generation = generation.map_err(|why| {
+            let _else_a_later_open_does = remove(&new);
+            StoreError::Disk(format!("it is still open, and so is opened by links: {why}"))
+        })?;
+        self.point_at(&generation)?;
         Ok(generation)
     }
 
@@ -80,6 +128,31 @@ impl Root {
     pub fn contents(&self) -> io::Result<Vec<PathBuf>> {
         folders_and_sorted_files(&self.path)
     }
+}
+
+pub(super) fn closed() -> StoreError {
+    StoreError::Disk("it is closed".into())
+}
+
+/// The sorted files are listed last, so that they include all that the copy of the MANIFEST names.
+fn link_database(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    for takes_rows in [false, true] {
+        for entry in fs::read_dir(from)? {
+            let name = entry?.file_name();
+            let (old, new) = (from.join(&name), to.join(&name));
+            match is_sorted_file(&old) || name == PENDING {
+                true if takes_rows => fs::hard_link(old, new)?,
+                // To close any handle of that file would release its lock.
+                false if !takes_rows && name != "LOCK" => {
+                    fs::copy(old, &new)?;
+                    File::open(new)?.sync_all()?;
+                }
+                _ => {}
+            }
+        }
+    }
+    File::open(to)?.sync_all()
 }
 
 /// Of one of the [contents](Root::contents), such as `generation-7`.

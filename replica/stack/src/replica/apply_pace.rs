@@ -12,8 +12,6 @@ use super::batch_size::{MEMORY, PLAYING_TIME};
 
 /// The part of its time that a player is given work for.
 const BUSY_SHARE_MAX: f64 = 0.9;
-/// Of that, it keeps this part while a replica is far behind, which could else gain too little.
-const SHARE_BESIDE_STRAGGLER: f64 = 0.9;
 /// A proposer may take this part of that, however much the others send.
 const OWN_SHARE_MIN: f64 = 0.15;
 const GAP_MAX: Duration = PLAYING_TIME.saturating_mul(8);
@@ -26,8 +24,6 @@ const STRETCH_MAX: f64 = 16.0;
 pub(super) struct ApplyPace {
     /// How long committed entries are waiting to be applied.
     pub lag: Duration,
-    /// Whether some other replica plays, and is far behind.
-    pub has_straggler: bool,
     weight: f64,
     seconds: f64,
     bytes: f64,
@@ -54,8 +50,7 @@ impl ApplyPace {
 
     pub fn note_sent(&mut self, weight: usize, now: Instant) {
         let own_share = (self.own_bytes / self.bytes.max(1.0)).clamp(OWN_SHARE_MIN, 1.0);
-        let kept = if self.has_straggler { SHARE_BESIDE_STRAGGLER } else { 1.0 };
-        let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX * kept);
+        let gap = self.time_to_play(weight).div_f64(own_share * BUSY_SHARE_MAX);
         let excess = self.lag.saturating_sub(PLAYING_TIME);
         let stretch = STRETCH_MAX.min(1.0 + excess.div_duration_f64(LAG_THAT_DOUBLES_GAPS));
         self.played_by = self.played_by.max(now) + gap.min(GAP_MAX).mul_f64(stretch);

@@ -1,9 +1,8 @@
 //! Followers tell their leader when they lag, so that a flood of writes waits before the log, and not
 //! in front of their reads.
 //!
-//! The leader heeds only the lag that a majority has. A *straggler*, which is far behind, tells every replica,
-//! and they leave it [a tenth](super::apply_pace) of what a saturated player takes. So a minority that is slow, or
-//! is catching up, costs a shard no more than that, and costs nothing while players have time to spare.
+//! The leader heeds only the lag that a majority has. So no minority that is slow, or is catching up,
+//! can slow the shard.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,11 +15,10 @@ use stratum_types::NodeId;
 
 use super::Replica;
 use super::batch_size::PLAYING_TIME;
-use crate::{Feature, Members};
+use crate::Feature;
 
 /// A follower may hear of this much at once, since news of commits can be late.
 const REPORTED_LAG_MIN: Duration = PLAYING_TIME.saturating_mul(3);
-const STRAGGLER_LAG_MIN: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = PLAYING_TIME.saturating_mul(3);
 /// A follower that has caught up says nothing.
 const REPORT_HOLDS_FOR: Duration = REPORT_INTERVAL.saturating_mul(4);
@@ -40,9 +38,8 @@ pub(super) struct LagReports {
     /// Each with the time until which it holds.
     heard: BTreeMap<NodeId, (Duration, Instant)>,
     own_due: Instant,
-    /// What this replica's proposer goes by: its own lag, or a majority's if that is longer, and whether
-    /// there is a straggler.
-    heeded: (Duration, bool),
+    /// What this replica's proposer goes by: its own lag, or a majority's if that is longer.
+    heeded: Duration,
 }
 
 impl LagReports {
@@ -64,22 +61,19 @@ impl Replica {
         let (shared, lag) = (&self.shared, self.shared.lag.lock().at(now));
         let mut reports = shared.lag_reports.lock();
         let heeded = lag.max(reports.of_majority(|| self.members().replicas.len(), now));
-        let has_straggler = reports.heard.values().any(|&(lag, _)| lag >= STRAGGLER_LAG_MIN);
-        let is_news = reports.heeded != (heeded, has_straggler);
-        reports.heeded = (heeded, has_straggler);
+        let is_news = std::mem::replace(&mut reports.heeded, heeded) != heeded;
         let must_report = lag >= REPORTED_LAG_MIN && now >= reports.own_due;
         if must_report {
             reports.own_due = now + REPORT_INTERVAL;
         }
         drop(reports);
         if is_news {
-            shared.inbox.note_lag(heeded, has_straggler);
+            shared.inbox.note_lag(heeded);
         }
         if must_report && shared.log.cluster_format().has(Feature::FollowersReportLag) {
-            let Members { replicas, leader, .. } = self.members();
-            let told = if lag >= STRAGGLER_LAG_MIN { replicas } else { vec![leader] };
-            for node in told.into_iter().filter(|&node| node != self.node()) {
-                shared.peers.send(node, &Lagging(lag));
+            let leader = self.members().leader;
+            if leader != self.node() {
+                shared.peers.send(leader, &Lagging(lag));
             }
         }
     }

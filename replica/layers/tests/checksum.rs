@@ -415,6 +415,40 @@ fn the_digests_that_a_snapshot_waits_for_are_made_without_rests() {
     });
 }
 
+#[test]
+fn a_snapshot_has_only_two_followers_read_their_stores_unless_one_of_them_dies() {
+    let stack = |parts| {
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        Stack::over(parts).service(snapshot).layer(Checksum::new).serve(Counters)
+    };
+    for (seed, partner_dies) in (0..10).map(|seed| (seed, seed % 2 == 1)) {
+        let sim = Sim::new(seed);
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, 5, stack).await;
+            shard.machine(5).wipe();
+            let add = Add { counter: 0, amount: 1 };
+            shard.database::<Counters>(1).propose(&add).await.unwrap().unwrap();
+            sim.sleep(SECOND).await;
+            let audited = shard.log.tail() + 1;
+            shard.log.trim(shard.log.tail());
+            (1..=4).for_each(|node| shard.machine(node).set_disk_latency(SECOND..SECOND * 2));
+            shard.restart(5).await;
+            while shard.log.tail() < audited {
+                sim.sleep(SECOND / 100).await;
+            }
+            if partner_dies {
+                [2, 3].into_iter().for_each(|node| shard.machine(node).kill());
+            }
+            sim.sleep(SECOND * 60).await;
+            assert_eq!(shard.contents(5).await, shard.contents(1).await);
+            if !partner_dies {
+                assert_eq!(sim.marked("checksum.passed_by_pair"), 1);
+                assert_eq!(sim.marked("checksum.digested"), 2);
+            }
+        });
+    }
+}
+
 /// Each donor has its state audited, and a replica keeps only a few audits.
 #[test]
 fn many_replicas_that_need_a_snapshot_at_once_fetch_one_each() {

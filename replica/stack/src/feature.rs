@@ -141,6 +141,8 @@ features! {
         DigestsAreSums,
         /// A snapshot's receiver may ask for the next round while it still reads the last.
         RoundsOverlap,
+        /// Only a snapshot's donor and one other replica audit their states for it, unless they differ.
+        AuditsByPairs,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.

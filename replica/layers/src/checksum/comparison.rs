@@ -65,6 +65,25 @@ pub(super) fn hurry(context: &Context<Checksum>, position: Position) {
     }
 }
 
+/// Another replica that promptly gives this one's digest. It is the leader only if no other does.
+pub(super) async fn find_partner(
+    context: &Context<Checksum>,
+    question: Question,
+    mine: u128,
+) -> Option<NodeId> {
+    let Members { replicas, leader, .. } = context.log().members();
+    let opinion_of =
+        async |node| (node, ask(context.peers(), node, question, BRIEF_PATIENCE).await);
+    let others = replicas.into_iter().filter(|&node| node != context.me());
+    let (mut opinions, mut partner) = (FuturesUnordered::from_iter(others.map(opinion_of)), None);
+    while partner.is_none_or(|it| it == leader)
+        && let Some((node, digest)) = opinions.next().await
+    {
+        partner = (digest == Some(mine)).then_some(node).or(partner);
+    }
+    partner
+}
+
 pub(super) async fn own_digest(context: &Context<Checksum>, question: Question) -> Option<u128> {
     ask(context.peers(), context.me(), question, PATIENCE).await
 }

@@ -152,6 +152,7 @@ impl LocalDigests {
                 true => whole::digest(host, view, pace).await,
                 false => legacy::digest(host, view, pace).await,
             };
+            host.mark("checksum.digested");
             self.state.lock().part_began = None;
             let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);

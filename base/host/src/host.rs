@@ -37,6 +37,10 @@ pub trait Machine: Send + Sync + 'static {
     }
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
+    /// See [`Host::cores`].
+    fn cores(&self) -> usize {
+        8
+    }
     /// See [`Host::time_on_each_core`].
     fn time_on_each_core(&self) -> Duration {
         Duration::ZERO
@@ -243,6 +247,11 @@ impl Host {
         let (work, result) = with_result(work);
         self.machine.spawn_brief(work);
         result
+    }
+
+    /// How many the process may use.
+    pub fn cores(&self) -> usize {
+        self.machine.cores()
     }
 
     /// The CPU time that the process has used, divided by the cores that it may use.

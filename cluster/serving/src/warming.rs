@@ -16,6 +16,11 @@ use crate::{Kind, Served};
 const THREADS_MAX: usize = 32;
 /// Rows that the kernel has in its cache cost only CPU, which more threads would take from the loops.
 const THREADS_WITHOUT_DISK_MAX: usize = 3;
+/// On busy cores a read is slow because it waits for one, and more threads would only crowd out the loops.
+const THREADS_A_BUSY_CORE: usize = 2;
+/// Cores are busy while they idle for less than this part of the time between two looks.
+const IDLE_SHARE_MIN: f64 = 0.1;
+const LOOK_PAUSE: Duration = Duration::from_millis(250);
 /// A get that takes less did not wait for a disk.
 const DISK_TIME_MIN: Duration = Duration::from_micros(60);
 /// It holds also when the disk hangs, which is no overload.
@@ -31,6 +36,11 @@ struct State {
     disk_share: f64,
     last_progress: Instant,
     sweep_due: Instant,
+    /// How many cores there are, if they were busy at the last look.
+    busy_cores: Option<usize>,
+    looked: Instant,
+    /// For how long each core had idled by then.
+    idle_time: Option<Duration>,
 }
 
 /// Reads that one thread warms together.
@@ -53,8 +63,19 @@ struct Job {
 impl Default for Warming {
     fn default() -> Self {
         let (threads, disk_share, last_progress, sweep_due) = Default::default();
-        let waiting = FairQueue::new(SPARED);
-        Self(Arc::new(Mutex::new(State { waiting, threads, disk_share, last_progress, sweep_due })))
+        let (waiting, (busy_cores, looked, idle_time)) =
+            (FairQueue::new(SPARED), Default::default());
+        let state = State {
+            waiting,
+            threads,
+            disk_share,
+            last_progress,
+            sweep_due,
+            busy_cores,
+            looked,
+            idle_time,
+        };
+        Self(Arc::new(Mutex::new(state)))
     }
 }
 
@@ -109,7 +130,19 @@ impl State {
 
     fn threads_max(&self, now: Instant) -> usize {
         let is_held = now - self.last_progress > Timing::QUEUE_WAIT_TARGET;
-        if is_held || self.disk_share > 0.5 { THREADS_MAX } else { THREADS_WITHOUT_DISK_MAX }
+        let useful =
+            if is_held || self.disk_share > 0.5 { THREADS_MAX } else { THREADS_WITHOUT_DISK_MAX };
+        // Only a thread that goes on looks at the cores again, and those that there are may hang.
+        let busy_cores = self.busy_cores.filter(|_| now - self.looked < 2 * LOOK_PAUSE);
+        busy_cores.map_or(useful, |cores| useful.min(THREADS_A_BUSY_CORE * cores))
+    }
+
+    /// `waited` is the time since the look before.
+    fn note_idle_time(&mut self, idle_time: Option<Duration>, waited: Duration, cores: usize) {
+        let before = std::mem::replace(&mut self.idle_time, idle_time);
+        let idled = idle_time.zip(before).map(|(now, before)| now.saturating_sub(before));
+        let are_busy = idled.is_some_and(|it| it < waited.mul_f64(IDLE_SHARE_MIN));
+        self.busy_cores = are_busy.then_some(cores);
     }
 
     /// Says whether the caller is to start one.
@@ -141,7 +174,30 @@ fn start_thread(shared: &Arc<Mutex<State>>, host: &Host) {
             let used_disk = now - began >= DISK_TIME_MIN * cost as u32;
             state.disk_share += (f64::from(used_disk) - state.disk_share) / 16.0;
             state.last_progress = now;
+            if now - state.looked >= LOOK_PAUSE {
+                let waited = now - std::mem::replace(&mut state.looked, now);
+                let idle_time = MutexGuard::unlocked(&mut state, || clock.idle_time_of_each_core());
+                state.note_idle_time(idle_time, waited, clock.cores());
+            }
         }
         state.threads -= 1;
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_reads_get_many_threads_only_while_cores_idle() {
+        let (warming, now) = (Warming::default(), Instant::default());
+        let mut state = warming.0.lock();
+        state.disk_share = 1.0;
+        let threads = [0, 100, 105, 200, 201].map(|idle_millis| {
+            state.note_idle_time(Some(Duration::from_millis(idle_millis)), LOOK_PAUSE, 4);
+            state.threads_max(now)
+        });
+        assert_eq!(threads, [32, 32, 8, 32, 8]);
+        assert_eq!(state.threads_max(now + 2 * LOOK_PAUSE), 32, "those eight may hang");
+    }
 }

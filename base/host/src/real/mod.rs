@@ -56,11 +56,15 @@ impl Machine for RealMachine {
         Instant::after_boot(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
     }
 
-    fn time_on_each_core(&self) -> Duration {
+    fn cores(&self) -> usize {
         static CORES: LazyLock<usize> =
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        *CORES
+    }
+
+    fn time_on_each_core(&self) -> Duration {
         let reading = clock_gettime(ClockId::ProcessCPUTime);
-        Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32) / *CORES as u32
+        Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32) / self.cores() as u32
     }
 
     fn idle_time_of_each_core(&self) -> Option<Duration> {

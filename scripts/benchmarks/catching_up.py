@@ -14,7 +14,7 @@ from itertools import pairwise
 from urllib.request import Request, urlopen
 
 from .by_referee import REFEREE, workload
-from .machine import Cluster, Json, cluster, cpu_seconds, get
+from .machine import Cluster, Json, cluster, cpu_seconds, get, peak_mib
 
 WARM_SECONDS, DOWN_SECONDS, AFTER_SECONDS = 8, 20, 8
 DONOR_DOWN_SECONDS = 3
@@ -34,6 +34,12 @@ def read_puts(node: Json) -> Reading:
     """How many commands of tables the node has applied."""
     found = re.search(r'^stratum_\w*appl\w*{[^}]*"table"[^}]*} (\d+)$', get(node, "/metrics"), re.MULTILINE)
     return Reading(time.time(), float(found[1]) if found else 0)
+
+
+def seconds_held_back(node: Json) -> dict[str, float]:
+    """For how long each limit has held the node's writes back."""
+    found = re.findall(r'^stratum_(?:write|drain)_wait_seconds_total{(?:[^}]*limit="(\w+)")?[^}]*} (\S+)$', get(node, "/metrics"), re.MULTILINE)
+    return {limit or "drain": float(seconds) for limit, seconds in found}
 
 
 def is_healthy(node: Json) -> bool:
@@ -116,13 +122,14 @@ def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", pati
             load["phases"][0].update(seconds=seconds, rate=int(rate))
             file.write_text(json.dumps(load))
             command = [str(REFEREE / "run"), "load", str(file), f"--cluster={nodes.file}", "--promises-only"]
+            filled = float(rows)
         else:
             fill(nodes, rows)
-            command = puts(nodes, rows, rate, seconds)
+            command, filled = puts(nodes, rows, rate, seconds), read_puts(nodes.nodes[0]).puts
         with open(report := nodes.file.with_name("load.log"), "w") as output:
             flood = subprocess.Popen(command, stdout=output, stderr=output)
         try:
-            while read_puts(nodes.nodes[0]).puts < int(rows) + int(rate) and flood.poll() is None:
+            while read_puts(nodes.nodes[0]).puts < filled + int(rate) and flood.poll() is None:
                 time.sleep(0.2)
             watch_return(nodes, int(patience), donor == "dies")
             if by == "referee":
@@ -132,6 +139,7 @@ def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", pati
             flood.wait()
         if "WRONG" in report.read_text() or not nodes.await_healthy(60):
             sys.exit("an answer was wrong, or a node stays unhealthy")
+        print("each node's peak, in MiB:", *map(peak_mib, nodes.nodes))
         compare_replicas(nodes)
 
 
@@ -160,6 +168,7 @@ def watch_return(nodes: Cluster, patience: int, donor_dies: bool) -> None:
         f"{returned.rate_since(killed) / 1000:.0f}k while it was down, {ended.rate_since(returned) / 1000:.0f}k meanwhile:",
         *(f"{later.rate_since(earlier) / 1000:.0f}" for earlier, later in pairwise(readings)),
     )
+    print("seconds for which the leader held writes back:", *(f"{limit} {it:.0f}" for limit, it in seconds_held_back(leader).items()))
     show_steps(log_of(nodes, follower), returned.at)
 
 
@@ -170,9 +179,10 @@ def replay(rows: str = "1000000", count: str = "3") -> None:
         time.sleep(10)
         leader, follower = nodes.node(nodes.status()["shards"][0]["sequencer"]), nodes.follower()
         nodes.send(signal.SIGKILL, [follower])
+        before = read_puts(leader).puts
         subprocess.run(puts(nodes, rows, "200000", 10), check=True, capture_output=True)
         time.sleep(3)
-        missed, began = read_puts(leader).puts - int(rows), time.time()
+        missed, began = read_puts(leader).puts - before, time.time()
         nodes.restart([follower])
         while not is_healthy(follower):
             time.sleep(0.05)

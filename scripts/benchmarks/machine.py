@@ -112,6 +112,12 @@ def cpu_seconds(node: Json) -> float:
     return 0
 
 
+def peak_mib(node: Json) -> int:
+    """The most memory that its process has held."""
+    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) >> 10 for line in lines if line.startswith("VmHWM:"))
+
+
 @dataclass
 class Usage:
     """Each node's cores, and the whole machine's TCP, over some time."""
@@ -146,14 +152,15 @@ def tcp_counters() -> dict[str, int]:
 
 
 @contextmanager
-def cluster(*options: str) -> Iterator[Cluster]:
+def cluster(*options: str, kept_in: str = "") -> Iterator[Cluster]:
     """Five nodes, unless these options of `stratum up` say otherwise."""
-    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as log:
+    with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as log:
+        folder = kept_in or scratch
+        (file := Path(folder, "cluster.json")).unlink(missing_ok=True)
         command = [STRATUM, "up", "--dir", folder, "--own-addresses", f"--base-port={BASE_PORT}", *options]
         up = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=log)
         nodes = None
         try:
-            file = Path(folder, "cluster.json")
             while not file.exists():
                 if up.poll() is not None:
                     log.seek(0)

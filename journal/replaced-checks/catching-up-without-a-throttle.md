@@ -13,3 +13,8 @@ The first is stricter on the rate and **weaker on the replica**: in that scene n
 `a_replica_that_plays_no_faster_than_the_others_catches_up_while_the_flood_lasts` is unchanged, and has a copy that outruns the log.
 
 The store's contract finds the file of a store in memory by the start of its name, since each round's now has a number.
+
+## The old check is back
+[A second reader](checks-since-59003223.md) found the first replacement weaker. The old test is restored, with the same scene and every assertion unchanged, as
+`a_shard_that_outruns_both_copy_and_player_has_its_replica_back_while_the_flood_lasts`. It passes with no throttle: the replica is back at 32 s of the 80 that are allowed, and the shard keeps 97% or more.
+So the claim above, that only a throttle could do that, does not hold for this build. The replacement stays beside it, so both the rate and the return are checked.

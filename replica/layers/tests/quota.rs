@@ -376,6 +376,26 @@ fn a_snapshot_is_fetched_only_once_it_fits_and_the_old_store_goes_if_only_one_do
     });
 }
 
+#[test]
+fn an_old_store_goes_if_it_and_a_snapshot_would_leave_no_room_for_writes() {
+    for (rows, discarded) in [(50, 0), (110, 1)] {
+        with_small_disks(&[5], async |sim, mut shard| {
+            for key in 0..rows {
+                send(&shard, 1, blob(Data, key)).await.unwrap();
+            }
+            sim.sleep(SECOND).await;
+            shard.machine(5).kill();
+            send(&shard, 1, blob(Data, 0)).await.unwrap();
+            sim.sleep(15 * SECOND).await;
+            shard.restart(5).await;
+            sim.sleep(15 * SECOND).await;
+            assert_eq!(shard.contents(5).await, shard.contents(1).await);
+            let marks = ["snapshot.installed", "snapshot.old_store_discarded"];
+            assert_eq!(marks.map(|it| sim.marked(it)), [1, discarded], "with {rows} rows");
+        });
+    }
+}
+
 /// Finds its replica's state unfit to be copied.
 struct Doubter;
 

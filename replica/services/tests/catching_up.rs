@@ -290,6 +290,37 @@ fn a_shard_that_outruns_both_copy_and_player_keeps_its_rate_and_its_replica_catc
 }
 
 #[test]
+fn a_shard_that_outruns_both_copy_and_player_has_its_replica_back_while_the_flood_lasts() {
+    for nodes in [&[1][..], &[1, 2]] {
+        return_to_flood(nodes, 100, true, async |flood| {
+            let mut calm_seconds = 0;
+            while calm_seconds < 10 {
+                assert!(flood.sim.elapsed() < 80 * SECOND, "it does not catch up");
+                let taken = flood.go_on_for(1).await;
+                assert!(taken >= 20, "the shard took {taken}%");
+                calm_seconds = if flood.is_n3_behind() { 0 } else { calm_seconds + 1 };
+            }
+            assert!(flood.go_on_for(5).await >= 95, "the shard is still throttled");
+            assert!(*flood.slowest.lock().unwrap() < 2 * SECOND, "{:?}", flood.slowest);
+        });
+    }
+}
+
+#[test]
+fn a_replica_keeps_a_store_that_is_far_larger_than_its_backlog() {
+    after_an_absence(&[1], 100, async |flood| {
+        let ballast = vec![0; 32 << 20];
+        for (node, row) in (1..=3).flat_map(|node| (0..10).map(move |row| (node, row))) {
+            let change = (&[b'x', row][..], Some(&ballast[..]));
+            flood.shard.store(node).write(&mut [change].into_iter()).unwrap();
+        }
+        flood.go_on_for(20).await;
+        assert!(flood.is_n3_behind());
+        assert_eq!(flood.sim.marked("snapshot.transfer_begun"), 0);
+    });
+}
+
+#[test]
 fn a_replica_that_is_ten_times_too_slow_costs_its_shard_little() {
     return_to_flood(&[1], 10, true, async |flood| {
         let taken = flood.go_on_for(120).await;

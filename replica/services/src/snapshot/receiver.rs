@@ -24,6 +24,9 @@ const LAG_CHECK: Duration = Duration::from_secs(1);
 const LAG_TOLERATED: Duration = Duration::from_millis(700);
 const LAG_CHECKS: u32 = 5;
 const REPLAY_TIME_MAX: Duration = Duration::from_secs(30);
+/// It must also have this fraction of its store's bytes to play. Files are copied only a few times as fast as
+/// the log is played, and on machines that a flood has filled a copy ends further behind than it began.
+const BACKLOG_STORE_SHARE: u64 = 4;
 /// One that is slow for good is soon behind again. So after fetching for T, it waits 4T.
 const REST_PER_FETCH: u32 = 4;
 const REST_MIN: Duration = Duration::from_secs(30);
@@ -75,18 +78,23 @@ impl Snapshot {
                 continue;
             };
             let committed = self.context.log().committed().max(applied);
-            let committed_lately = trend.back().map_or(committed, |&(_, committed)| committed);
-            trend.push_back((applied, committed));
+            let committed_lately = trend.back().map_or(committed, |&(_, committed, _)| committed);
+            let played = self.context.bytes_played();
+            trend.push_back((applied, committed, played));
             if trend.len() > LAG_CHECKS as usize
-                && let Some((applied_before, committed_before)) = trend.pop_front()
+                && let Some((applied_before, committed_before, played_before)) = trend.pop_front()
                 && applied_before < applied
             {
                 let behind = committed - applied;
                 let gain = (committed_before - applied_before).saturating_sub(behind);
-                let copy_seconds = self.context.store().size() / self.settings.bytes_per_second_max;
+                let store_bytes = self.context.store().size();
+                let backlog_bytes = (played - played_before) / (applied - applied_before) * behind;
+                let copy_seconds = store_bytes / self.settings.bytes_per_second_max;
                 let trends = (REPLAY_TIME_MAX + Duration::from_secs(copy_seconds))
                     .div_duration_f64(LAG_CHECKS * LAG_CHECK);
-                if gain as f64 * trends < behind as f64 {
+                if gain as f64 * trends < behind as f64
+                    && backlog_bytes >= store_bytes / BACKLOG_STORE_SHARE
+                {
                     return committed_lately.max(applied + 1);
                 }
             }

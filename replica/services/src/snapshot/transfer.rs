@@ -239,6 +239,9 @@ impl Transfer<'_> {
             return Err("its files come too slowly".into());
         }
         tracing::info!("fetching {bytes} bytes more, which were written in {covered:.1?}");
+        if self.found_sound.initialized() {
+            self.service.keep_room(self.reason).await?;
+        }
         let mut room = context.quota().budget().claim_store(bytes).await.map_err(text)?;
         self.fetch_round(manifest, received, &mut room).await?;
         received.pin = context.pin(position);

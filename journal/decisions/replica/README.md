@@ -25,6 +25,7 @@
 - [Catching up in rounds](catching-up-in-rounds.md)
 - [Catching up as a pipeline](catching-up-as-a-pipeline.md)
 - [Catching up without a throttle](catching-up-without-a-throttle.md)
+- [Catching up, measured](catching-up-measured.md)
 - [Keeping the log by bytes](keeping-the-log-by-bytes.md)
 - [Time as the clocks showed it](time-as-the-clocks-showed-it.md)
 - [Lifetimes with no poll before a write](lifetimes.md)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::{self, Wire};
 
@@ -104,6 +105,9 @@ pub struct Description {
     /// How long it is still taken as the disks fill. A database that can be emptied should name the
     /// commands that do so.
     pub priority: Priority,
+    /// Whether its reply has stored data, as a transaction's gets do. Full disks refuse a transaction whose
+    /// session would keep that.
+    pub returns_data: bool,
     /// One of a few kinds, such as puts and transactions. An overloaded shard is shared equally among the
     /// kinds that wait, so a flood of one does not hold up the others.
     pub kind: u8,
@@ -113,13 +117,26 @@ pub struct Description {
     /// The same until the cluster has format 8, before which a timer did need one.
     #[doc(hidden)]
     pub needs_clock_poll_in_format_7: bool,
+    /// For a command that stands for another: [that one's digest](digest_of), by which sessions know a retry.
+    pub digest: Option<u64>,
 }
 
 impl Default for Description {
     fn default() -> Self {
-        let (needs_clock_poll, needs_clock_poll_in_format_7) = (false, false);
-        Self { priority: Priority::Data, kind: 0, needs_clock_poll, needs_clock_poll_in_format_7 }
+        Self {
+            priority: Priority::Data,
+            returns_data: false,
+            kind: 0,
+            needs_clock_poll: false,
+            needs_clock_poll_in_format_7: false,
+            digest: None,
+        }
     }
+}
+
+/// See [`Description::digest`].
+pub fn digest_of<D: Database>(command: &D::Command) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&wire::encode(&(const { crate::Tag::of(D::NAME) }, command)))
 }
 
 /// What a database said to a command.
@@ -138,9 +155,33 @@ pub fn is_acceptance(answer: &[u8]) -> bool {
     answer.starts_with(&wire::encode(&Response::<(), ()>::Replied(())))
 }
 
+/// No database's answer begins with it.
+const NOTE_MARK: u8 = 0x7f;
+
+/// Puts a layer's note in front of an answer. A session keeps both, and a retry that has no use for the note
+/// gets the answer.
+pub fn with_note(note: &impl Serialize, answer: &[u8]) -> Bytes {
+    let note_bytes = wire::size(note);
+    let mut noted = Vec::with_capacity(1 + size_of::<u32>() + note_bytes + answer.len());
+    noted.push(NOTE_MARK);
+    noted.extend((note_bytes as u32).to_le_bytes());
+    wire::encode_into(note, &mut noted);
+    noted.extend_from_slice(answer);
+    noted.into()
+}
+
+/// Gives the [note](with_note), if there is one, and the answer.
+pub fn split_note(outcome: &[u8]) -> (Option<&[u8]>, &[u8]) {
+    let split = || {
+        let (note_bytes, rest) = outcome.strip_prefix(&[NOTE_MARK])?.split_first_chunk()?;
+        rest.split_at_checked(u32::from_le_bytes(*note_bytes) as usize)
+    };
+    split().map_or((None, outcome), |(note, answer)| (Some(note), answer))
+}
+
 /// For an answer as it comes down through the layers.
 pub fn decode_answer<D: Database>(answer: &[u8]) -> Result<Answer<D>, Failure> {
-    match wire::decode(answer) {
+    match wire::decode(split_note(answer).1) {
         Ok(Response::Replied(reply)) => Ok(Ok(reply)),
         Ok(Response::Rejected(rejection)) => Ok(Err(rejection)),
         Ok(Response::OverBudget) => Err(FailureKind::OverBudget

@@ -1,9 +1,12 @@
 //! Transactions, as a client sees them. The simulation has them under faults.
 
+use std::time::Duration;
+
 use futures::future::join_all;
-use stratum_client::{Condition, Error, Mutation, Table, Transaction, Value};
+use stratum_client::{Condition, Error, Mutation, Table, Transaction, Value, Watch};
 use stratum_table_api::limits::{MUTATIONS_MAX, ROW_BYTES_MAX};
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::condition::Test;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
 use stratum_types::NodeId;
@@ -57,6 +60,9 @@ async fn a_bad_transaction_gets_advice_changes_nothing_and_holds_nothing() {
         ("a part is empty", after_good(vec![part([])])),
         ("for one partition", after_good(vec![part([small(&partition_on(0))])])),
         ("for one partition", after_good(vec![part([small("a")]), getting("a", 1)])),
+        ("the same row", after_good(vec![part([small("a"), small("a")])])),
+        ("the same row", after_good(vec![part([add("a", "s", "v", 1), small("a")])])),
+        ("the same row", after_good(vec![part(["v", "w", "v"].map(|it| add("a", "s", it, 1)))])),
         ("different partitions", after_good(vec![part([small("a"), small("b")])])),
         ("partition key is empty", after_good(vec![part([small("")])])),
         ("table's name", after_good(vec![pb::Part { table: String::new(), ..getting("a", 1) }])),
@@ -72,7 +78,8 @@ async fn a_bad_transaction_gets_advice_changes_nothing_and_holds_nothing() {
         let is_final = matches!(failure.code(), Code::Invalid | Code::NoSuchTable);
         assert!(is_final && failure.message.contains(words), "{words}: {failure:?}");
     }
-    assert_eq!(code(&pipeline.call(Request::Transact(counting())).await), None);
+    let good = after_good(vec![part(["v", "w"].map(|it| add("a", "s", it, 1)))]);
+    assert_eq!(code(&pipeline.call(Request::Transact(good)).await), None);
     assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 1]);
 }
 
@@ -95,6 +102,26 @@ async fn a_retry_gets_the_first_answer_at_any_node_and_another_use_of_its_id_is_
         assert_eq!(code(&pipeline.call(request).await), Some(Code::Invalid));
     }
     assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [1, 1]);
+}
+
+#[tokio::test]
+async fn a_transaction_of_one_part_and_that_plain_write_are_one_request() {
+    let cluster = Cluster::start().await;
+    let session = open_session(&mut cluster.stub(1).await).await;
+    let mut stub = cluster.stub(1).await;
+    let condition = pb::Condition { column: "w".into(), test: Test::Absent.into(), value: None };
+    let adding = pb::Mutation { conditions: vec![condition], ..add(&partition_on(0), "s", "v", 1) };
+    for request in [1, 2] {
+        let id = Some(pb::WriteId { session: session.clone(), request, settled_below: 0 });
+        let plain = pb::WriteRequest { id: id.clone(), ..write([adding.clone()]) };
+        let transaction = pb::TransactRequest { id, ..of([part([adding.clone()])]) };
+        if request == 2 {
+            stub.conditional_write(plain.clone()).await.unwrap();
+        }
+        let version = stub.transact(transaction).await.unwrap().into_inner().results[0].version;
+        assert_eq!(stub.conditional_write(plain).await.unwrap().into_inner().version, version);
+    }
+    assert_eq!(counts(&cluster.client(&[1]).table(TABLE)).await, [2, 0]);
 }
 
 #[tokio::test]
@@ -191,4 +218,40 @@ async fn bodies_that_read_and_then_write_lose_no_update() {
         .into_iter()
         .for_each(Result::unwrap);
     assert_eq!(counts(&table).await, [12, 12]);
+}
+
+#[tokio::test]
+async fn a_feed_gives_the_parts_of_a_transaction_one_id() {
+    let cluster = Cluster::start().await;
+    let table = cluster.client(&[NO_REPLICA]).table(TABLE);
+    table.configure_feed(Duration::from_hours(1)).await.unwrap();
+    let mut watcher = table.watch(Watch::table());
+    while !watcher.next().await.unwrap().is_synced {}
+    for _ in 0..2 {
+        cluster.stub(1).await.transact(counting()).await.unwrap();
+    }
+    table.add((partition_on(1), "s"), "v", 1).await.unwrap();
+
+    let mut ids = [Vec::new(), Vec::new()];
+    while ids[0].len() + ids[1].len() < 5 {
+        for change in watcher.next().await.unwrap().changes {
+            ids[usize::from(change.row.key.partition == partition_on(1))].push(change.transaction);
+        }
+    }
+    let [Some(first), Some(second)] = ids[0][..] else { panic!("{ids:?}") };
+    assert!(first != second && ids[1] == [Some(first), Some(second), None], "{ids:?}");
+}
+
+#[tokio::test]
+async fn a_flood_at_one_partition_is_refused_at_once_and_holds_up_no_other() {
+    let cluster = Cluster::start().await;
+    cluster.logs[0].delay_appends(NodeId(1));
+    let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
+    pipeline.send((0..100).map(|tag| (tag, Request::Transact(counting()))));
+    assert_eq!(code(&pipeline.next().await.1), Some(Code::Overloaded));
+
+    let mut others = (0..).map(|number| format!("q{number}"));
+    let is_free = |it: &String| stratum_table_api::partition_hash(it.as_bytes()) >> 63 == 1;
+    let free = of([(); 2].map(|()| part([add(&others.find(is_free).unwrap(), "s", "v", 1)])));
+    assert!(cluster.stub(1).await.transact(free).await.unwrap().into_inner().applied);
 }

@@ -1,5 +1,5 @@
 # Everything is built with the release profile, so that RocksDB is compiled once. docs/testing.md has the tiers of checks.
-.PHONY: build up program check test ci long docs golden golden-folder compilers tools lint quick-lint slow-lint \
+.PHONY: build up package program check test ci long docs golden golden-folder compilers tools lint quick-lint slow-lint \
 	built-tests alone-tests simulated-tests real-tests doc-tests go-tests last-release audit scripts
 MAKEFLAGS += --jobs
 
@@ -21,6 +21,10 @@ build: compilers
 up: compilers
 	cargo build $(WORKSPACE) --bin stratum
 	target/release/stratum up --nodes 5 --dir .stratum
+
+# The Debian package, of the profile-guided build unless you give a PROGRAM.
+package: compilers
+	scripts/package "$(or $(PROGRAM),$$(scripts/build-guided | tail -n 1))" target
 
 # The loop. Naming a test gives the dependencies the features that they have in tests, so that no crate is compiled twice.
 program: compilers

@@ -55,7 +55,7 @@ impl ClusterFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read(path).with_context(|| {
             format!(
-                "cannot read {}; run `make up` first, or name a node with --node",
+                "cannot read {}; run `stratum up` first, or name a node with --node",
                 path.display()
             )
         })?;

@@ -33,7 +33,7 @@ pub fn main(extension: impl Extension) -> ExitCode {
 enum Command {
     /// Start a cluster on this machine, and keep it until interrupted
     Up(commands::up::Args),
-    /// Run one node; or join, drain or list nodes
+    /// Run one node; or join, drain, remove or list nodes
     Node(commands::node::Args),
     /// Found a cluster on nodes that you have started yourself
     Init(commands::init::Args),

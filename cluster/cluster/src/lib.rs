@@ -50,7 +50,7 @@ pub use admin::{
 pub use controller::ControllerSettings;
 pub use fleet::{DiskHealth, FrontendHealth};
 pub use instances::{InstanceChange, InstanceFrontend, InstanceStatus, NewInstance};
-pub use map::{Event, Instance, Move, NodeRecord, Purpose, Reason};
+pub use map::{Event, Instance, Move, NodeLabels, NodeRecord, Purpose, Reason};
 pub use node::{Node, Settings};
 pub use placement::{Location, Placement};
 pub use recovery::{Consent, Recovered};

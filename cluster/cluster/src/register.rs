@@ -35,7 +35,7 @@ impl Node {
     async fn has_admitted(&self, node: NodeId) -> bool {
         let _ =
             self.host().timeout(FIRST_MAP_WAIT, self.until_map(|it| !it.nodes.is_empty())).await;
-        self.map().nodes.contains_key(&node)
+        self.map().has_joined(node)
     }
 
     /// A node that has once registered is never refused as a duplicate, so a newcomer cannot oust it.
@@ -43,7 +43,7 @@ impl Node {
         let mut changes = self.own_record().subscribe();
         let joining = async {
             self.ask_to_join().await?;
-            self.write_own_record().await;
+            self.write_own_record().await?;
             self.until_map(|map| self.check_seeds(map).is_ok()).await;
             Ok::<_, AdminError>(())
         };
@@ -60,15 +60,33 @@ impl Node {
         if !self.map().shards.is_empty() {
             let _ = self.raise_format().await;
         }
-        while changes.changed().await.is_ok() {
-            self.write_own_record().await;
+        loop {
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                () = self.until_map(|map| self.needs_own_record(map)) => {}
+            }
+            if let Err(why) = self.write_own_record().await {
+                tracing::warn!("{why}");
+            }
         }
+    }
+
+    /// It was removed while it was only paused or cut off, or the format has come to allow its labels.
+    fn needs_own_record(&self, map: &Map) -> bool {
+        let own = || self.own_record().borrow().clone().within(map.format);
+        let lacks_labels = |known: &NodeRecord| {
+            let own = own();
+            known.peer_address == own.peer_address && known.labels != own.labels
+        };
+        map.removed_nodes.contains(&self.id())
+            || map.nodes.get(&self.id()).is_some_and(lacks_labels)
     }
 
     /// No shard is opened, and nobody is told what is on a map, unless that has most of the seeds
     /// that the config says the cluster was founded on.
     pub(crate) fn check_seeds(&self, map: &Map) -> Result<(), String> {
-        let unknown = Vec::from_iter(self.first_seeds().filter(|it| !map.nodes.contains_key(it)));
+        let unknown = Vec::from_iter(self.first_seeds().filter(|&it| !map.has_joined(it)));
         if unknown.len() * 2 < self.first_seeds().count().max(1) {
             return Ok(());
         }
@@ -126,11 +144,23 @@ impl Node {
         }
     }
 
-    async fn write_own_record(&self) {
-        let own = &self.own_record().borrow().clone();
+    /// Fails if the ID is that of a node with another name and another address.
+    async fn write_own_record(&self) -> Result<(), AdminError> {
         loop {
+            let format = self.map().format;
+            let own = &self.own_record().borrow().clone().within(format);
             let known = self.map().nodes.get(&self.id()).cloned();
             let elsewhere = known.as_ref().filter(|it| it.peer_address != own.peer_address);
+            if let Some(NodeRecord { peer_address, labels, .. }) = elsewhere
+                && let Some(name) =
+                    labels.name.as_ref().filter(|&it| Some(it) != own.labels.name.as_ref())
+            {
+                return Err(AdminError::Invalid(format!(
+                    "the ID {} belongs to {name} at {peer_address}; give this node a name with another \
+                     number, or remove that one",
+                    self.id()
+                )));
+            }
             let has_duplicate = match elsewhere {
                 Some(other) => self.peers().has_duplicate_at(&other.peer_address).await,
                 None => false,
@@ -142,7 +172,7 @@ impl Node {
                 && self.update(Key::Node(self.id()), correct).await.is_ok()
                 && self.map().nodes.get(&self.id()) == Some(own)
             {
-                return;
+                return Ok(());
             }
             self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
         }

@@ -137,6 +137,10 @@ features! {
         GrowthIntent,
         /// Nodes ask each other what their clients use, and the map has quotas.
         Usage,
+        /// A node's record has its name and its program's version.
+        NodeLabels,
+        /// A node can be taken off the map, and its record is then `null`.
+        NodeRemoval,
         /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
         DigestsAreSums,
         /// A snapshot's receiver may ask for the next round while it still reads the last.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::net::IpAddr;
+use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use stratum_kv::frontend::RequestLimits;
 use stratum_tls::Files;
 use stratum_types::NodeId;
 
+use super::name::{NodeName, deserialize_id, deserialize_seeds};
 use super::store_memory::BUDGET_MIB_MIN;
 use super::typed::{check_path, duration, trimmed};
 
@@ -54,7 +56,11 @@ pub struct Config {
     /// The same on every node, and kept from clients. It signs their sessions, and a node with
     /// another is turned away.
     pub secret: Secret,
+    #[serde(deserialize_with = "deserialize_id")]
     pub node: NodeId,
+    /// What the file has for `node`, if that is not just the ID.
+    #[serde(skip)]
+    pub name: Option<String>,
     pub data: PathBuf,
     /// The name or address by which peers and clients reach this node.
     pub host: String,
@@ -62,6 +68,8 @@ pub struct Config {
     pub bind: Option<IpAddr>,
     /// The first of the node's ports.
     pub port: u16,
+    /// Where anyone may ask for `/healthz`, without TLS.
+    pub health_port: Option<NonZeroU16>,
     /// What the node fails together with. No zone, and then no rack, is given a majority of a log
     /// where that can be avoided.
     #[serde(default, deserialize_with = "trimmed", skip_serializing_if = "String::is_empty")]
@@ -72,8 +80,9 @@ pub struct Config {
     /// outlast `data`. The default is this file's path, with `.members` added.
     pub members_file: Option<PathBuf>,
     /// The peer addresses of a few nodes. The cluster is founded on the first five.
+    #[serde(deserialize_with = "deserialize_seeds")]
     pub seeds: BTreeMap<NodeId, String>,
-    /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.
+    /// With this, every other port speaks TLS and asks for a certificate. The files may be replaced live.
     pub tls: Option<Files>,
     #[serde(default)]
     pub tuning: Tuning,
@@ -445,7 +454,13 @@ impl Config {
 
     /// The parser's own error would quote the line, which may be the secret's.
     fn parse(text: &str) -> anyhow::Result<Self> {
-        toml::from_str(text).map_err(|error| {
+        #[derive(Deserialize)]
+        struct Named {
+            node: NodeName,
+        }
+        let with_name =
+            |config| Ok(Self { name: toml::from_str::<Named>(text)?.node.name(), ..config });
+        toml::from_str(text).and_then(with_name).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
             anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
         })
@@ -456,12 +471,25 @@ impl Config {
         let mut options = File::options();
         let opened = options.write(true).create(true).truncate(true).mode(0o600).open(path);
         let mut file = opened.with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(file.write_all(toml::to_string(self)?.as_bytes())?)
+        let [by_id, by_name] =
+            [self.node.to_string(), self.node_name()].map(|it| format!("\nnode = {it:?}\n"));
+        Ok(file.write_all(toml::to_string(self)?.replacen(&by_id, &by_name, 1).as_bytes())?)
+    }
+
+    /// Its name, or else its ID.
+    pub fn node_name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.node.to_string())
     }
 
     pub(crate) fn check_port(&self) -> anyhow::Result<()> {
         let last_port = u16::MAX - PORTS_PER_NODE;
         ensure!((1..=last_port).contains(&self.port), "`port` must be from 1 to {last_port}");
+        let own = self.port..self.port + PORTS_PER_NODE;
+        ensure!(
+            self.health_port.is_none_or(|it| !own.contains(&it.get())),
+            "`health_port` is one of the node's own ten ports; take another, such as {}",
+            own.end
+        );
         Ok(())
     }
 
@@ -492,7 +520,16 @@ impl Config {
     }
 
     pub fn listen_address(&self, port: Port) -> String {
-        join(&self.bind.map_or(self.host.clone(), |ip| ip.to_string()), self.port + port as u16)
+        self.bound(self.port + port as u16)
+    }
+
+    /// Where it listens for probes without TLS, if it does.
+    pub fn health_address(&self) -> Option<String> {
+        self.health_port.map(|port| self.bound(port.get()))
+    }
+
+    fn bound(&self, port: u16) -> String {
+        join(&self.bind.map_or(self.host.clone(), |ip| ip.to_string()), port)
     }
 
     /// The address that this node's connections come from, if it has one of its own.
@@ -537,6 +574,8 @@ mod tests {
             ("", r#"zookeeper_session_timeout_min = "1m""#, "in that order"),
             (r#"data = "~/stratum""#, "", "only a shell"),
             (r#"members_file = "$HOME/members""#, "", "only a shell"),
+            ("health_port = 7005", "", "such as 7010"),
+            (r#"node = "db""#, "", "end with the node's own number"),
             (r#"host = "0.0.0.0""#, "", "`bind`"),
         ] {
             let refusal = read(changed, tuning).expect_err(said).to_string();

@@ -24,9 +24,11 @@ mod login;
 mod machine_memory;
 pub mod members;
 mod members_file;
+pub mod name;
 mod needs;
 pub mod network;
 mod privacy;
+mod probe;
 mod process_metrics;
 pub mod quotas;
 mod reserve;
@@ -48,7 +50,7 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_access::{AUDIT, Budget, ConnectionMemory};
 pub use stratum_cluster::Node;
-use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
+use stratum_cluster::{LayerSettings, Location, NodeLabels, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
@@ -63,6 +65,9 @@ pub use self::http_frontend::{serve_database, serve_http_frontend};
 use self::log_writer::LogWriter;
 use self::store_memory::StoreMemory;
 use self::stores::RocksStores;
+
+/// Of the release.
+pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -229,14 +234,19 @@ async fn serve_operators(
     node.gate().mark_needed();
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
-    tracing::info!("{} has started; its console is at {http}/", config.node);
+    let probes = probe::serve(&host, node.clone(), &config);
+    tracing::info!(version = VERSION, "{} has started; its console is at {http}/", config.node);
     let mut paths = http::routes(node.clone(), &config, &host);
     if config.tls.is_none() {
         paths = login::guard(paths, node, config.secret.clone());
     }
     let paths = paths.merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
-    match serve_http(host, operators, paths).await {}
+    tokio::select! {
+        biased;
+        never = serve_http(host.clone(), operators, paths) => match never {},
+        failed = probes => failed,
+    }
 }
 
 async fn serve_clients(
@@ -294,14 +304,26 @@ pub fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
     stack(None, LayerSettings::default(), extension).check()
 }
 
-/// Fails as starting the node would, for want of a certificate or of its address.
-pub fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Result<()> {
+/// Fails as starting the node would, for want of a certificate, of a port or of its data folder.
+pub fn check_can_start(config: &Config, insecure: bool) -> anyhow::Result<()> {
     config.check_port()?;
     let runtime = real::event_loop()?;
     runtime.block_on(network::credentials(config, insecure))?;
-    let address = config.listen_address(Port::Peer);
-    std::net::TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))?;
-    Ok(())
+    let ports = [Port::Peer, Port::Http, Port::Table, Port::ZooKeeper, Port::Etcd];
+    for address in
+        ports.map(|it| config.listen_address(it)).into_iter().chain(config.health_address())
+    {
+        std::net::TcpListener::bind(&address)
+            .with_context(|| format!("cannot listen on {address}"))?;
+    }
+    let writing = std::fs::create_dir_all(&config.data).and_then(|()| check_writable(&config.data));
+    writing.with_context(|| format!("cannot write in {}", config.data.display()))
+}
+
+/// Whether this process may make files in a folder.
+pub fn check_writable(folder: &Path) -> std::io::Result<()> {
+    use rustix::fs::{Access, access};
+    Ok(access(folder.join("."), Access::WRITE_OK)?)
 }
 
 /// What the map is to say of a node.
@@ -310,6 +332,7 @@ pub fn record(config: &Config) -> NodeRecord {
         peer_address: config.address(Port::Peer),
         frontends: frontends::addresses(config),
         location: Location { zone: config.zone.clone(), rack: config.rack.clone() },
+        labels: NodeLabels { name: config.name.clone(), version: Some(VERSION.into()) },
     }
     .of_this_build()
 }

@@ -43,6 +43,7 @@ pub(super) fn routes(config: &Config) -> Router<Node> {
     Router::new()
         .route("/v1/nodes", get(list).post(join))
         .route("/v1/nodes/{id}/drain", post(drain))
+        .route("/v1/nodes/{id}/remove", post(remove))
         .route("/v1/shards/{id}/replicas", post(set_replicas))
         .route("/v1/shards/{id}/unpin", post(unpin))
 }
@@ -57,6 +58,10 @@ async fn drain(State(node): State<Node>, Path(id): Path<NodeId>, Json(how): Json
         Drain::Begin => node.begin_drain(id).await,
         Drain::Cancel => node.cancel_drain(id).await,
     })
+}
+
+async fn remove(State(node): State<Node>, Path(id): Path<NodeId>) -> Reply {
+    reply(node.remove_node(id).await)
 }
 
 async fn set_replicas(

@@ -45,7 +45,7 @@ fn subject(path: &str) -> Option<Subject> {
         ["instances", "create" | "drop" | "restore"] => Some(Subject::Instances),
         ["layers", _] | ["shards", _, "layers", _] => Some(Subject::Layers),
         ["upgrade", "hold" | "finalize"] => Some(Subject::Upgrade),
-        ["nodes", node, "drain"] => node.parse().ok().map(Subject::Node),
+        ["nodes", node, "drain" | "remove"] => node.parse().ok().map(Subject::Node),
         ["shards", shard, "move" | "replicas" | "switch" | "unpin"] => {
             shard.parse().ok().map(Subject::Shard)
         }

@@ -7,6 +7,8 @@ use clap::value_parser;
 use stratum_tls::Authority;
 use stratum_types::{NodeId, Principal};
 
+use crate::node::name::parse_id;
+
 pub(super) const DAYS: u32 = 365;
 
 #[derive(clap::Args)]
@@ -27,6 +29,8 @@ enum Command {
     Init,
     /// Make or renew a node's certificate
     Node {
+        /// Its ID or its name. The files are called after the ID, as n0.pem is for stratum-0
+        #[arg(value_parser = parse_id)]
         id: NodeId,
         /// The `host` of its config, and any other name or address by which clients call it
         #[arg(required = true)]

@@ -12,6 +12,7 @@ use super::listed;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::node::http::Recover;
+use crate::node::name::parse_id;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,7 +45,7 @@ fn parse_floor(text: &str) -> anyhow::Result<u64> {
 
 fn parse_store(text: &str) -> anyhow::Result<(LogId, NodeId)> {
     let (shard, node) = text.split_once('=').context("give a shard and a node, as in s1=n5")?;
-    Ok((shard.parse()?, node.parse()?))
+    Ok((shard.parse()?, parse_id(node)?))
 }
 
 impl Args {

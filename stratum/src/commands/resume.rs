@@ -9,13 +9,14 @@ use super::listed;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::node::http::Resume;
+use crate::node::name::parse_id;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Count these nodes' disks as lost, if they do not answer. `stratum status` names them
-    #[arg(long, value_delimiter = ',', value_name = "NODES")]
+    #[arg(long, value_delimiter = ',', value_name = "NODES", value_parser = parse_id)]
     without: Vec<NodeId>,
 }
 

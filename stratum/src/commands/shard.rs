@@ -9,6 +9,7 @@ use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::node::http::{Move, Seal, Verified};
 use crate::node::members::Replicas;
+use crate::node::name::parse_id;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,7 +25,7 @@ enum Command {
     Seal {
         shard: LogId,
         /// The log server that is to order the next segment
-        #[arg(long)]
+        #[arg(long, value_parser = parse_id)]
         sequencer: Option<NodeId>,
     },
     /// Give half of a shard's rows to a new shard on the same nodes, while it serves
@@ -32,7 +33,7 @@ enum Command {
     /// Move a shard to these nodes while it serves, and pin it there
     Move {
         shard: LogId,
-        #[arg(id = "to", value_name = "NODE", required = true, value_delimiter = ',')]
+        #[arg(id = "to", value_name = "NODE", required = true, value_delimiter = ',', value_parser = parse_id)]
         nodes: Vec<NodeId>,
     },
     /// Let a shard that was moved by hand be moved again, to even things out
@@ -48,7 +49,7 @@ enum Command {
         shard: LogId,
         entry: u64,
         /// Go on without the word of these replicas. If one had applied the entry, that is undone
-        #[arg(long, value_name = "NODE", value_delimiter = ',')]
+        #[arg(long, value_name = "NODE", value_delimiter = ',', value_parser = parse_id)]
         without: Vec<NodeId>,
     },
     /// Have the replicas of every shard compare their states

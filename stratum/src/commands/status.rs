@@ -1,9 +1,10 @@
 //! `stratum status`.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use stratum_cluster::Purpose;
+use stratum_cluster::{NodeStatus, Purpose};
 use stratum_types::LogId;
 
 use super::listed;
@@ -14,6 +15,7 @@ use crate::node::http::{Shard, Status};
 
 /// With more than this, shards are shown only when they are asked for.
 const SHARDS_SHOWN_MAX: usize = 6;
+const NODES_NAMED_MAX: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,6 +86,23 @@ fn print_totals(Status { meta_store, nodes, shards, .. }: &Status) {
         listed(&meta_store.members),
         listed(meta_store.leader)
     );
+    print_versions(nodes);
+}
+
+/// During an upgrade it names the first few nodes of each.
+fn print_versions(nodes: &[NodeStatus]) {
+    let mut versions = BTreeMap::<_, Vec<_>>::new();
+    for NodeStatus { member, .. } in nodes {
+        member.labels.version.iter().for_each(|it| versions.entry(it).or_default().push(member.id));
+    }
+    for (version, ids) in versions {
+        let place = match ids.split_at(ids.len().min(NODES_NAMED_MAX)) {
+            _ if ids.len() == nodes.len() => String::new(),
+            (all, []) => format!(" on {}", listed(all)),
+            (first, rest) => format!(" on {} and {} more", listed(first), rest.len()),
+        };
+        println!("  version    {version}{place}");
+    }
 }
 
 fn print_finding(Finding { severity, what, details, advice }: &Finding) {

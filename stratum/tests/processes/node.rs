@@ -163,7 +163,7 @@ fn a_flood_of_connections_leaves_a_node_the_files_that_it_needs() {
     drop((flood, node));
 }
 
-struct KillOnDrop(std::process::Child);
+pub struct KillOnDrop(pub std::process::Child);
 
 impl Drop for KillOnDrop {
     fn drop(&mut self) {

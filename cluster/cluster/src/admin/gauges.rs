@@ -67,7 +67,8 @@ impl Node {
         let map = self.map();
         let moving = map.shards.values().filter(|it| it.moving.is_some()).count();
         set("cluster_nodes", "Nodes on the map", map.nodes.len() as u64);
-        set("cluster_nodes_lost", "Nodes that are being replaced", map.roll.lost.len() as u64);
+        let lost = map.roll.lost.difference(&map.roll.draining).count();
+        set("cluster_nodes_lost", "Nodes that are being replaced", lost as u64);
         set("cluster_shards", "Shards on the map", map.shards.len() as u64);
         set("cluster_shards_moving", "Shards on their way to other nodes", moving as u64);
     }

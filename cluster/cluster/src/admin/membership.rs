@@ -10,9 +10,9 @@ use stratum_types::{LogId, NodeId};
 use super::{AdminError, unavailable};
 use crate::map::{Key, Map, Roll};
 use crate::placement::union;
-use crate::{Location, Node, NodeRecord};
+use crate::{Location, Node, NodeLabels, NodeRecord};
 
-const PRESENCE_WAIT: Duration = Duration::from_secs(2);
+pub(super) const PRESENCE_WAIT: Duration = Duration::from_secs(2);
 const DRAIN_CHECK: Duration = Duration::from_millis(200);
 
 /// A node that asks to join.
@@ -37,6 +37,8 @@ pub struct Admission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     pub id: NodeId,
+    #[serde(flatten)]
+    pub labels: NodeLabels,
     pub address: String,
     #[serde(flatten)]
     pub location: Location,
@@ -96,7 +98,8 @@ impl Node {
                     )));
                 }
             }
-            let claim = |now| (now == known).then(|| applicant.record.clone());
+            let claim =
+                |now| (now == known).then(|| applicant.record.clone().within(self.format()));
             if self.update(Key::Node(node), claim).await.map_err(unavailable)? {
                 break node;
             }
@@ -201,7 +204,15 @@ pub(crate) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
             false => MemberState::Active,
         };
         let (address, location) = (record.peer_address.clone(), record.location.clone());
-        Member { id, address, location, state, is_meta_member, shards }
+        Member {
+            id,
+            labels: record.labels.clone(),
+            address,
+            location,
+            state,
+            is_meta_member,
+            shards,
+        }
     };
     map.nodes.iter().map(describe).collect()
 }
@@ -216,7 +227,8 @@ fn name_applicant(
     }
     let address = &applicant.record.peer_address;
     let resident = map.nodes.iter().find(|(_, it)| it.peer_address == *address).map(|(&id, _)| id);
-    let next = || NodeId(map.nodes.keys().next_back().map_or(1, |last| last.0.wrapping_add(1)));
+    let last = map.nodes.keys().next_back().max(map.removed_nodes.last());
+    let next = || NodeId(last.map_or(1, |last| last.0.wrapping_add(1)));
     let node = applicant.node.or(resident).unwrap_or_else(next);
     match resident.filter(|&it| it != node) {
         Some(other) => {

@@ -12,6 +12,7 @@ mod membership;
 mod moves;
 mod operator_clock;
 mod orders;
+mod removal;
 mod resume;
 mod room;
 mod second_node;

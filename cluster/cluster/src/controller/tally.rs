@@ -72,6 +72,7 @@ impl Tally {
         let mut suspects = &self.down | &node.map().roll.lost;
         let reports = self.census.reports().into_values().flatten();
         suspects.extend(reports.filter(|(_, report)| report.has_disk_failed).map(|(it, _)| it));
+        suspects.retain(|it| !node.map().removed_nodes.contains(it));
         let examine = async |&it: &NodeId| (!node.is_sound(it, ANSWER_WAIT).await).then_some(it);
         let unsound = join_all(suspects.difference(&down).map(examine)).await;
         down.extend(unsound.into_iter().flatten());

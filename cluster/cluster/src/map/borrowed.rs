@@ -34,7 +34,7 @@ impl Map {
     fn registers_for_relays(&self) -> BTreeMap<String, Versioned> {
         let shards =
             self.instances().map(|(shard, ..)| shard).chain(self.find_shard(&Purpose::HOME));
-        let nodes = self.nodes.keys().copied().map(Key::Node);
+        let nodes = self.nodes.keys().chain(&self.removed_nodes).copied().map(Key::Node);
         let others = [Key::Cluster, Key::Format, Key::Restore, Key::Quotas, Key::QuotaCounts];
         let keys = shards.map(Key::Shard).chain(nodes).chain(others);
         let found = keys.filter_map(|key| self.registers.get_key_value(&key.to_string()));

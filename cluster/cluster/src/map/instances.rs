@@ -197,7 +197,15 @@ mod tests {
     fn nodes_that_share_a_machine_get_different_ports_and_any_overlap_is_a_conflict() {
         let node = |(id, address): (u32, &str)| {
             let (frontends, location) = Default::default();
-            (NodeId(id), NodeRecord { peer_address: address.into(), frontends, location })
+            (
+                NodeId(id),
+                NodeRecord {
+                    peer_address: address.into(),
+                    frontends,
+                    location,
+                    labels: Default::default(),
+                },
+            )
         };
         let nodes = [(1, "a:7004"), (2, "a:7014"), (3, "b:7024")].map(node).into();
         let mut map = Map { nodes, ..Map::default() };

@@ -36,7 +36,7 @@ pub(crate) use self::new_datasets::FIRST_SHARDS_MAX;
 pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord, Switches};
-pub use self::records::{NodeRecord, Purpose};
+pub use self::records::{NodeLabels, NodeRecord, Purpose};
 pub(crate) use self::restore::{RestoreRecord, RestoreRequest};
 pub(crate) use self::saved::{Gist, load_saved_map};
 use crate::Quota;
@@ -54,6 +54,7 @@ pub(crate) const SHARD_IDS_SKIPPED: u32 = 10_000;
 pub(crate) struct Map {
     pub cluster: Option<ClusterRecord>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub removed_nodes: BTreeSet<NodeId>,
     pub roll: Roll,
     /// The cluster's. It only rises.
     pub format: Format,
@@ -77,7 +78,7 @@ pub(crate) struct Map {
     switches: Switches,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset, a grant, a quota, the backup, the format or the restore, and every instance that is dropped.
+    /// Grows with every change to a dataset, a grant, a quota, the backup, the format or the restore, and every instance or node that goes.
     catalog_changes: u64,
     /// What all of the above was read from, and the grants and the backup's registers.
     registers: BTreeMap<String, Versioned>,
@@ -118,7 +119,17 @@ impl Map {
                 let before = std::mem::replace(&mut self.roll, from_json(value)?);
                 self.history.note_roll(&before, &self.roll);
             }
-            Some(Key::Node(id)) => _ = self.nodes.insert(id, from_json(value)?),
+            Some(Key::Node(id)) => match from_json(value)? {
+                Some(record) => {
+                    self.nodes.insert(id, record);
+                    self.removed_nodes.remove(&id);
+                }
+                None => {
+                    self.nodes.remove(&id);
+                    self.removed_nodes.insert(id);
+                    self.catalog_changes += 1;
+                }
+            },
             Some(Key::Shard(id)) => {
                 let record: ShardRecord = from_json(value)?;
                 if record.stage == Stage::Dropped {
@@ -183,6 +194,11 @@ impl Map {
         let register = self.registers.get(&format!("{BACKUP}plan"));
         let record = register.and_then(|it| from_json::<serde_json::Value>(&it.value).ok());
         record.is_some_and(|it| !it["plan"].is_null())
+    }
+
+    /// Whether the node is on the map, or once was.
+    pub fn has_joined(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node) || self.removed_nodes.contains(&node)
     }
 
     /// Whether leases have been switched on or off everywhere, by an operator or by default.

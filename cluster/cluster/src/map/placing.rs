@@ -210,7 +210,15 @@ mod tests {
         let record = |node| {
             let (zone, rack) = (format!("z{}", rack_of(node) / 4), format!("r{}", rack_of(node)));
             let (peer_address, frontends) = Default::default();
-            (node, NodeRecord { peer_address, frontends, location: Location { zone, rack } })
+            (
+                node,
+                NodeRecord {
+                    peer_address,
+                    frontends,
+                    location: Location { zone, rack },
+                    labels: Default::default(),
+                },
+            )
         };
         let map = Map { nodes: (1..=120).map(NodeId).map(record).collect(), ..Map::default() };
         let loglets = map.first_loglets(&vec![Purpose::Databases(1); 24], &[], |_| false);

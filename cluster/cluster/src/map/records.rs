@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
-use stratum_stack::{Era, Eras, Format, Skip, TokenFloor};
+use stratum_stack::{Era, Eras, Feature, Format, Skip, TokenFloor};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{Instance, Lineage, Move, Stage};
@@ -43,7 +43,7 @@ impl ClusterRecord {
     }
 }
 
-/// Written by the node itself.
+/// Written by the node itself. That of a removed node is `null`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub peer_address: String,
@@ -51,9 +51,35 @@ pub struct NodeRecord {
     pub frontends: BTreeMap<String, String>,
     #[serde(default)]
     pub location: Location,
+    #[serde(default, skip_serializing_if = "NodeLabels::is_empty")]
+    pub labels: NodeLabels,
+}
+
+/// For operators. There are none before format 8.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeLabels {
+    /// What its config calls it, if that is not just its ID.
+    pub name: Option<String>,
+    /// Of the program that it ran last.
+    pub version: Option<String>,
+}
+
+impl NodeLabels {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl NodeRecord {
+    /// As much of it as a cluster with this format may store.
+    pub(crate) fn within(self, format: Format) -> Self {
+        match format.has(Feature::NodeLabels) {
+            true => self,
+            false => Self { labels: NodeLabels::default(), ..self },
+        }
+    }
+
     /// Says which formats the node has. Their names stand among the frontends, since the previous
     /// release cannot read a record with a new field.
     pub fn of_this_build(mut self) -> Self {

@@ -17,7 +17,7 @@ use stratum_stack::Format;
 use stratum_types::{ClusterId, LogId, NodeId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Key, Map, from_json};
+use super::{Key, Map, from_json, to_json};
 use crate::admin::unavailable;
 use crate::fleet::relays_in;
 use crate::{AdminError, Node, NodeRecord};
@@ -83,7 +83,7 @@ impl Node {
     /// Without its relays, every node of a cluster that restarts would go to the members for its first map.
     pub(crate) fn remember_saved_map(&self, registers: BTreeMap<String, Versioned>) {
         let of_node = |(key, register): (&String, &Versioned)| match Key::parse(key)? {
-            Key::Node(id) => Some((id, register.value.clone())),
+            Key::Node(id) if register.value != to_json(&()) => Some((id, register.value.clone())),
             _ => None,
         };
         let nodes = BTreeMap::from_iter(registers.iter().filter_map(of_node));

@@ -146,7 +146,7 @@ impl Log for ShardLog {
         let up = replicas.iter().copied().filter(|&node| !self.peers.health(node).is_down());
         let mut in_line = sequencer.into_iter().chain(up);
         let serving = in_line.clone().find(|&it| !self.node.has_stepped_down(self.log.id(), it));
-        let leader = serving.or_else(|| in_line.next()).unwrap_or(NodeId(0));
+        let leader = serving.or_else(|| in_line.next()).unwrap_or(NodeId(u32::MAX));
         Members {
             leader,
             quorum: quorum(live.servers.len(), replicas.len()),

@@ -14,7 +14,7 @@ pub(super) const ETCD_VERSION: &str = "3.5.26";
 impl Frontend {
     pub async fn members(&self, _: pb::Empty) -> Result<pb::MembersResponse, Status> {
         let member = |node: NodeId| pb::Member {
-            id: node.0.into(),
+            id: member_id(node),
             name: node.to_string(),
             client_urls: (self.settings.url_of)(node).into_iter().collect(),
         };
@@ -32,7 +32,7 @@ impl Frontend {
             // Clients divide by it.
             db_size: totals.bytes.cast_signed().max(1),
             db_size_in_use: totals.bytes.cast_signed().max(1),
-            leader: replica.check_writable().map_or(0, |()| replica.members().leader.0.into()),
+            leader: replica.check_writable().map_or(0, |()| member_id(replica.members().leader)),
             raft_index: position.0,
             raft_applied_index: position.0,
             raft_term: 1,
@@ -52,7 +52,7 @@ impl Frontend {
     /// The one alarm shows that the disks are full. It comes and goes by itself.
     pub async fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Status> {
         let (header, is_raised) = (self.stale_header().await?, (self.settings.is_out_of_space)());
-        let member_id = self.handle.replica().node().0.into();
+        let member_id = member_id(self.handle.replica().node());
         let alarms = Vec::from_iter(
             is_raised.then(|| pb::Alarm { member_id, alarm: pb::alarm::Kind::Nospace.into() }),
         );
@@ -64,4 +64,9 @@ impl Frontend {
             Action::Get | Action::Deactivate => Ok(pb::AlarmResponse { header, alarms }),
         }
     }
+}
+
+/// To etcd's clients 0 means nobody, so n0 gets a number that no other node can have.
+pub(super) fn member_id(node: NodeId) -> u64 {
+    if node.0 == 0 { 1 << u32::BITS } else { node.0.into() }
 }

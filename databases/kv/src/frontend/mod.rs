@@ -155,7 +155,7 @@ impl Frontend {
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {
-        let member_id = self.handle.replica().node().0.into();
+        let member_id = cluster::member_id(self.handle.replica().node());
         Some(pb::Header { cluster_id: self.settings.cluster_id, member_id, revision, raft_term: 1 })
     }
 

@@ -9,8 +9,7 @@ use crate::model::SessionId;
 use crate::tree::Totals;
 
 /// Clients read this to learn which requests they may send.
-const VERSION: &str =
-    concat!("3.9.0-stratum-", env!("CARGO_PKG_VERSION"), ", built on 01/01/1970 00:00 UTC");
+const VERSION: &str = "3.9.0-stratum, built on 01/01/1970 00:00 UTC";
 const NOT_SERVING: &str = "This ZooKeeper instance is not currently serving requests\n";
 
 struct Status {

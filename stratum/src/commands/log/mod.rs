@@ -13,6 +13,7 @@ use super::{is_broken_pipe, listed, runtime};
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::node::http::{LogSwitch, Seal, Status};
+use crate::node::name::parse_id;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,7 +53,7 @@ enum Command {
         /// A log's name, or any shard's ID
         log: String,
         /// The log server that is to order the next segment
-        #[arg(long)]
+        #[arg(long, value_parser = parse_id)]
         sequencer: Option<NodeId>,
     },
     /// Go on in another kind of loglet, while the log serves. Here --node is an HTTP address
@@ -62,7 +63,7 @@ enum Command {
         /// native, local or etcd://HOST:PORT,HOST:PORT
         loglet: String,
         /// For local: keep only this node's copy. All is lost if its disk is
-        #[arg(long, value_name = "NODE")]
+        #[arg(long, value_name = "NODE", value_parser = parse_id)]
         only_on: Option<NodeId>,
     },
     /// Show a log's segments, and why each was opened. Here --node is an HTTP address

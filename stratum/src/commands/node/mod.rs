@@ -11,6 +11,7 @@ use crate::Extension;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::node::members::Drain;
+use crate::node::name::NodeName;
 
 #[derive(clap::Args)]
 #[group(id = "node_command")]
@@ -35,13 +36,20 @@ enum Command {
     /// Move everything off a node, and return once it may be switched off
     Drain {
         #[arg(value_name = "NODE")]
-        id: NodeId,
+        id: NodeName,
         /// Return as soon as the drain has begun
         #[arg(long)]
         no_wait: bool,
         /// Let the node have work again
         #[arg(long, conflicts_with = "no_wait")]
         cancel: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Take a node off the list, once it holds nothing and has stopped
+    Remove {
+        #[arg(value_name = "NODE")]
+        id: NodeName,
         #[command(flatten)]
         target: Target,
     },
@@ -68,8 +76,15 @@ impl Args {
                     (_, true) => (Drain::Begin, "is draining; follow it with `stratum node list`"),
                     _ => (Drain::Wait, "holds nothing now, and may be switched off"),
                 };
-                AdminClient::of(&target)?.post::<()>(&format!("/v1/nodes/{id}/drain"), &how)?;
+                let admin = AdminClient::of(&target)?;
+                admin.post::<()>(&format!("/v1/nodes/{}/drain", find(&admin, &id)?), &how)?;
                 println!("{id} {outcome}");
+                Ok(())
+            }
+            Some(Command::Remove { id, target }) => {
+                let admin = AdminClient::of(&target)?;
+                admin.post::<()>(&format!("/v1/nodes/{}/remove", find(&admin, &id)?), &())?;
+                println!("{id} is removed. If it is started again, it joins as a new node.");
                 Ok(())
             }
             Some(Command::List { target }) => {
@@ -85,16 +100,34 @@ impl Args {
     }
 }
 
-fn print_members(members: Vec<Member>) {
-    let row = |[id, state, zone, rack, address, holds]: [&str; 6]| {
-        println!("{id:<6} {state:<9} {zone:<10} {rack:<10} {address:<24} {holds}");
+/// Refuses a name that has only its number in common with the node's own. The map has no names or
+/// versions before format 8.
+fn find(admin: &AdminClient, node: &NodeName) -> anyhow::Result<NodeId> {
+    let Some(name) = node.name() else { return Ok(node.id) };
+    let members: Vec<Member> = admin.get("/v1/nodes")?;
+    let is_another = |it: &Member| {
+        it.id == node.id && it.labels.version.is_some() && it.labels.name.as_ref() != Some(&name)
     };
-    row(["node", "state", "zone", "rack", "peer address", "holds"]);
-    for Member { id, address, location, state, is_meta_member, shards } in members {
+    ensure!(!members.iter().any(is_another), "there is no {name}; see `stratum node list`");
+    Ok(node.id)
+}
+
+fn print_members(members: Vec<Member>) {
+    // The column of names is left out if no node has one.
+    let names = members.iter().filter_map(|it| it.labels.name.as_ref());
+    let width = names.map(|name| name.len().max("name".len()) + 1).max().unwrap_or(0);
+    let row = |[id, name, state, zone, rack, address, holds]: [&str; 7]| {
+        println!(
+            "{id:<6} {name:<width$.width$}{state:<9} {zone:<10} {rack:<10} {address:<24} {holds}"
+        );
+    };
+    row(["node", "name", "state", "zone", "rack", "peer address", "holds"]);
+    for Member { id, labels, address, location, state, is_meta_member, shards } in members {
         let meta_store = is_meta_member.then(|| "MetaStore".to_owned());
         let holds = listed(meta_store.into_iter().chain(shards.iter().map(ToString::to_string)));
-        let [zone, rack] =
-            [&location.zone, &location.rack].map(|it| if it.is_empty() { "-" } else { it });
-        row([&id.to_string(), &format!("{state:?}").to_lowercase(), zone, rack, &address, &holds]);
+        let (name, state) = (labels.name.unwrap_or_default(), format!("{state:?}").to_lowercase());
+        let [name, zone, rack] =
+            [&name, &location.zone, &location.rack].map(|it| if it.is_empty() { "-" } else { it });
+        row([&id.to_string(), name, &state, zone, rack, &address, &holds]);
     }
 }

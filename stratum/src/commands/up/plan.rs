@@ -59,6 +59,8 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
             port,
             zone: args.zones.map_or(String::new(), |zones| format!("z{}", index % zones + 1)),
             rack: String::new(),
+            name: None,
+            health_port: None,
             members_file: None,
             seeds: Default::default(),
             tls: authority.as_ref().map(issue).transpose()?,

@@ -8,7 +8,9 @@ use tokio::net::TcpSocket;
 
 use super::driver::{Driver, Language, Order, PATIENCE};
 use super::scripted_node::ScriptedNode;
-use super::scripted_node::Step::{self, Apply, Disown, End, Fail, FallSilent, HangUp, Hold};
+use super::scripted_node::Step::{
+    self, Apply, Disown, End, Fail, FallSilent, HangUp, Hold, Postpone,
+};
 
 const UNKNOWN: &str = "OutcomeUnknown";
 const FINAL: [(Code, &str); 4] = [
@@ -24,6 +26,7 @@ super::for_every_client!(
     retries_a_write_under_its_first_id,
     never_says_that_a_write_in_doubt_changed_nothing,
     names_the_failure_of_a_write_that_changed_nothing,
+    waits_as_long_as_a_quota_says,
     replaces_a_session_that_has_expired,
     opens_the_next_session_where_the_last_was_refused,
     is_refused_if_no_node_listens,
@@ -106,6 +109,16 @@ fn names_the_failure_of_a_write_that_changed_nothing(language: Language) {
         let steps = [Fail(refusal), Fail(Code::Overloaded), Fail(code)];
         assert_eq!(scene.write_without_doubt(&steps).0, name);
     }
+}
+
+fn waits_as_long_as_a_quota_says(language: Language) {
+    let scene = Scene::new(language);
+    assert_eq!(scene.write(&[Postpone(1), Apply], PATIENCE).0, "ok");
+    // On a busy machine the first attempt may time out, or never be made.
+    assert!(comes_true(|| {
+        let (outcome, attempts) = scene.write(&[Postpone(60_000), Apply], BRIEF);
+        outcome == "Refused" && attempts.len() == 1
+    }));
 }
 
 fn replaces_a_session_that_has_expired(language: Language) {

@@ -24,6 +24,8 @@ pub enum Step {
     /// It answers that the sum is 1.
     Apply,
     Fail(Code),
+    /// It refuses as a quota does, and says to wait for so many milliseconds.
+    Postpone(u32),
     /// It says that the session is not this cluster's, as one that was restored does.
     Disown,
     /// It ends the call, or the whole pipeline, with a status that stands for no failure.
@@ -197,6 +199,12 @@ impl Connection {
                 return Ok(Ok(pb::WriteResponse { applied: true, version: 1, rows, unmet: None }));
             }
             Step::Fail(code) => return Ok(Err(code.because("as the script says"))),
+            Step::Postpone(retry_after_ms) => {
+                return Ok(Err(pb::Failure {
+                    retry_after_ms,
+                    ..Code::Overloaded.because("over quota")
+                }));
+            }
             Step::Disown => return Ok(Err(Code::Invalid.because("we did not issue that session"))),
             Step::End(status) => return Err(Status::new(status, "as the script says")),
             Step::HangUp => self.hang_up.notify_one(),

@@ -3,3 +3,5 @@
 mod browser;
 mod console;
 mod deploy;
+mod installing;
+mod nodes;

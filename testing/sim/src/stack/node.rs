@@ -111,6 +111,7 @@ impl StackSystem {
             peer_address: address(id),
             frontends: Default::default(),
             location: self.upkeep.map(|it| it.location(id)).unwrap_or_default(),
+            labels: Default::default(),
         };
         Settings {
             cluster: "sim".into(),

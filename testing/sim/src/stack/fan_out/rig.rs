@@ -47,7 +47,13 @@ impl Nodes {
             cluster: "sim".into(),
             secret: b"secret".into(),
             id,
-            record: NodeRecord { peer_address: address(id), frontends, location }.of_this_build(),
+            record: NodeRecord {
+                peer_address: address(id),
+                frontends,
+                location,
+                labels: Default::default(),
+            }
+            .of_this_build(),
             listen: address(id),
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),

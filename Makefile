@@ -24,7 +24,8 @@ up: compilers
 
 # The Debian package, of the profile-guided build unless you give a PROGRAM.
 package: compilers
-	scripts/package "$(or $(PROGRAM),$$(scripts/build-guided | tail -n 1))" target
+	$(if $(PROGRAM),,scripts/build-guided)
+	scripts/package "$(or $(PROGRAM),target/guided/stratum)" target
 
 # The loop. Naming a test gives the dependencies the features that they have in tests, so that no crate is compiled twice.
 program: compilers

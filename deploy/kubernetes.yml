@@ -120,6 +120,8 @@ spec:
           # There is no liveness probe, since a restart does not help a node that waits or catches up.
           resources:
             requests: {cpu: "4", memory: 8Gi}
+            # The stores take half of this. Without it they would take half of the machine.
+            limits: {memory: 8Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

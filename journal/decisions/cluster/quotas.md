@@ -112,6 +112,8 @@ entries of expiry that outlive their rows. A database now names the prefixes of 
 Only the last was built. The line moves at the quota's rate, so no more calls are asked back than could be let in, and the nodes get at most what is offered plus the quota.
 It reserves nothing, so a node keeps no state for a call. A call whose turn is past its deadline sleeps until that deadline: to fail at once would speed up a caller that loops.
 
+`stratum table import` has 8,192 writes under way, so under a quota most reached their deadline, and it stopped. It now sends a refused write again for as long as others get through.
+
 **`Header::Recall` is gone.** The stack could already refuse a command in log order (`Attachments::refuse`), and does that better: it drops the command's body from the entry,
 and checks that the shard still owns the place. With `Recall`, a retry that reached a parent after a split would have been denied though the child had applied it. That was found by reading.
 It is in the serving path now, so transactions and other people's databases get it too.

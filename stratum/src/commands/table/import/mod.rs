@@ -20,6 +20,7 @@ use std::fs::File;
 use std::io::{self, Cursor, Read, Seek};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
@@ -207,9 +208,10 @@ fn read_ahead(
 
 async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Result<Samples> {
     let (share, mut writing) = (writes.len().div_ceil(lanes.len()), JoinSet::new());
+    let progress = Arc::new(AtomicU64::new(0));
     for table in lanes {
         let own = writes.split_off(writes.len().saturating_sub(share));
-        writing.spawn(write_all(table.clone(), own));
+        writing.spawn(write_all(table.clone(), own, progress.clone()));
     }
     let mut samples = Samples::default();
     for written in writing.join_all().await {
@@ -218,10 +220,16 @@ async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Resu
     Ok(samples)
 }
 
-async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> {
-    let table = &table;
+/// `progress` counts the pieces that all lanes have written.
+async fn write_all(
+    table: Table,
+    writes: Vec<Write>,
+    progress: Arc<AtomicU64>,
+) -> anyhow::Result<Samples> {
+    let (table, progress) = (&table, &*progress);
     let write = |Write { partition, mutations, first_line, lasting }| async move {
-        let written = write_in_pieces(table, partition, &mutations).await.map(|it| (lasting, it));
+        let written =
+            write_in_pieces(table, partition, &mutations, progress).await.map(|it| (lasting, it));
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };
     let mut writing = stream::iter(writes).map(write).buffer_unordered(WRITES_IN_FLIGHT);
@@ -238,12 +246,19 @@ async fn write_in_pieces(
     table: &Table,
     partition: Bytes,
     mut rest: &[Mutation],
+    progress: &AtomicU64,
 ) -> Result<u64, Error> {
     let (mut count, mut first_version) = (rest.len(), u64::MAX);
     while !rest.is_empty() {
         let (piece, after) = rest.split_at(count.min(rest.len()));
+        let before = progress.load(Relaxed);
         match table.write(partition.clone(), piece.to_vec()).await {
-            Ok(written) => (rest, first_version) = (after, first_version.min(written.version)),
+            Ok(written) => {
+                progress.fetch_add(1, Relaxed);
+                (rest, first_version) = (after, first_version.min(written.version));
+            }
+            // Others have had their turn meanwhile, as under a quota.
+            Err(Error::Refused(_)) if progress.load(Relaxed) > before => {}
             Err(Error::Invalid(_)) if piece.len() > 1 => count = piece.len() / 2,
             Err(why) => return Err(why),
         }

@@ -64,7 +64,7 @@ pub(crate) struct Shared<D: Database> {
     pub run_queue: RunQueue,
     pub costly_calls: CostlyCalls,
     pub counters: Counters,
-    pub transactions: Coordination,
+    pub transactions: Coordination<D>,
     pub local_streams: LocalStreams,
     pub meters: DatabaseMeters,
     /// Whether the task that finishes other nodes' changes of settings has been started.

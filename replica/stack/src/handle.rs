@@ -36,9 +36,10 @@ impl<D: Database> Handle<D> {
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
         let mut proposal = Proposal::of_command::<D>(command, None);
-        let Description { priority, needs_clock_poll, needs_clock_poll_in_format_7, .. } =
-            D::describe(command);
-        proposal.0.priority = priority;
+        let Description {
+            priority, needs_clock_poll, needs_clock_poll_in_format_7, digest, ..
+        } = D::describe(command);
+        (proposal.0.priority, proposal.0.digest) = (priority, digest);
         if needs_clock_poll || needs_clock_poll_in_format_7 {
             // Before that feature every batch waits for a poll.
             let is_dated = self.replica.format().has(Feature::LifetimesAreDated);
@@ -171,6 +172,18 @@ impl<D: Database> Proposing<'_, D> {
     /// Adds all that came with a command from elsewhere, such as from another node.
     pub fn with_all(mut self, attachments: &Attachments) -> Self {
         self.proposal.0.attachments.extend(attachments);
+        self
+    }
+
+    /// Gives it a [digest](Proposal::digest) in place of the command's, if that is only part of a request.
+    pub fn known_by(mut self, digest: u64) -> Self {
+        self.proposal.0.digest = Some(digest);
+        self
+    }
+
+    /// Gives it a priority in place of the command's, likewise.
+    pub fn of_priority(mut self, priority: Priority) -> Self {
+        self.proposal.0.priority = priority;
         self
     }
 

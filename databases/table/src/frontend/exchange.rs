@@ -4,24 +4,28 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use prost::Message;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
 use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
-use stratum_stack::Dataset;
+use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{Failure, Mutation};
-use stratum_table_api::shallow::{TransactResponse, reply::Response};
+use stratum_table_api::shallow::reply::Response;
+use stratum_types::wire;
 
+use super::global::look_ups::{LookUp, Next};
+use super::global::writes::minds;
 use super::metering::{self, Admission};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
-use super::{Frontend, checks, find, rights, transactions, writes};
-use crate::Table;
+use super::{Frontend, checks, find, global, rights, transactions, translate, writes};
+use crate::state::global::GlobalIndex;
+use crate::{Command, Table};
 
 const MUTATION_BYTES: usize = 512;
 /// A transaction's part has a future, a job and a copy at its coordinator.
@@ -37,13 +41,21 @@ pub(super) struct Exchange {
     last_name: String,
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
-    transactions: FuturesUnordered<BoxFuture<'static, (Owed, Result<TransactResponse, Failure>)>>,
+    /// The global indexes of the last table with settings that was written, with the revision of those.
+    last_indexes: Option<((DatasetId, u64), Vec<GlobalIndex>)>,
+    /// Those that take several steps, such as transactions.
+    long_calls: FuturesUnordered<BoxFuture<'static, (Owed, Result<Ended, Failure>)>>,
     pub outbox: Outbox,
     /// When the message came whose calls are being admitted.
     pub arrived: Instant,
 }
 
 type Stranger = (Owed, Request, usize, Result<Arc<Dataset>, Failure>);
+
+enum Ended {
+    Written(Answer<Table>),
+    With(Response),
+}
 
 impl Exchange {
     pub fn new(frontend: Arc<Frontend>, permit: Permit) -> Self {
@@ -54,7 +66,8 @@ impl Exchange {
             last_table: None,
             last_name: String::new(),
             strangers: FuturesUnordered::new(),
-            transactions: FuturesUnordered::new(),
+            last_indexes: None,
+            long_calls: FuturesUnordered::new(),
             frontend,
             permit,
         }
@@ -149,19 +162,58 @@ impl Exchange {
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             }
         }
-        if !self.transactions.is_empty() {
-            self.answer_transactions(context);
+        loop {
+            if !self.long_calls.is_empty() {
+                self.answer_long_calls(context);
+            }
+            let is_done = self.calls.advance(context, &mut self.outbox);
+            if self.outbox.look_ups.is_empty() {
+                return is_done;
+            }
+            self.continue_look_ups();
         }
-        self.calls.advance(context, &mut self.outbox)
     }
 
-    fn answer_transactions(&mut self, context: &mut Context) {
-        while let Poll::Ready(Some((owed, answer))) =
-            pin!(tokio::task::unconstrained(self.transactions.next())).poll(context)
+    /// The second step counts as a call of its own, so that quotas see the row's bytes.
+    fn continue_look_ups(&mut self) {
+        for (tag, look_up, entries) in std::mem::take(&mut self.outbox.look_ups) {
+            let bytes = look_up.bytes() + entries.as_ref().map_or(0, wire::size);
+            let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
+                self.outbox.shed(tag);
+                continue;
+            };
+            let call = Call { table: &look_up.name, ..Effect::Read.on(b"") };
+            if let Err(over) = self.served().meter().check(&mut owed.ticket, call) {
+                self.outbox.refuse(self.calls.withdraw(owed), metering::refusal(over));
+                continue;
+            }
+            match look_up.next(&self.frontend, &self.permit, entries) {
+                Next::Get(read) => self.calls.read(owed, read),
+                Next::Finish(rest) if self.calls.admit_more(&mut owed, PART_BYTES) => {
+                    self.await_reply(owed, rest.map(|it| it.map(Response::LookUp)));
+                }
+                Next::Finish(_) => self.outbox.shed(self.calls.withdraw(owed)),
+            }
+        }
+    }
+
+    fn await_reply(
+        &mut self,
+        owed: Owed,
+        answering: impl Future<Output = Result<Response, Failure>> + Send + 'static,
+    ) {
+        self.long_calls.push(Box::pin(answering.map(|answer| (owed, answer.map(Ended::With)))));
+    }
+
+    fn answer_long_calls(&mut self, context: &mut Context) {
+        while let Poll::Ready(Some((mut owed, answer))) =
+            pin!(tokio::task::unconstrained(self.long_calls.next())).poll(context)
         {
+            let answer = std::mem::take(&mut owed.ticket).end_with(answer);
             let tag = self.calls.withdraw(owed);
             match answer {
-                Ok(response) => self.outbox.reply(tag, &Response::Transact(response)),
+                Ok(Ended::Written(answer)) => self.outbox.written(tag, answer),
+                Ok(Ended::With(response)) => self.outbox.reply(tag, &response),
                 Err(failure) => self.outbox.refuse(tag, failure),
             }
         }
@@ -185,12 +237,19 @@ impl Exchange {
             Request::Transact(request) => {
                 let answering =
                     transactions::answer(self.frontend.clone(), permit.clone(), request, refusal);
-                return self.transactions.push(Box::pin(async move {
+                return self.await_reply(owed, async move {
                     let answer = answering.await;
                     let results = answer.iter().flat_map(|it| &it.results);
                     tickets.count_answers(results.map(Message::encoded_len));
-                    (owed, tickets.end_with(answer))
-                }));
+                    tickets.end_with(answer).map(Response::Transact)
+                });
+            }
+            Request::LookUp(request) => {
+                let checked = self.frontend.tables.check_format();
+                match checked.and_then(|()| LookUp::new(table, request)) {
+                    Ok(look_up) => return self.calls.read(owed, Read::entries(Arc::new(look_up))),
+                    Err(failure) => Err(failure),
+                }
             }
             Request::Scan(scan) => return self.calls.read(owed, Read::scan(table.id, scan)),
             Request::Write(write) => writes::prepare(&self.frontend, permit, table, write),
@@ -199,12 +258,37 @@ impl Exchange {
             }
         };
         match (prepared, refusal) {
+            (Ok((command, attachments)), None) if self.may_change_global_index(table, &command) => {
+                self.write_indexed(owed, command, attachments);
+            }
             (Ok((command, attachments)), None) => self.calls.propose(owed, command, attachments),
             (Ok((command, attachments)), Some(why)) => {
                 self.calls.recall(owed, command, attachments, why)
             }
             (Err(failure), _) => self.outbox.refuse(self.calls.withdraw(owed), failure),
         }
+    }
+
+    fn may_change_global_index(&mut self, table: &Dataset, write: &Command) -> bool {
+        let settings = (table.id, table.notes.configuration.revision);
+        if settings.1 == 0 {
+            return false;
+        }
+        self.last_indexes.take_if(|(last, _)| *last != settings);
+        let look = || (settings, global::indexes_of(table));
+        minds(&self.last_indexes.get_or_insert_with(look).1, write)
+    }
+
+    fn write_indexed(&mut self, mut owed: Owed, write: Command, attachments: Attachments) {
+        // It is copied for each of its steps, and most such writes have two or three parts.
+        if !self.calls.admit_more(&mut owed, 3 * (wire::size(&write) + PART_BYTES)) {
+            return self.outbox.shed(self.calls.withdraw(owed));
+        }
+        let tables = self.frontend.tables.by(self.permit.account());
+        self.long_calls.push(Box::pin(async move {
+            let answer = tables.write(write, attachments).await;
+            (owed, answer.map(Ended::Written).map_err(translate))
+        }));
     }
 }
 
@@ -214,6 +298,7 @@ fn decoded_bytes(request: &Request) -> usize {
         |all: &[Mutation]| all.len() * MUTATION_BYTES + checks::columns_named(all) * COLUMN_BYTES;
     match request {
         Request::Get(_) | Request::Scan(_) => 0,
+        Request::LookUp(look_up) => look_up.values.len() * COLUMN_BYTES,
         Request::Write(write) | Request::ConditionalWrite(write) => of(&write.mutations),
         Request::Transact(transaction) => {
             let parts = transaction.parts.iter();

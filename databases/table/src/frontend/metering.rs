@@ -34,7 +34,7 @@ pub(super) fn admit(
     };
     let (checked, has_id) = match request {
         Request::Get(get) => (check(call_of(&[], get.key.as_slice())), false),
-        Request::Scan(_) => (check(Effect::Read.on(b"")), false),
+        Request::Scan(_) | Request::LookUp(_) => (check(Effect::Read.on(b"")), false),
         Request::Write(write) | Request::ConditionalWrite(write) => {
             (check(call_of(&write.mutations, &[])), write.id.is_some())
         }

@@ -24,7 +24,10 @@ first, image, members = cluster.nodes[0], f"{cluster.root}/image", Path(cluster.
 cluster.ok("PUT", "/v1/tables/t")
 cluster.ok("PUT", row(0), {"v": "old"})
 second = ["--host", f"{first.entry['host'].rsplit('.', 1)[0]}.2", "--port", first.entry["http"].rsplit(":", 1)[1]]
-join = ["node", "join", first.entry["http"], *second, "--data", f"{cluster.dir}/n2", "--config", "/dev/null/n2.toml"]
+# It cannot be written, and `join` finds that out only after it has asked the cluster.
+config = Path(cluster.root, "n2.toml")
+config.symlink_to("missing/n2.toml")
+join = ["node", "join", first.entry["http"], *second, "--data", f"{cluster.dir}/n2", "--config", str(config)]
 if not CONTROL:
     need(subprocess.run([OLD, *join], capture_output=True, check=False).returncode, "the join did not fail")
 cluster.kill(first)

@@ -330,7 +330,9 @@ fn sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started() {
     let cluster = &start(1, &[MAY_GROW, "--tls"]);
     run_certs(cluster, &format!("node n2 {}", spare_host(cluster, 2)));
     // It is admitted, and then cannot write its config.
-    let mut join = join_command(cluster, 2, &["--id", "n2", "--config", "/dev/null/n2.toml"]);
+    let config = cluster.folder().join("joiner.toml");
+    std::os::unix::fs::symlink("missing/n2.toml", &config).unwrap();
+    let mut join = join_command(cluster, 2, &["--id", "n2", "--config", config.to_str().unwrap()]);
     join.arg("--certs").arg(certs(cluster));
     assert!(comes_true(|| {
         assert!(!join.output().unwrap().status.success());

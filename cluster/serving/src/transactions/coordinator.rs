@@ -153,7 +153,7 @@ impl<D: Database> Call<D> {
         age: Age,
         deadline: Instant,
     ) -> Result<(Decided, Option<Committed<D>>), Failure> {
-        let decider = self.parts.places[0];
+        let (decider, began) = (self.parts.places[0], self.served.host().now());
         let mut coordinating = Coordinating::begin(&self.served, &self.replica, decider, age)?;
         let attempt = coordinating.attempt;
         let tally = coordinating.prepare(&self.parts, deadline).await;
@@ -177,9 +177,7 @@ impl<D: Database> Call<D> {
         if outcome.as_ref().is_err_and(|why| why.kind == Held) {
             self.has_waited = true;
             let holding = (!votes.is_empty()).then_some(age);
-            let mut turn = Turn::new(decider, Rank::Write, holding, deadline);
-            let waiting = self.served.in_turn(&self.replica, &mut turn, || self.decide(&header));
-            outcome = Box::pin(waiting).await;
+            outcome = Box::pin(self.decide_in_turn(&header, holding, (began, deadline))).await;
         }
         let (decided, host) =
             (outcome.and_then(|it| Decision::split_from(&it)), self.served.host());
@@ -195,6 +193,26 @@ impl<D: Database> Call<D> {
             _ => coordinating.abort(),
         }
         Ok((decided?, None))
+    }
+
+    /// It gives way to an older holder only after as long again as the attempt has taken, which is two commits
+    /// and so the rest of any hold that is not stuck. A partition with a queue always has an older holder, and
+    /// to give way at once would have all that it decides begin again and again.
+    async fn decide_in_turn(
+        &self,
+        header: &Header,
+        holding: Option<Age>,
+        (began, deadline): (Instant, Instant),
+    ) -> Outcome {
+        let (now, decider) = (self.served.host().now(), self.parts.places[0]);
+        let patient_until = deadline.min(now + PAUSE_MAX.min(now - began));
+        let mut turn = Turn::new(decider, Rank::Write, None, patient_until);
+        let outcome = self.served.in_turn(&self.replica, &mut turn, || self.decide(header)).await;
+        if !outcome.as_ref().is_err_and(|why| why.kind == Unavailable) {
+            return outcome;
+        }
+        let mut turn = Turn::new(decider, Rank::Write, holding, deadline);
+        self.served.in_turn(&self.replica, &mut turn, || self.decide(header)).await
     }
 
     fn decide(&self, header: &Header) -> impl Future<Output = Outcome> + use<D> {

@@ -103,7 +103,7 @@ The last is the price: real deadlocks last longer, for callers who name busy par
 It has not been timed on a quiet one.
 
 ## What is left
-- An overload with skew still wastes half of its Decides or more. Those that are refused as held could close the window, or wait before they prepare.
+- An overload with skew still wastes about half of its Decides. Those that are refused as held could close the window, or wait before they prepare.
 - Plain reads' p99 beside skewed transactions is just over 10 ms. About 1% meet an intent, and wait for up to two commits. Reads that ask the decider are modelled, and not built.
 - 80,000 a second would take 32 cores for the servers alone. A repeat prepares before its session answers. Read-only transactions go through the log.
 - The command line takes no ID of the caller's own. Transactions across databases, and a Java client.

@@ -7,13 +7,14 @@ one to each machine in turn. The MetaStore begins on the first five, and the nam
   "rows": 100000000, "shards": 78, "table_threads": 2,
   "scale": 400,                          how many of Kestrel's servers the load is for
   "servers": [{"host": "a1", "zone": "a", "count": 3}, ...],
-  "table_clients": ["c1", ...], "session_clients": ["s1", ...]
+  "table_clients": ["c1", ...], "session_clients": ["s1", ...],
+  "tuning": {"threads": 2}               optional: settings in place of the defaults
 }
 """
 
 import json
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -57,6 +58,7 @@ class Layout:
     table_clients: list[str]
     session_clients: list[str]
     bind: str = ""
+    tuning: Json = field(default_factory=dict)
 
     @classmethod
     def read(cls, file: Path) -> Self:

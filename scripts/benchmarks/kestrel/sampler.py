@@ -17,7 +17,8 @@ SECTOR_BYTES = 512
 METRIC = re.compile(r'^stratum_(\w+?)(?:_total)?\{(?:.*limit="(\w+)")?.*\} (\S+)$', re.MULTILINE)
 KEPT_METRICS = re.compile(
     r"(storage_commit|entry|namespace_request)_seconds_(sum|count)|write_wait_seconds|storage_written_bytes|log_(barrier_rounds|seals|backfill_bytes)"
-    r"|table_(calls|cold_gets|forwarded|shed)|namespace_(received|connections)|replica_lag_seconds|snapshots_installed|shard_moves|store_bytes|meta_campaigns"
+    r"|table_(calls|cold_gets|forwarded|shed)|namespace_(received|connections)|gateway_streams(_opened)?"
+    r"|replica_lag_seconds|snapshots_installed|shard_moves|store_bytes|meta_campaigns"
 )
 
 
@@ -53,22 +54,24 @@ def network() -> dict[str, float]:
 
 
 def programs() -> dict[str, float]:
-    """The seconds that the servers and the clients ran, and that their threads were ready and had no core."""
-    seconds = Counter[str]()
+    """The seconds that the servers and the clients ran, also by the names of threads, and that their threads were ready and had no core."""
+    nanoseconds = Counter[str]()
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             name, _, rest = (process / "stat").read_text().partition("(")[2].rpartition(")")
             if name.startswith(("stratum", "referee")):
                 user, system = (int(it) for it in rest.split()[11:13])
-                queued = sum(map(nanoseconds_queued, (process / "task").iterdir()))
-                seconds.update({"own user": user, "own system": system, "own queued": queued * TICKS_A_SECOND // 10**9})
-    return {name: ticks / TICKS_A_SECOND for name, ticks in seconds.items()}
+                nanoseconds.update({"own user": user * 10**9 // TICKS_A_SECOND, "own system": system * 10**9 // TICKS_A_SECOND})
+                for thread in (process / "task").iterdir():
+                    nanoseconds.update(nanoseconds_of(thread))
+    return {name: round(it / 1e9, 2) for name, it in nanoseconds.items()}
 
 
-def nanoseconds_queued(thread: Path) -> int:
+def nanoseconds_of(thread: Path) -> dict[str, int]:
     with suppress(OSError):
-        return int((thread / "schedstat").read_text().split()[1])
-    return 0
+        ran, queued = (int(it) for it in (thread / "schedstat").read_text().split()[:2])
+        return {f"thread {(thread / 'comm').read_text().strip()}": ran, "own queued": queued}
+    return {}
 
 
 def metrics(server: Server) -> dict[str, float]:

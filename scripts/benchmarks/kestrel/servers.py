@@ -44,6 +44,7 @@ def start(machine: Machine, server: Server, data: Path) -> None:
 
 def config(machine: Machine, server: Server, data: Path) -> str:
     seeds = "\n".join(f'{it.name} = "{it.address(PEER)}"' for it in machine.layout.servers[:META_MEMBERS])
+    tuning = "\n".join(f"{name} = {json.dumps(value)}" for name, value in machine.layout.tuning.items())
     return f"""cluster = "kestrel"
 secret = "only for a benchmark"
 node = "{server.name}"
@@ -55,4 +56,6 @@ zone = "{server.zone}"
 rack = "{server.host}"
 [seeds]
 {seeds}
+[tuning]
+{tuning}
 """

@@ -74,6 +74,11 @@ func (r *routes) pick(partition []byte, effect effect, tried []*node) *node {
 			return candidate
 		}
 	}
+	// The second replica of a shard whose first is silent is outside the budget of detours, since a lost
+	// zone takes a third of all shards' leaders at once, and it at most doubles the connections.
+	if len(writers) > 1 && !isTrusted(writers[0]) {
+		writers[1].wasCalled.Store(true)
+	}
 	return r.client.nodes.pick(writers, tried)
 }
 

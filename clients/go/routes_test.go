@@ -2,6 +2,7 @@ package stratum
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -47,6 +48,20 @@ func TestACallGoesToItsShardsBestNodeThatHasNotFailed(t *testing.T) {
 	expect(t, slices.Contains(n[:3], r.pick(nil, changes, n[:3])), true)
 	client.nodes.troubleBegan, client.nodes.troubleSeen = time.Now().Add(-failoverTime), time.Now().Add(time.Hour)
 	expect(t, r.pick(nil, changes, n[:3]).address, "given.invalid:1")
+}
+
+func TestOnlyTheSecondReplicaOfALostLeaderNeedsNoDetour(t *testing.T) {
+	client := must(New(Config{Nodes: []string{"given.invalid:1"}}))
+	defer client.Close()
+	r := client.Table("t").routes
+	n := r.resolve([]string{"lost.invalid:1", "second.invalid:1", "third.invalid:1"})
+	r.isFetching.Store(true)
+	r.current.Store(&routeSet{routes: []route{{Route: &pb.Route{LastHash: math.MaxUint64}, writers: n}}})
+	expect(t, r.pick(nil, changes, nil).address, n[0].address)
+	n[0].small.suspect.Store(true)
+	client.nodes.detoursPaid = time.Now().Add(time.Hour)
+	expect(t, r.pick(nil, changes, nil).address, n[1].address)
+	expect(t, r.pick(nil, changes, n[1:2]).address, n[1].address)
 }
 
 func TestCallsThatFailEverywhereDoNotSpreadOverTheCluster(t *testing.T) {

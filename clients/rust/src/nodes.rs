@@ -63,7 +63,7 @@ impl Node {
         self.small.was_heard() || self.large.was_heard()
     }
 
-    fn is_suspect(&self) -> bool {
+    pub fn is_suspect(&self) -> bool {
         self.small.is_suspect() | self.large.is_suspect()
     }
 }

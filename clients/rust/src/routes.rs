@@ -52,11 +52,17 @@ impl Route {
             self.writers.iter().cloned().partition(|node| node.is_open());
         let again = || first_usable(&open, rand::random::<u32>() as usize, &[]);
         first_usable(&open, 0, tried).or_else(|| match first_usable(&closed, 0, tried) {
-            Some(node) if nodes.may_open_detour() => Some(node),
+            Some(node) if self.is_stand_in(&node) || nodes.may_open_detour() => Some(node),
             _ if tried.len() == TRIED_MAX && nodes.may_leave_shard() => None,
             Some(_) => again().or_else(|| self.writers.iter().find(|it| it.was_heard()).cloned()),
             None => again(),
         })
+    }
+
+    /// The second replica of a shard whose first is silent. It is outside the budget of detours, since
+    /// a lost zone takes a third of all shards' leaders at once, and it at most doubles the connections.
+    fn is_stand_in(&self, node: &Arc<Node>) -> bool {
+        matches!(&self.writers[..], [first, second, ..] if Arc::ptr_eq(second, node) && first.is_suspect())
     }
 }
 
@@ -176,6 +182,23 @@ mod tests {
         // Besides the best node of each shard, there are eight detours and five contacts.
         assert!(nodes_tried(40, 5).await.len() <= 40 + 8 + 5);
         assert!(nodes_tried(0, 0).await.len() <= 5);
+    }
+
+    #[tokio::test]
+    async fn only_the_second_replica_of_a_lost_leader_needs_no_detour() {
+        let client = Client::new(["127.0.0.1:1"]).unwrap();
+        let writers = Vec::from(["lost", "second", "third"].map(|name| client.nodes().at(name)));
+        let route = Route { last_hash: u64::MAX, readers: Vec::new(), writers: writers.clone() };
+        let get = Request::Get(GetRequest::default());
+        // An address without a port cannot be dialled.
+        while !writers[0].is_suspect() {
+            let _ = writers[0].link_for(&get).call(&get, Instant::now() + AGE_MAX).await;
+        }
+        tokio::time::pause();
+        while client.nodes().may_open_detour() {}
+        let detour = |tried| route.detour(client.nodes(), tried).map(|it| it.address.clone());
+        assert_eq!(detour(&[]).as_deref(), Some("second"));
+        assert_ne!(detour(&writers[1..2]).as_deref(), Some("third"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -220,6 +220,14 @@ impl SimMachine {
         self.world.lock().machines[self.id].isolated_work_hangs = hung;
     }
 
+    /// From now on it says that other work takes this percent of its cores. Nothing runs slower for that.
+    pub fn set_cores_taken(&self, percent: u8) {
+        let mut world = self.world.lock();
+        let now = world.now;
+        let cores = &mut world.machines[self.id].cores;
+        *cores = Some(cores.unwrap_or_default().taken_from(now, percent));
+    }
+
     /// From now on it loses the packets of over 1,400 bytes that it sends, as with a wrong MTU.
     pub fn lose_large_packets(&self) {
         self.world.lock().network.losing_large_packets.insert(self.id);

@@ -20,6 +20,7 @@
 //! Set `RUST_LOG` to see a run's `tracing` output, with the time and the machine on each line.
 
 mod clock;
+mod cores;
 mod disk;
 mod executor;
 mod logging;

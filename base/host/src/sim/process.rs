@@ -93,6 +93,11 @@ impl Machine for Process {
         Arc::new(self.clone())
     }
 
+    fn idle_time_of_each_core(&self) -> Option<Duration> {
+        let world = self.world.lock();
+        world.machines[self.id.machine].cores.map(|cores| cores.idle_time(world.now))
+    }
+
     fn may_contain(&self, panic: &(dyn Any + Send)) -> bool {
         !panic.is::<Crashed>() && self.world.lock().contains_panics
     }

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::oneshot;
 
 use super::clock::Clock;
+use super::cores::Cores;
 use super::disk::Drive;
 use super::network::{Fabric, Route};
 use super::tasks::Tasks;
@@ -55,6 +56,8 @@ pub(super) struct MachineState {
     pub status: Status,
     pub polls_until_pause: Option<u32>,
     pub isolated_work_hangs: bool,
+    /// None until a test has some of them taken.
+    pub cores: Option<Cores>,
     pub clock: Clock,
     pub drive: Drive,
     /// They die with the power, and stay when the disk is changed.
@@ -110,6 +113,7 @@ impl World {
                 status: Status::NoProcess,
                 polls_until_pause: None,
                 isolated_work_hangs: false,
+                cores: None,
                 clock: Clock::new(self.now, uptime),
                 drive: Drive::default(),
                 watermarks: BTreeMap::new(),

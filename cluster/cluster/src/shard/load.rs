@@ -11,7 +11,8 @@ use stratum_stack::{Claim, Load, Replica};
 use stratum_store::COMPACTION_BYTES_MAX;
 use stratum_types::LogId;
 
-use super::hot_reads::{Busyness, Heat};
+use super::busyness::Busyness;
+use super::hot_reads::Heat;
 use crate::Node;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -64,10 +65,10 @@ impl Meter {
 impl Node {
     pub(crate) async fn measure_loads(&self) {
         let mut meters = BTreeMap::<LogId, Meter>::new();
-        let (mut busyness, _handler) = Busyness::serve(self);
+        let (busyness, _handler) = Busyness::serve(self);
         loop {
             self.host().tick(TICK).await;
-            let is_saturated = busyness.measure(self.host());
+            let (cores, mut led) = (Busyness::measure(&busyness, self.host()), Vec::new());
             let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
             meters.retain(|shard, _| shards.contains(shard));
             for replica in shards.into_iter().filter_map(|shard| self.replica(shard)) {
@@ -89,8 +90,16 @@ impl Node {
                     false
                 });
                 if replica.members().leader == self.id() {
-                    self.spread_reads_if_hot(&replica, load, is_saturated, &mut meter.heat).await;
+                    led.push((replica, load));
                 }
+            }
+            let loads = led.iter().map(|(replica, load)| (replica.shard(), *load));
+            if cores.is_crowded() && self.leave_crowd(loads).await {
+                continue;
+            }
+            for (replica, load) in led {
+                let Some(Meter { heat, .. }) = meters.get_mut(&replica.shard()) else { continue };
+                self.spread_reads_if_hot(&replica, load, cores.is_saturated(), heat).await;
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Keeps open the logs and replicas that the map puts on this node, and no others.
 
+mod busyness;
+mod crowding;
 mod databases;
 mod deferred_trims;
 mod hot_reads;

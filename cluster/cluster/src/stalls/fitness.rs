@@ -1,4 +1,4 @@
-//! What a stalled or stopping node asks its peers. Nothing is sent while all is well.
+//! What a stalled, crowded or stopping node asks its peers. Nothing is sent while all is well.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use crate::Node;
 const ANSWER_WAIT: Duration = Duration::from_millis(300);
 /// A replica that has stepped down says so at each tick, and is passed over for this long after.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
+/// A node that has given a lead away for want of cores asks for none for this long.
+const CROWDED_FOR: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
 struct AskFitness {
@@ -40,7 +42,7 @@ pub(super) enum Fitness {
     Unfit,
     /// It can store the log, but has no replica that makes progress.
     LogOnly,
-    /// Its replica of this shard makes progress, and one of another does not.
+    /// Its replica of this shard makes progress, and one of another does not. Or it was lately crowded.
     FailedElsewhere,
     Fit,
 }
@@ -67,6 +69,14 @@ impl Node {
         self.peers().call(node, &request, ANSWER_WAIT).await == Ok(Fitness::Fit)
     }
 
+    pub(crate) fn note_crowded(&self) {
+        self.stalls().lock().crowded_at = Some(self.host().now());
+    }
+
+    fn was_lately_crowded(&self) -> bool {
+        self.stalls().lock().crowded_at.is_some_and(|then| self.host().now() - then < CROWDED_FOR)
+    }
+
     pub(crate) fn serve_fitness(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |asker, AskFitness { shard, has_stepped_down }, responder| {
@@ -91,7 +101,7 @@ impl Node {
             Fitness::Unfit
         } else if shard.is_some_and(|shard| self.runs_stack(shard) && !makes_progress(shard)) {
             Fitness::LogOnly
-        } else if self.stalls().lock().has_failed {
+        } else if self.was_lately_crowded() || self.stalls().lock().has_failed {
             Fitness::FailedElsewhere
         } else {
             Fitness::Fit

@@ -43,6 +43,8 @@ pub(crate) struct Stalls {
     has_failed: bool,
     /// Peers that have stepped down, and until when that is believed.
     passed_over: BTreeMap<(LogId, NodeId), Instant>,
+    /// When it last gave a lead away because other work had taken its cores.
+    crowded_at: Option<Instant>,
 }
 
 impl Stalls {

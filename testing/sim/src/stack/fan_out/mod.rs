@@ -1,6 +1,7 @@
 //! What the serving path does on all of a dataset's shards, tried with a database that has no code
 //! for it: listings, settings, drops and watches, while shards split and move and the asking node dies.
 
+mod crowding;
 mod rig;
 mod shelf;
 mod under_load;

@@ -17,8 +17,9 @@ use crate::watermark::Word;
 
 const WORD_BYTES: usize = size_of::<AtomicU64>();
 const TMPFS_MAGIC: i128 = 0x0102_1994;
-/// With more files than this, a start removes those whose data folders have gone. Not sooner,
-/// since the folder of a neighbour that is restarting in another container looks gone too.
+/// Whoever makes one more than a multiple of this many files removes those whose data folders have gone.
+/// Not sooner, since the folder of a neighbour that is restarting in another container looks gone too.
+/// Nor at each start, since all of a machine's nodes would then open each other's files.
 const FILES_BEFORE_SWEEP: usize = 256;
 
 struct Mapped {
@@ -51,11 +52,14 @@ fn open_in(home: &Path, data: &Path, prefix: Prefix, name: &str) -> io::Result<W
     let path = home.join(format!("{}{name}", prefix(&data)?));
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     file.lock_shared()?;
+    let is_new = file.metadata()?.len() == 0;
     // This also allocates the page, so a store cannot find the file system full.
     let owner = data.as_os_str().as_bytes();
     file.write_all_at(owner, WORD_BYTES as u64)?;
     file.set_len((WORD_BYTES + owner.len()) as u64)?;
-    sweep(home)?;
+    if is_new {
+        sweep(home)?;
+    }
     Ok(Watermark::new(Mapped { map: MmapRaw::map_raw(&file)?, _lock: file }))
 }
 
@@ -87,7 +91,7 @@ fn path_prefix(data: &Path) -> io::Result<String> {
 
 fn sweep(home: &Path) -> io::Result<()> {
     let files: Vec<_> = fs::read_dir(home)?.flatten().collect();
-    if files.len() > FILES_BEFORE_SWEEP {
+    if files.len() > FILES_BEFORE_SWEEP && files.len() % FILES_BEFORE_SWEEP == 1 {
         // One that fails is in use, or was removed by another node.
         files.iter().for_each(|file| drop(remove_if_orphaned(file)));
     }
@@ -125,6 +129,18 @@ mod tests {
         assert_eq!(count(), FILES_BEFORE_SWEEP);
         open(last.path());
         assert_eq!((count(), open(stopped.path()).get()), (3, Some(7)));
+    }
+
+    #[test]
+    fn a_restart_sweeps_nothing() {
+        let [home, data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open = || open_in(home.path(), data.path(), prefix, "log").unwrap();
+        open().set(7);
+        for orphan in 0..FILES_BEFORE_SWEEP {
+            fs::write(home.path().join(orphan.to_string()), "").unwrap();
+        }
+        open();
+        assert_eq!(fs::read_dir(home.path()).unwrap().count(), FILES_BEFORE_SWEEP + 1);
     }
 
     #[test]

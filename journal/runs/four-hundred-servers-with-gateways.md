@@ -9,3 +9,78 @@ while 5% of them and then a zone are lost and return? Where does their time go, 
 
 One machine cannot say. On its 32 cores, 400 processes do about 20,000 calls a second, and it has no network, no disks of their own and no zones.
 Nor can a smaller cluster: the hottest key's load, the namespace's, and the number of shards that fail over at once all grow with the size.
+
+## The answer, at 753d9c29
+**Yes, but for the loss of a zone, and with no wrong answer.** With no fault, and with 21 servers cut off, all calls were done and none failed. At twice the load 99% were done.
+Without a zone, 0.7% of the tables' calls were shed, and shards stalled for up to 4.3 s, against goals of 0.1% and 2 s. No session expired.
+**The goal for latency is missed for writes**: the worst shard's p99 was 1.7 times the echo's for reads and 4.2 times for writes, against 2.5. The median shard's was 2.8 and 3.1 times.
+
+## The method
+It is [that of the last run](where-the-time-goes-on-400-servers.md#the-method), with the same 500 million rows, the same kind of machines and one run of each row. The program was a plain release build, 8b4f7620 by SHA-256.
+
+- 122 machines of four cores had three servers each. 24 had one, which was a gateway and also had its share of the table. The namespace had five of eight cores, and the MetaStore five of two.
+- The namespace had its whole load throughout. Last time it had half during the faults.
+- The lost zone had the MetaStore's leader, two of the namespace's replicas and eight gateways. It was cut off, killed 14 s later, and started again after 35 s.
+- The machines were held for 24 minutes, which is 330 core-hours.
+
+## Where the time goes
+The shares are of all 156 machines of servers, up to the 90%. *Sending* is the servers' system calls, and then interrupts and the tunnel. Limits are counted as last time.
+
+| phase | half | 90% | last | the limit | computing | sending | on disk | withheld | idle | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: 400 servers healthy, s | 3.7 | 3.8 | 4.0 | 2.0, when `init` was given | 1% | 1 + 4% | 0% | 5% | 89% | All waited for `init`, and then for their log's first seal. |
+| loading: 78 shards filled, s | 119 | 172 | 214 | 39, by the network | 20% | 19 + 18% | 2% | 5% | 36% | The three last were also the slowest shards afterwards, so their leaders' machines were slow. |
+| steady: reads' p50 by shard, ms | 30 | 65 | 191 | 11, 14 and 27 for an echo | 16% | 11 + 26% | 2% | 9% | 36% | The same three. |
+| the same: reads' p99 | 80 | 280 | 577 | 29, 73 and 345 | | | | | | Their leaders' machines were full. |
+| the same: writes' p50 | 31 | 66 | 209 | 11, 14 and 27, and a sync of 2 | | | | | | |
+| the same: writes' p99 | 84 | 273 | 1,417 | 27, 69 and 340 | | | | | | |
+| 21 servers cut off: writes' longest stall by shard, s | 0.8 | 1.1 | 1.3 | about 0.3 | 15% | 10 + 25% | 2% | 9% | 40% | Every shard had such a stall, so it was some client's own. With no fault it was 0.4, 0.5 and 1.1. |
+| they return: the same | 0.2 | 0.3 | 0.7 | a seal of three round trips | 14% | 10 + 25% | 2% | 9% | 40% | Full machines. |
+| a zone of 132 is lost: the same | 0.4 | 2.7 | 4.3 | about 0.3 | 12% | 8 + 20% | 1% | 7% | 52% | Logs were sealed within 0.3 s of the first miss. Their clients came late, and to full machines: see below. |
+| it returns: its servers healthy, s | 3.5 | 6.4 | 17 | 0.6, for the log that a machine had missed | 17% | 13 + 26% | 1% | 10% | 32% | A replica of the namespace, which replays on one core at about three times the live rate. |
+| all 400 are killed and started under load: healthy, s | 3.0 | 4.3 | 25 | 1.5 | 22% | 14 + 20% | 1% | 10% | 32% | Two replicas on one machine were catching up. Writes stalled for 6.3, 7.5 and 11 s, of which the kill and the start took 4. |
+| reading back: 78 shards, s | 50 | 60 | 95 | 30, by the clients' network | 26% | 12 + 14% | 1% | 6% | 41% | The hottest key's shard, which had split and was short of disk. |
+| comparing replicas, s | | | 44 | 6, by the disks | | | | | | Not looked into. |
+
+The last three rows had reads spread everywhere, as below.
+
+| | tables done, of 2,025,000 a second | shed; failed | servers' cores | median shard's reads, p50/p99 in ms | namespace done, of 225,000 | failed | its reads; writes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| echo | all | 0; 0 | 19 | 11/29 | | | |
+| just after loading, 20 s | all | 3,717; 3 | 184 | 35/84 | all | 0 | 16/82; 26/133 |
+| **steady**, 30 s | all | 1; 0 | 171 | 30/80 | all | 0 | 18/143; 28/202 |
+| 5% cut off, 25 s | all | 0; 0 | 158 | 30/65 | all | 0 | 17/72; 26/112 |
+| they return, 20 s | all | 0; 0 | 154 | 29/68 | all | 0 | 15/62; 23/97 |
+| a zone lost, 35 s | 2,009,000 | 499,031; 257 | 127 | 39/280 | 220,339 | 162,866 | 23/failed; 41/failed |
+| it returns, 45 s | all | 0; 0 | 171 | 41/135 | 224,911 | 3,635 | 27/2,499; 45/3,572 |
+| steady again, 16 s | all | 0; 0 | 154 | 39/99 | all | 0 | 17/120; 26/164 |
+| 1.5 times, 20 s | 3,031,000 of 3,038,000 | 8,168; 0 | 171 | 50/151 | all 337,500 | 29 | 24/125; 38/218 |
+| twice, 20 s | 4,003,000 of 4,050,000 | 744,087; 169 | 184 | 62/169 | 449,637 of 450,000 | 7,260 | 36/1,643; 66/4,686 |
+| once again, 20 s | all | 848; 0 | 150 | 35/93 | all | 0 | 16/153; 23/405 |
+| reads spread everywhere, 25 s | all | 0; 266 | 257 | 137/561 | 224,983 | 237 | 26/1,063; 39/1,413 |
+| the same, another zone lost, 25 s | 2,003,000 | 516,889; 119,310 | 197 | 99/438 | 220,797 | 104,871 | 42/failed; 64/failed |
+
+The whole load is **13,200 to 15,000 calls a second for each server core**, and twice the load 24,300. Every row was read back.
+79 of the 80 shards' replicas agreed. Of the other's five, four agreed and one was still waiting for a snapshot.
+
+### What they waited for
+| machines that lead | how many | idle | threads that wait for a core | table calls a second |
+| --- | --- | --- | --- | --- |
+| no shard | 77 | 54% | 0.7 | 1,200 |
+| one | 77 | 19% | 8 | 24,000 |
+| two | 2 | 7% | 14 | 36,000 |
+
+An entry took 12 ms, of which a sync is 2. Each second a leader made 350 entries, 470 read rounds and 15,600 packets, and 11% of its calls were cold gets.
+Of the servers' CPU, loops had 52%, syncs and other blocking work 25%, and cold reads 13%. The blocking work halved in the next three minutes, so some of it was left from the loading.
+The tunnel and interrupts took as much again as the servers themselves. The namespace's replicas used 6.5 cores, and a gateway about 0.4 for 9,400 calls a second.
+
+### What broke
+1. **Clients were slow to leave lost leaders.** A zone takes 26 leaders at once, and a client might dial only eight other replicas, and then one a second. For the rest it waited for new routes.
+2. **New leaders landed on machines that already had one**, twelve of them, and stayed. Those were 7 to 9% idle and shed calls, while their followers' machines were over half idle.
+   Reads were spread only from 95% busy, which six shards reached.
+3. **Spreading all reads is no cure.** With `spread_reads_above = 4000`, each client sends five times as many packets, and five replicas run read rounds. It took half as many cores again, and four times as long.
+4. **Sessions at the lost gateways failed until their clients noticed**, which takes two thirds of a session's timeout. That is the protocol's. But **our own script made it worse**: it listed the gateways by zone,
+   and a session tries the next in the list. So they tried each dead one in turn, and then 12,600 shared the first live one, whose tunnel was full. That is the p99 of 2.5 s. ZooKeeper's clients shuffle the list, and now the script does.
+5. **Followers took snapshots during the loading**, 36 times, since they did not gain on the log. With three stores on a disk, seven shards then refused writes for a while, and the controller began two repairs.
+6. **The hottest key's shard split after the restart**, when retries had raised its load. Its disks had no room for that and for a lost zone's log too, so its writes stalled for 14 and 17 s.
+7. **At twice the load the servers used 1.2 times the cores**, so most of their cost is still fixed. The shards whose leaders' machines were full shed the rest.

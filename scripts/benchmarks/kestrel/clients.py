@@ -1,6 +1,7 @@
 """The load. Tables get `stratum bench`, with the shipped client, and sessions get the referee. Both check every answer."""
 
 import json
+import random
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +56,8 @@ def offer_session_calls(machine: Machine, at: int, phases: Sequence[Phase], zook
     nodes = [{"id": it.name, "zookeeper": it.address(ZOOKEEPER), "http": it.address(HTTP)} for it in layout.servers if it.name in zookeepers]
     if machine.host not in layout.session_clients or not nodes:
         return
+    # A session that loses its node tries the next in this list, which ZooKeeper's own clients shuffle.
+    random.Random(machine.host).shuffle(nodes)
     allow_all_open_files()
     share = layout.scale / len(layout.session_clients)
     traffic = {"keys": {"zipf": 0.99}, "mix": NAMESPACE_MIX, "watchers": {"paths": 10, "per_path": 20}}

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from ..machine import Json
 from .layout import Layout, Phase
+from .servers import META_MEMBERS
 from .usage import Usage, describe, waits
 
 # Starts that are further apart than this belong to different events.
@@ -39,14 +40,17 @@ class Results:
     def show_machines(self, began: float, ended: float) -> None:
         used = {host: usage for host, samples in self.samples.items() if (usage := Usage(samples, began, ended)).cores}
         servers = [used[host] for host in {it.host for it in self.layout.servers} & used.keys()]
+        namespace = {it.host for it in self.layout.servers[META_MEMBERS : 2 * META_MEMBERS]}
         groups = {
-            "table servers": [it for it in servers if not it.rates["namespace_received"]],
-            "namespace servers": [it for it in servers if it.rates["namespace_received"]],
+            "all servers": servers,
+            "the namespace's servers": [it for it in servers if it.host in namespace],
+            "the sessions' servers": [it for it in servers if it.rates["namespace_received"]],
+            **{f"of {leads} leads, the servers": [it for it in servers if it.leads == leads] for leads in sorted({it.leads for it in servers})},
             "table clients": [used[it] for it in self.layout.table_clients if it in used],
             "session clients": [used[it] for it in self.layout.session_clients if it in used],
         }
         for name, machines in filter(lambda it: it[1], groups.items()):
-            print(f"  {name}: {describe(machines)}")
+            print(f"  {name}, on {len(machines)} machines: {describe(machines)}")
             if name.endswith("servers"):
                 print(f"    {waits(machines)}")
             print(f"    the least idle: {min(machines, key=lambda it: it.rates['cpu idle'] / it.cores)}")

@@ -9,6 +9,8 @@ from ..machine import Json
 from .sampler import CPU_STATES
 
 Rates = defaultdict[str, float]
+# Clients write at a shard's leader, so a server that proposes more is taken for one.
+LEADERS_ENTRIES_A_SECOND_MIN = 20
 
 
 class Usage:
@@ -24,10 +26,16 @@ class Usage:
                 for name, value in after.items():
                     # A counter falls when its process or its thread ends.
                     self.rates[name] += max(value - before.get(name, 0), 0) / seconds
+        self.leads = sum(entries(pairs, name) > LEADERS_ENTRIES_A_SECOND_MIN * seconds for name in samples[0]["servers"])
         self.cores = sum(self.rates[f"cpu {it}"] for it in CPU_STATES)
 
     def __str__(self) -> str:
         return f"{self.host} ({describe([self])})"
+
+
+def entries(pairs: Sequence[tuple[Json, Json]], server: str) -> float:
+    counts = ([sample["servers"][server].get("entry_seconds_count", 0) for sample in pair] for pair in pairs)
+    return float(sum(max(after - before, 0) for before, after in counts if before))
 
 
 def total(machines: Sequence[Usage]) -> Rates:
@@ -67,6 +75,7 @@ def waits(machines: Sequence[Usage]) -> str:
 
     queued = rates["own queued"] / len(machines)
     held = ", ".join(f"{name.split()[1]} {rate:.1f}" for name, rate in rates.items() if name.startswith("write_wait") and rate >= 0.05)
+    threads = ", ".join(f"{name.removeprefix('thread ')} {rate:.1f}" for name, rate in rates.items() if name.startswith("thread ") and rate >= 0.05)
     sync = statistics.median(1000 * it.rates["storage_commit_seconds_sum"] / max(it.rates["storage_commit_seconds_count"], 1e-9) for it in machines)
     counts = ["table_calls", "table_cold_gets", "table_forwarded", "log_barrier_rounds", "entry_seconds_count", "storage_commit_seconds_count", "disk reads"]
     counts += ["namespace_received", "tcp RetransSegs", "tcp ActiveOpens"]
@@ -74,5 +83,5 @@ def waits(machines: Sequence[Usage]) -> str:
         f"{queued:.1f} threads of each waited for a core; an entry took {mean_ms('entry'):.1f} ms, a sync {mean_ms('storage_commit'):.1f}"
         f" (on the median machine {sync:.1f}), a read of the disk {1000 * rates['disk reading'] / max(rates['disk reads'], 1):.1f},"
         f" a ZooKeeper call {mean_ms('namespace_request'):.1f}; logs whose writes were held, by limit: {held or 'none'};"
-        f" a second: {', '.join(f'{rates[it]:,.0f} {it}' for it in counts if rates[it] >= 1)}"
+        f" cores by thread: {threads}; a second: {', '.join(f'{rates[it]:,.0f} {it}' for it in counts if rates[it] >= 1)}"
     )

@@ -29,14 +29,14 @@ The shares are of all 156 machines of servers, up to the 90%. *Sending* is the s
 | phase | half | 90% | last | the limit | computing | sending | on disk | withheld | idle | why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | start: 400 servers healthy, s | 3.7 | 3.8 | 4.0 | 2.0, when `init` was given | 1% | 1 + 4% | 0% | 5% | 89% | All waited for `init`, and then for their log's first seal. |
-| loading: 78 shards filled, s | 119 | 172 | 214 | 39, by the network | 20% | 19 + 18% | 2% | 5% | 36% | The three last were also the slowest shards afterwards, so their leaders' machines were slow. |
+| loading: 78 shards filled, s | 119 | 172 | 214 | 39, by the network | 20% | 19 + 18% | 2% | 5% | 36% | The three last were also the slowest afterwards. Their leaders' machines were 6 to 10% idle then. |
 | steady: reads' p50 by shard, ms | 30 | 65 | 191 | 11, 14 and 27 for an echo | 16% | 11 + 26% | 2% | 9% | 36% | The same three. |
-| the same: reads' p99 | 80 | 280 | 577 | 29, 73 and 345 | | | | | | Their leaders' machines were full. |
+| the same: reads' p99 | 80 | 280 | 577 | 29, 73 and 345 | | | | | | Their leaders' machines were full. The hypervisor withheld 57% of the last one. |
 | the same: writes' p50 | 31 | 66 | 209 | 11, 14 and 27, and a sync of 2 | | | | | | |
 | the same: writes' p99 | 84 | 273 | 1,417 | 27, 69 and 340 | | | | | | |
 | 21 servers cut off: writes' longest stall by shard, s | 0.8 | 1.1 | 1.3 | about 0.3 | 15% | 10 + 25% | 2% | 9% | 40% | Every shard had such a stall, so it was some client's own. With no fault it was 0.4, 0.5 and 1.1. |
 | they return: the same | 0.2 | 0.3 | 0.7 | a seal of three round trips | 14% | 10 + 25% | 2% | 9% | 40% | Full machines. |
-| a zone of 132 is lost: the same | 0.4 | 2.7 | 4.3 | about 0.3 | 12% | 8 + 20% | 1% | 7% | 52% | Logs were sealed within 0.3 s of the first miss. Their clients came late, and to full machines: see below. |
+| a zone of 132 is lost: the same | 0.4 | 2.7 | 4.3 | about 0.3 | 12% | 8 + 20% | 1% | 7% | 52% | Seals began within 0.3 s of the first miss. Their clients came late, and to full machines: see below. |
 | it returns: its servers healthy, s | 3.5 | 6.4 | 17 | 0.6, for the log that a machine had missed | 17% | 13 + 26% | 1% | 10% | 32% | A replica of the namespace, which replays on one core at about three times the live rate. |
 | all 400 are killed and started under load: healthy, s | 3.0 | 4.3 | 25 | 1.5 | 22% | 14 + 20% | 1% | 10% | 32% | Two replicas on one machine were catching up. Writes stalled for 6.3, 7.5 and 11 s, of which the kill and the start took 4. |
 | reading back: 78 shards, s | 50 | 60 | 95 | 30, by the clients' network | 26% | 12 + 14% | 1% | 6% | 41% | The hottest key's shard, which had split and was short of disk. |
@@ -71,11 +71,11 @@ The whole load is **13,200 to 15,000 calls a second for each server core**, and 
 | two | 2 | 7% | 14 | 36,000 |
 
 An entry took 12 ms, of which a sync is 2. Each second a leader made 350 entries, 470 read rounds and 15,600 packets, and 11% of its calls were cold gets.
-Of the servers' CPU, loops had 52%, syncs and other blocking work 25%, and cold reads 13%. The blocking work halved in the next three minutes, so some of it was left from the loading.
+Of the servers' CPU, loops had 55%, syncs and other blocking work 27%, and cold reads 14%. The blocking work halved in the next three minutes, so some of it was left from the loading.
 The tunnel and interrupts took as much again as the servers themselves. The namespace's replicas used 6.5 cores, and a gateway about 0.4 for 9,400 calls a second.
 
 ### What broke
-1. **Clients were slow to leave lost leaders.** A zone takes 26 leaders at once, and a client might dial only eight other replicas, and then one a second. For the rest it waited for new routes.
+1. **Clients were slow to leave lost leaders.** The zone took 22 leaders at once, and a client might dial only eight other replicas, and then one a second. For the rest it waited for new routes.
 2. **New leaders landed on machines that already had one**, twelve of them, and stayed. Those were 7 to 9% idle and shed calls, while their followers' machines were over half idle.
    Reads were spread only from 95% busy, which six shards reached.
 3. **Spreading all reads is no cure.** With `spread_reads_above = 4000`, each client sends five times as many packets, and five replicas run read rounds. It took half as many cores again, and four times as long.

@@ -184,4 +184,23 @@ def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others:
             list(pool.map(share, range(referees)))
 
 
-FIGURES: list[Callable[..., None]] = [fleet, sessions]
+def lost_zone(size: str = "400", shards: str = "78", rate: str = "5000") -> None:
+    """The shipped Rust client, while the zone of the MetaStore's leader freezes. Prints the stalls of the shards that were led there."""
+    with cluster(f"--nodes={size}", f"--zones={ZONES}", f"--shards={shards}") as nodes:
+        bench = nodes.command("bench", f"--shards={shards}", "--keys=20000", "--zipf=0", "--reads=50", f"--rate={rate}")
+        subprocess.run([*bench, "--seconds=1"], check=True, capture_output=True)
+        status = nodes.status()
+        victims = zone_of(nodes, status["meta_store"]["leader"])
+        lost = sum(nodes.node(it["sequencer"]) in victims for it in status["shards"] if it["tables"])
+        options = ["--no-load", "--filled", "--threads=4", f"--ranges={shards}", f"--seconds={STEADY_SECONDS}", "--json"]
+        with subprocess.Popen([*bench, *options], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as running:
+            time.sleep(STRIKE_AT + 1)
+            nodes.send(signal.SIGSTOP, victims)
+            result = json.loads(running.communicate()[0])
+            nodes.send(signal.SIGKILL, victims)
+    stalls = sorted((it["longest_stall_ms"] for kind, it in result["kinds"].items() if kind.startswith("write")), reverse=True)[:lost]
+    misses = f"failed {result['failed']['count']}, wrong {result['wrong']['count']}"
+    print(f"{lost} leaders lost: their writes stalled for {stalls[lost // 2]:.0f} ms at the median, and {stalls[0]:.0f} at most; {misses}")
+
+
+FIGURES: list[Callable[..., None]] = [fleet, sessions, lost_zone]

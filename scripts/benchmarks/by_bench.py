@@ -94,6 +94,33 @@ def slow_follower(rate: str) -> None:
             slowing.join()
 
 
+def crowded(rate: str = "30000", neighbours: str = "12", cores_each: str = "2") -> None:
+    """Each node has cores of its own. Three phases of the table mix, and from the second on so many busy programs share the leader's cores."""
+    cores, each = sorted(os.sched_getaffinity(0)), int(cores_each)
+    with cluster("--shards=1") as nodes:
+        own = {node["id"]: cores[each * n : each * (n + 1)] for n, node in enumerate(nodes.nodes)}
+        for node in nodes.nodes:
+            os.sched_setaffinity(0, own[node["id"]])
+            nodes.restart([node])
+            nodes.await_healthy(30)
+        os.sched_setaffinity(0, cores[each * len(own) :])
+        nodes.file.write_text(json.dumps(json.loads(nodes.file.read_text()) | {"nodes": nodes.nodes}))
+        subprocess.run(nodes.command("bench", "--seconds=1"), check=True, capture_output=True)
+
+        def leader() -> str:
+            return str(next(it["sequencer"] for it in nodes.status()["shards"] if it["tables"]))
+
+        first = leader()
+        spinning = ["taskset", "-c", ",".join(map(str, own[first])), "sh", "-c", "sleep 7; while :; do :; done"]
+        spinners = [subprocess.Popen(spinning) for _ in range(int(neighbours))]
+        try:
+            run(nodes.command("bench", "--no-load", f"--rate={rate}", "--seconds=5", *[f"--then={rate}:8"] * 2))
+        finally:
+            for spinner in spinners:
+                spinner.kill()
+        print(f"led by {first}, and then by {leader()}")
+
+
 def stutter(pid: int, done: threading.Event) -> None:
     while not done.wait(0.01):
         os.kill(pid, signal.SIGSTOP)
@@ -106,4 +133,4 @@ def log(rate: str = "250000") -> None:
     run([f"{STRATUM}-lab", "log", "--scratch", f"--rate={rate}"])
 
 
-FIGURES: list[Callable[..., None]] = [table, hot_key, lone, barriers, slow_follower, log]
+FIGURES: list[Callable[..., None]] = [table, hot_key, lone, barriers, slow_follower, crowded, log]

@@ -37,3 +37,4 @@
 - [Rules have names, and code counts on format 7](features-and-one-release.md)
 - [Quotas and `stratum top` were held back once](quotas-held-back.md) (replaced)
 - [What 400 servers showed of placement, and a restart of all](placement-and-restarts-at-full-size.md)
+- [Leaders leave crowded machines, and clients leave lost leaders](leaders-leave-crowded-machines.md)

@@ -1,0 +1,43 @@
+# Leaders leave crowded machines, and clients leave lost leaders
+
+*2027-01-10.* Code: `cluster/cluster/src/shard/{busyness,crowding}.rs`, `clients/rust/src/routes.rs`, `clients/go/routes.go`, `base/host/src/real/watermark.rs`.
+This follows [400 servers with gateways](../../runs/four-hundred-servers-with-gateways.md).
+
+## A shard is as slow as its leader's machine
+After a zone had been lost and had returned, these were some of the 78 shards, from the slowest down. The leader's own process had under half of its machine in all of them.
+
+| rank | reads' p99, ms | its leader's machine: idle | withheld | leaders | the idlest follower's machine: idle |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 946 | 12% | 41% | 1 | 85% |
+| 2, 3 | 664, 530 | 7% | 38% | 2 | 55%, 56% |
+| 8 | 274 | 7% | 12% | 2 | 63% |
+| 31 | 118 | 11% | 8% | 1 | 73% |
+| 41 | 98 | 20% | 6% | 1 | 69% |
+| 61 | 62 | 21% | 4% | 1 | 75% |
+| 76 | 49 | 28% | 1% | 1 | 62% |
+
+Sixteen of the eighteen slowest, or nearly all, had a follower that was over half idle.
+
+| option | what it would do | |
+| --- | --- | --- |
+| Spread reads from 88% busy, not 95 | The leader keeps every client's writes and a fifth of the reads, so it gets nearly as many packets. With all reads spread, leaders' machines were 11% idle, where they had been 16%. | measured, and worse |
+| Send the reads to one roomy follower | It takes most packets off the leader, with no seal. But the map must name that follower, and the log stays on the full machine. | not built |
+| A failover prefers the rack that leads fewest | It avoids about half of the pairs, by our estimate, since shards that fail together choose alike. It does nothing for a slow machine. | not built |
+| A busy node says so in the failover's survey | That outranks the incumbent and a partial partition, so every seal would move a busy leader. | not built |
+| **A crowded leader hands over to a roomy follower** | It mends pairs, neighbours and hypervisors alike, two to four seconds late, for one seal. | kept |
+
+The work that leading brings may itself fill a machine, and then the lead would go round for ever. So a node that has given one away is unfit to take one for two minutes, which the controller also heeds.
+A shard then comes to rest after four seals, on the last that it tried, which may not be the best. A node that fills its cores by itself spreads its reads as before, since any other would be as full.
+
+Wrong guess: that the share of time in which threads wait for a core would tell better. It was 58% on the best leaders' machines, and 82% on the worst.
+
+## A lost zone takes more leaders than a client had detours
+A client may dial eight replicas because better ones fail, and then one a second. That keeps an overload from making a mesh. The zone took 22 leaders.
+For each of those shards, the quickest of 32 clients wrote again after about 0.6 s, the median one after 1.6 s, and the slowest after 2.5 s, when its routes came. Two shards, which got the first detours, had a median of 0.7 s.
+
+Now the second replica of a shard whose first is silent is outside the budget. Routes already name one in another zone second. At worst that doubles a client's connections, and a mere refusal earns nothing.
+The Python client has no such budget, and is unchanged.
+
+## Each start opened every node's watermarks
+In a profile of a zone's return among 400 nodes on one machine, a third of the returning nodes' CPU went to opening files. Past 256 files, each of a node's six watermarks swept all 2,400.
+Now only a new file sweeps, and only at each multiple of 256. In their first two seconds, 134 returning nodes used 8.0 core-seconds before, and 3.9 after, in one run each on a busy machine.

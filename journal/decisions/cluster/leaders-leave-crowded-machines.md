@@ -16,7 +16,7 @@ After a zone had been lost and had returned, these were some of the 78 shards, f
 | 61 | 62 | 21% | 4% | 1 | 75% |
 | 76 | 49 | 28% | 1% | 1 | 62% |
 
-Sixteen of the eighteen slowest, or nearly all, had a follower that was over half idle.
+Sixteen of the eighteen slowest had a follower that was over half idle.
 
 | option | what it would do | |
 | --- | --- | --- |

@@ -38,3 +38,4 @@
 - [Quotas and `stratum top` were held back once](quotas-held-back.md) (replaced)
 - [What 400 servers showed of placement, and a restart of all](placement-and-restarts-at-full-size.md)
 - [Packages, names, probes and removing nodes](deploying.md)
+- [Leaders leave crowded machines, and clients leave lost leaders](leaders-leave-crowded-machines.md)

@@ -30,6 +30,8 @@ pub mod network;
 mod privacy;
 mod probe;
 mod process_metrics;
+#[cfg(profile_generate)]
+mod profile;
 pub mod quotas;
 mod reserve;
 mod shared_pages;
@@ -100,6 +102,8 @@ impl Args {
             }
         }
         log.finish();
+        #[cfg(profile_generate)]
+        profile::write_counts();
         signal_hook::low_level::exit(served.is_err().into())
     }
 }

@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from .by_referee import REFEREE, latencies
-from .machine import Cluster, Json, Meter, cluster
+from .machine import STRATUM, Cluster, Json, Meter, cluster
 
 TABLE = {"table_get": 78, "table_scan": 1, "table_put": 9, "table_cas": 0.5, "table_add": 0.3, "table_txn": 0.3}
 NAMES = {"ns_get": 9, "ns_children": 0.9, "ns_set": 0.8, "ns_ephemeral": 0.15, "ns_lock": 0.05}
@@ -184,4 +184,14 @@ def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others:
             list(pool.map(share, range(referees)))
 
 
-FIGURES: list[Callable[..., None]] = [fleet, sessions]
+def crowd(count: str = "60000", others: str = "6") -> None:
+    """So many sessions join through gateways, all hear of each of three changes, and a third move. It needs stratum-lab beside the program."""
+    with cluster(f"--nodes={5 + int(others)}", f"--zones={ZONES}", "--shards=1") as nodes:
+        replicas, file = replicas_of(nodes, home_of(nodes.status())), nodes.file.with_name("called.json")
+        called = [{key: it for key, it in node.items() if key != "zookeeper" or node not in replicas} for node in nodes.nodes]
+        file.write_text(json.dumps(json.loads(nodes.file.read_text()) | {"nodes": called}))
+        options = [f"--cluster={file}", f"--sessions={count}", f"--watchers={count}", "--changes=3", "--seconds=3"]
+        sys.exit(subprocess.run([f"{STRATUM}-lab", "sessions", *options], check=False).returncode)
+
+
+FIGURES: list[Callable[..., None]] = [fleet, sessions, crowd]

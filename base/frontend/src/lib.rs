@@ -3,6 +3,7 @@
 
 mod aside;
 mod backpressure;
+mod batches;
 mod counted_io;
 mod draining;
 mod fields;

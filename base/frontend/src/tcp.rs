@@ -13,6 +13,7 @@ use stratum_access::{Admission, Entrance, OverBudget, Permit};
 use stratum_host::{Gauge, Host, Task};
 use tokio::sync::mpsc;
 
+use crate::batches::Batches;
 use crate::grpc::ACCEPT_PAUSE;
 use crate::{FramedSocket, until_evicted};
 
@@ -150,6 +151,8 @@ pub async fn serve_tcp(
     entrance.admit_surplus(connections_max);
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
+    let batches = Arc::new(Batches::default());
+    let _serving = host.spawn(batches.clone().run(host.clone()));
     let (mut waiting_since, mut was_idle) = (host.now(), true);
     loop {
         match connections.evict_surplus(entrance.surplus_max) {
@@ -187,7 +190,7 @@ pub async fn serve_tcp(
             false => (true, peek(&mut admission).1),
         };
         let attending = attend(
-            host.clone(),
+            (host.clone(), batches.clone()),
             protocol.clone(),
             admission,
             address,
@@ -222,7 +225,7 @@ fn peek(admission: &mut Admission) -> (bool, Option<String>) {
 
 /// A connection's whole life.
 async fn attend(
-    host: Host,
+    (host, batches): (Host, Arc<Batches>),
     protocol: Arc<impl Protocol>,
     admission: Admission,
     address: String,
@@ -248,8 +251,7 @@ async fn attend(
             tokio::select! {
                 biased;
                 () = until_evicted(&host, permit) => Some(Closed::NoRoom),
-                // In a task of its own, so that a request does not poll the other two.
-                () = host.run(permit.account().schedule(&host, conversing)) => None,
+                () = permit.account().schedule(&host, if std::env::var("NOBATCH").is_ok() { host.run(permit.account().schedule(&host, conversing)).boxed() } else { batches.serve(conversing).boxed() }) => None,
                 () = permit.until_narrowed() => Some(Closed::Denied),
             }
         }

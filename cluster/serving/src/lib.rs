@@ -58,7 +58,7 @@ pub use calls::{Calls, Owed, Replies};
 pub use datasets::check_revision;
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
-pub use gateway::{InstancePort, stream};
+pub use gateway::{InstancePort, Share, stream};
 pub use limits::{PATIENCE, over_budget};
 pub use pinned::Pinned;
 pub use propose::Proposing;

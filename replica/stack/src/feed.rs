@@ -1,7 +1,8 @@
 //! A database's events, for whoever serves watches.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -32,11 +33,18 @@ pub struct Feed<E>(Arc<Queue<E>>);
 struct Queue<E> {
     batches: Mutex<VecDeque<Played<E>>>,
     filled: Notify,
+    is_awaited: AtomicBool,
 }
 
 impl<E> Feed<E> {
     pub fn try_next(&self) -> Option<Played<E>> {
         self.0.batches.lock().pop_front()
+    }
+
+    /// At first it is. Events that nobody awaits may come some 50 ms late, which makes a busy log
+    /// cheaper to apply.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.0.is_awaited.store(is_awaited, Relaxed);
     }
 
     /// Waits until [`try_next`](Self::try_next) has something. Only one task may wait.
@@ -60,9 +68,14 @@ impl<E> Feeds<E> {
     }
 
     pub fn open(&self) -> Feed<E> {
-        let queue = Arc::new(Queue { batches: Mutex::default(), filled: Notify::new() });
+        let (batches, filled) = Default::default();
+        let queue = Arc::new(Queue { batches, filled, is_awaited: AtomicBool::new(true) });
         self.open.lock().push(Arc::downgrade(&queue));
         Feed(queue)
+    }
+
+    pub fn are_awaited(&self) -> bool {
+        self.open.lock().iter().filter_map(Weak::upgrade).any(|it| it.is_awaited.load(Relaxed))
     }
 
     pub fn publish(

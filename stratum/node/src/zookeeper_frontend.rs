@@ -1,12 +1,12 @@
-//! Serves each instance of the namespace from this node's replica of it, or else as a gateway.
+//! Serves each instance of the namespace: as a gateway to its clients, and from any replica here to gateways.
 
 use std::time::Duration;
 
 use stratum_access::{ConnectionMemory, Entrance};
 use stratum_cluster::{Instance, InstanceFrontend, Node};
-use stratum_host::{Gauge, Listener, real};
+use stratum_host::{Listener, real};
 use stratum_namespace::{Namespace, frontend};
-use stratum_serving::Served;
+use stratum_serving::{Served, Share};
 use stratum_stack::Handle;
 use tokio::sync::watch;
 
@@ -36,11 +36,10 @@ impl InstanceFrontend for ZooKeeperFrontend {
         let (Self(node, config), shard) = (self, namespace.replica().shard());
         let settings = self.settings(instance);
         let quota = entrance.quota_of_one_client(settings.connections_max);
-        let (open, memory) =
-            (frontend::open_connections(&namespace), entrance.connection_memory.clone());
+        let (same, memory) = (namespace.clone(), entrance.connection_memory.clone());
         let reporting = async {
             if instance.is_default() {
-                keep_reporting_room(node, open, quota, memory).await;
+                keep_reporting_room(node, &same, quota, memory).await;
             }
         };
         let servers = || match config.tuning.zookeeper_lists_servers {
@@ -51,6 +50,15 @@ impl InstanceFrontend for ZooKeeperFrontend {
         let importing = super::import_reports::keep_reporting(node, instance, namespace.clone());
         let serving = frontend::serve(served, namespace, entrance, settings);
         futures::join!(serving, reporting, listing, importing);
+    }
+
+    /// Only a replica's own frontend can spread sessions.
+    fn gateways_share(&self) -> Share {
+        if self.1.tuning.zookeeper_spreads_sessions || std::env::var("DIRECT").is_ok() {
+            Share::Rest
+        } else {
+            Share::All
+        }
     }
 
     async fn serve_as_gateway(
@@ -79,10 +87,15 @@ impl ZooKeeperFrontend {
 
 /// Tells status how many connections the ZooKeeper port has, and how many it could have beside all
 /// else that takes the node's files and memory.
-async fn keep_reporting_room(node: &Node, open: Gauge, quota: usize, memory: ConnectionMemory) {
+async fn keep_reporting_room(
+    node: &Node,
+    namespace: &Handle<Namespace>,
+    quota: usize,
+    memory: ConnectionMemory,
+) {
     loop {
         let files_left = node.host().unblock(real::files_left).await.unwrap_or(quota);
-        let open = open.get() as usize;
+        let open = frontend::open_connections(namespace);
         let room = quota.min(open + files_left.min(memory.connections_left()));
         node.frontend_health().zookeeper_connections_max = room as u64;
         node.frontend_health().zookeeper_connections = open as u64;

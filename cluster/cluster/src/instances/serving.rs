@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_access::Entrance;
 use stratum_host::{Drain, Host, Instant, Listener, Task};
-use stratum_serving::{InstancePort, Served};
+use stratum_serving::{InstancePort, Served, Share};
 use stratum_stack::{Database, Handle, Replica};
 use stratum_types::{LogId, Principal};
 use tokio::sync::watch;
@@ -39,7 +39,12 @@ pub trait InstanceFrontend: Send + Sync + 'static {
         entrance: Entrance,
     ) -> impl Future<Output = ()> + Send;
 
-    /// Serves one instance while this node has no replica that can. `entrance` makes the way in, and
+    /// Whether a node with a replica has its gateway take clients too.
+    fn gateways_share(&self) -> Share {
+        Share::Rest
+    }
+
+    /// Serves the gateway's share of one instance's clients. `entrance` makes the way in, and
     /// until it is called the instance's clients are relayed. `departure` says when the node is to
     /// stop, which then waits for it to be dropped.
     fn serve_as_gateway(
@@ -147,8 +152,8 @@ impl<F: InstanceFrontend> Instances<F> {
             let _ = departure.subscribe().wait_for(|&is_leaving| is_leaving).await;
             drop(staying);
         };
-        let entrance =
-            || self.entrance(&instance, entry.gateway_listener(drain, self.node.gate().clone()));
+        let (share, gate) = (self.frontend.gateways_share(), self.node.gate().clone());
+        let entrance = || self.entrance(&instance, entry.gateway_listener(share, drain, gate));
         let serving =
             self.frontend.serve_as_gateway(&instance, served, entrance, departure.subscribe());
         futures::join!(draining, serving);

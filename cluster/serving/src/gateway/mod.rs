@@ -1,9 +1,9 @@
 //! Brings the clients of a frontend that is [tied to a replica](crate::Pinned) to it, from any node.
 //!
-//! A node's port outlives its replica. Each connection goes to the frontend here if there is one that
-//! can serve. Otherwise it goes to this node's *gateway*, which ends the protocol itself, and has one
-//! [`stream`] to some replica for all its clients. A protocol that has no gateway is relayed, as all
-//! are before format 8.
+//! A node's port outlives its replica. Its *gateway* ends the protocol itself, and has one [`stream`] to
+//! some replica for all its clients. That gets every connection, or by the protocol's [choice](Share) only
+//! those that no frontend here can serve. A protocol that has no gateway is relayed, as all are before
+//! format 8.
 
 mod legacy;
 pub mod stream;
@@ -46,12 +46,28 @@ struct Shared<D: Database> {
     /// The connections of that frontend, by the node that accepted them.
     connections: Mutex<draining::Relays>,
     /// There is none for a protocol that has no gateway.
-    to_gateway: Mutex<Option<(Arrivals, Drain, Gate)>>,
+    to_gateway: Mutex<Option<Gateway>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
     /// The nodes whose frontends have undertaken to close this node's tunnels.
     draining: Mutex<Vec<NodeId>>,
+}
+
+/// Which connections a gateway gets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Share {
+    All,
+    /// Those that no frontend on its node can serve.
+    Rest,
+}
+
+#[derive(Clone)]
+struct Gateway {
+    arrivals: Arrivals,
+    share: Share,
+    drain: Drain,
+    gate: Gate,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -135,10 +151,10 @@ impl<D: Database> InstancePort<D> {
         })
     }
 
-    /// For the gateway. It gets the connections that no frontend here can serve, and they `drain` so.
-    pub fn gateway_listener(&self, drain: Drain, gate: Gate) -> Box<dyn Listener> {
+    /// For the gateway. Its connections `drain` so.
+    pub fn gateway_listener(&self, share: Share, drain: Drain, gate: Gate) -> Box<dyn Listener> {
         let (to_gateway, arrivals) = mpsc::unbounded_channel();
-        *self.0.to_gateway.lock() = Some((to_gateway, drain, gate));
+        *self.0.to_gateway.lock() = Some(Gateway { arrivals: to_gateway, share, drain, gate });
         Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
     }
 
@@ -181,26 +197,29 @@ impl<D: Database> Shared<D> {
     }
 
     async fn pass_on(&self, principal: &Principal, arrival: Arrival) {
-        let mut gateway = None;
-        if self.serving_frontend().is_none() {
-            gateway = Box::pin(self.gateway_for(principal)).await;
-        }
-        let (to, drain) = match self.serving_frontend() {
-            Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
-            None => gateway.unwrap_or_else(|| (self.to_relay.clone(), Drain::NEVER)),
+        let (to, drain) = match Box::pin(self.gateway_for(principal)).await {
+            Some(Gateway { arrivals, drain, .. }) => (arrivals, drain),
+            None => match self.serving_frontend() {
+                Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
+                None => (self.to_relay.clone(), Drain::NEVER),
+            },
         };
         let _ = to.send(Arrival { drain, ..arrival });
     }
 
     /// A gateway checks rights itself. A node that has started while the MetaStore is down cannot.
-    async fn gateway_for(&self, principal: &Principal) -> Option<(Arrivals, Drain)> {
+    async fn gateway_for(&self, principal: &Principal) -> Option<Gateway> {
         self.served.common_format().has(Feature::Gateways).then_some(())?;
-        let (gateway, drain, gate) = self.to_gateway.lock().clone()?;
-        if *principal != Principal::Anyone {
-            self.host().timeout(GRANTS_WAIT, gate.users()).await.ok()?;
+        let gateway = self.to_gateway.lock().clone()?;
+        if gateway.share == Share::Rest
+            && (self.serving_frontend().is_some() || self.is_about_to_serve().await)
+        {
+            return None;
         }
-        self.is_about_to_serve().await;
-        Some((gateway, drain))
+        if *principal != Principal::Anyone {
+            self.host().timeout(GRANTS_WAIT, gateway.gate.users()).await.ok()?;
+        }
+        Some(gateway)
     }
 
     async fn is_about_to_serve(&self) -> bool {

@@ -76,6 +76,13 @@ impl Index {
         all
     }
 
+    pub fn sorted_prefixes(&self, count_max: usize) -> Option<Vec<Topic>> {
+        (self.prefixes.len() <= count_max).then_some(())?;
+        let mut all = Vec::from_iter(self.prefixes.keys().cloned().map(Topic::Prefix));
+        all.sort_unstable();
+        Some(all)
+    }
+
     pub fn has_prefix_of(&self, key: &[u8]) -> bool {
         let is_held = |stem| self.stems.has_one_like(stem) && self.prefixes.contains_key(stem);
         self.stems.candidates(key).any(is_held)

@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 pub use self::fan_out::FanOut;
 use self::fan_out::STEPS_MAX;
 pub use self::mailbox::{Mail, Mailbox, Overflow};
-pub use self::subscriptions::{Label, Subscriptions};
+pub use self::subscriptions::{Label, Subscriptions, Walk};
 pub use self::topic::Topic;
 
 /// The hub wakes this many, and then lets the threads run dry. So whoever else calls finds only these
@@ -219,6 +219,9 @@ impl<P: Protocol> Hub<P> {
         work: impl FnOnce(&mut P, &mut Subscriptions<P>) -> T,
     ) -> T {
         let result = work(&mut state.protocol, &mut state.subscriptions);
+        if let Some(Source { feed, .. }) = &self.source {
+            feed.set_awaited(!state.subscriptions.subscribers.is_empty());
+        }
         if state.subscriptions.has_chores() {
             self.has_chores.notify_one();
         }

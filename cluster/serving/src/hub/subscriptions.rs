@@ -1,6 +1,7 @@
 //! Who subscribes to what, and what that costs them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use stratum_access::{Account, Charge, OverBudget};
@@ -15,6 +16,10 @@ const FREED_PER_TURN: usize = 1024;
 /// Tells one subscriber's subscriptions apart. Under one label it gets each notice once, however
 /// many of its topics have it.
 pub type Label = i64;
+
+/// How far a [walk](Subscriptions::walk) has come: to a mailbox, and the last of its subscriptions.
+#[derive(Default)]
+pub struct Walk(u64, Option<(Label, Topic)>);
 
 pub struct Subscriptions<P: Protocol> {
     pub(super) index: Index,
@@ -125,6 +130,29 @@ impl<P: Protocol> Subscriptions<P> {
     /// All of which a mirror must be told.
     pub fn topics(&self) -> Vec<Topic> {
         self.index.sorted_topics()
+    }
+
+    /// Those of its topics that are prefixes, unless there are more than `count_max`.
+    pub fn prefixes(&self, count_max: usize) -> Option<Vec<Topic>> {
+        self.index.sorted_prefixes(count_max)
+    }
+
+    /// Whether anybody subscribes to a prefix of this key.
+    pub fn has_prefix_of(&self, key: &[u8]) -> bool {
+        self.index.has_prefix_of(key)
+    }
+
+    /// The topics of the next `count` subscriptions. A walk meets all that last from its beginning to
+    /// its end, which is when this gives none.
+    pub fn walk(&self, walk: &mut Walk, count: usize) -> BTreeSet<Topic> {
+        let Walk(number, last) = std::mem::take(walk);
+        let rest = self.subscribers.range(number..).flat_map(|(&of, subscriber)| {
+            let after = last.as_ref().filter(|_| of == number).map_or(Unbounded, Excluded);
+            subscriber.held.range::<(Label, Topic), _>((after, Unbounded)).map(move |it| (of, it.0))
+        });
+        let met = Vec::from_iter(rest.take(count));
+        *walk = met.last().map_or(Walk(u64::MAX, None), |&(of, it)| Walk(of, Some(it.clone())));
+        met.into_iter().map(|(_, (_, topic))| topic.clone()).collect()
     }
 
     pub fn has(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stratum_access::Account;
-use stratum_stack::{Answer, Fault, Format, View};
+use stratum_stack::{Answer, Fault, Format, Replica, View};
 use stratum_types::NodeId;
 
 use super::claimant::Claimant;
@@ -95,4 +95,13 @@ impl Standing {
 pub(super) struct Condition {
     pub totals: Totals,
     pub mode: &'static str,
+}
+
+pub(super) fn mode_of(replica: &Replica) -> &'static str {
+    let members = replica.members();
+    match members.replicas.len() {
+        1 => "standalone",
+        _ if members.leader == replica.node() => "leader",
+        _ => "follower",
+    }
 }

@@ -1,9 +1,9 @@
 //! From a client's first bytes to a session.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
 use stratum_access::users::Login;
 use stratum_access::{Account, Permit, Right};
 use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
@@ -70,12 +70,10 @@ impl<B: Backend> Protocol for Frontend<B> {
                 is_stranger = false;
                 greeted();
             }
-            let waking = permit.drain().until_asked().then(|()| std::future::pending());
-            tokio::select! {
-                biased;
-                never = waking => never,
-                ended = connection.run(of_user.as_ref().unwrap_or(permit)) => ended,
-            }
+            // It only wakes the connection, which looks for itself. So one poll is enough.
+            let mut waking = pin!(permit.drain().until_asked());
+            let _ = futures::poll!(&mut waking);
+            connection.run(of_user.as_ref().unwrap_or(permit)).await
         }
         .await;
         self.note_hangup(why);

@@ -8,7 +8,7 @@ use stratum_serving::Pinned;
 use stratum_stack::{Answer, BriefReader, Caller, FailureKind, Format, Handle, View};
 use stratum_types::NodeId;
 
-use super::backend::{Backend, Condition, Freshness, Standing};
+use super::backend::{Backend, Condition, Freshness, Standing, mode_of};
 use super::claimant::Claimant;
 use super::connection::LocalCalls;
 use super::hangup::Hangup;
@@ -45,12 +45,7 @@ impl Backend for Local {
     async fn condition(&self) -> Option<Condition> {
         let replica = self.handle.replica();
         replica.check_writable().ok()?;
-        let members = replica.members();
-        let mode = match members.replicas.len() {
-            1 => "standalone",
-            _ if members.leader == replica.node() => "leader",
-            _ => "follower",
-        };
+        let mode = mode_of(replica);
         Some(Condition { totals: Totals::load(&self.handle.read_stale().ok()?).ok()?, mode })
     }
 

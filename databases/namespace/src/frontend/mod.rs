@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::{HandshakeQueue, serve_tcp};
-use stratum_host::{Gauge, Host, Metrics};
+use stratum_host::{Host, Metrics};
 use stratum_serving::Served;
 use stratum_serving::stream::Payers;
 use stratum_stack::{Database, Handle};
@@ -123,7 +123,7 @@ pub async fn serve(
     serve_tcp(host, entrance, frontend.clone(), &frontend.traffic.connections).await;
 }
 
-/// Like [`serve`], for a node that has no replica of the instance of `served`, or none that can serve.
+/// Like [`serve`], from any replica of the instance of `served`. This node need have none.
 /// Once `departure` is true, it takes no more connections, and keeps that until the rest have drained.
 ///
 /// # Panics
@@ -149,9 +149,10 @@ pub async fn serve_as_gateway(
     serve_tcp(host, entrance, frontend.clone(), &frontend.traffic.connections).await;
 }
 
-/// How many connections the frontend of this replica has.
-pub fn open_connections(handle: &Handle<Namespace>) -> Gauge {
-    Traffic::new(metrics_of(handle)).connections
+/// How many connections this replica's frontend has, with the gateway beside it.
+pub fn open_connections(handle: &Handle<Namespace>) -> usize {
+    let both = [metrics_of(handle), gateway_metrics(handle.host(), handle.replica().shard())];
+    both.into_iter().map(|it| Traffic::new(it).connections.get() as usize).sum()
 }
 
 fn metrics_of(handle: &Handle<Namespace>) -> Metrics {

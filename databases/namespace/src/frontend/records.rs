@@ -70,6 +70,7 @@ impl From<Garbled> for Broken {
 pub(super) struct Opening {
     /// There is none if the gateway has no session.
     pub heard_until: Option<Zxid>,
+    /// A [cover](super::hub::covers) and any prefixes, or none if it has no watch.
     pub topics: Vec<Topic>,
 }
 
@@ -103,6 +104,8 @@ pub(super) enum Remark {
         watches_heard: u64,
         topics: Vec<Topic>,
     },
+    /// A slice of the topics that the opening's cover stands for. An empty one is the last.
+    Slice(Vec<Topic>),
 }
 
 /// One of a client's requests. The replica keeps nothing of a connection that has none under way, so

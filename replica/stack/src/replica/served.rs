@@ -209,7 +209,7 @@ impl<D: Database> Machine for Served<D> {
 
     fn has_events(&self) -> bool {
         let output = self.output.lock();
-        !output.events.is_empty() || !output.logged_keys.is_empty()
+        !(output.events.is_empty() && output.logged_keys.is_empty()) && self.feeds.are_awaited()
     }
 
     fn announce(&self, view: &View) {

@@ -19,6 +19,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
 use super::offers::{Inquiry, Offer, Rate};
+use super::own_replica::Echo;
 use super::pipe::{Broken, Header, Pipe, records};
 use crate::{PATIENCE, Served};
 
@@ -93,6 +94,7 @@ impl<D: Database> Served<D> {
             let all = asked.clone();
             asked.host.spawn(async move { responder.reply(&all.offer(inquiry).await) }).detach();
         });
+        let _echoes = peers.serve(|_, Echo, responder| responder.reply(&()));
         let open = host.metrics().labelled("database", D::NAME).labelled("shard", shard);
         let open = open.gauge("gateway_streams", "Gateways that this replica serves");
         let mut streams = FuturesUnordered::new();

@@ -5,11 +5,12 @@
 //! not at all.
 //!
 //! ```text
-//! uplink    the gateway's end: keeps a stream open, and moves it from replica to replica
-//! downlink  the replica's end
-//! offers    which replica a gateway takes
-//! payers    whom the replica charges
-//! pipe      the bytes
+//! uplink       the gateway's end: keeps a stream open, and moves it from replica to replica
+//! downlink     the replica's end
+//! offers       which replica a gateway takes
+//! own_replica  whether that is the one on its own node
+//! payers       whom the replica charges
+//! pipe         the bytes
 //! ```
 //!
 //! A gateway sends a *beat* at each tick. The replica says in each batch up to which beat the renewals
@@ -17,6 +18,7 @@
 
 mod downlink;
 mod offers;
+mod own_replica;
 mod payers;
 mod pipe;
 mod uplink;

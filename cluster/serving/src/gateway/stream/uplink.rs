@@ -11,18 +11,19 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use stratum_host::{Connection, Counter, Host, Instant};
 use stratum_net::{Health, Peers};
-use stratum_stack::Database;
+use stratum_stack::{Database, Handle};
 use stratum_types::{LogId, NodeId};
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
 use super::downlink::OpenStream;
 use super::offers::{Inquiry, Offer, Rate, best_offer};
+use super::own_replica::{Preference, is_near};
 use super::pipe::{Broken, Header, Pipe, records};
 use crate::{PATIENCE, Served};
 
@@ -39,6 +40,7 @@ const OPENING_BYTES_PER_TICK: usize = 64 << 10;
 const TICKS_TO_PART: u32 = 10;
 /// How often a gateway asks the replicas that it would prefer.
 const TICKS_TO_RETURN: u32 = 100;
+const TICKS_A_SECOND: u64 = 10;
 const TICKS_TO_CLOSE_IDLE: u32 = 100;
 /// The first for an offer. It doubles while there is none.
 const OFFER_WAIT: Duration = Duration::from_millis(300);
@@ -78,6 +80,7 @@ pub struct Uplink<D: Database> {
     wanted: Notify,
     confirmed: Mutex<Confirmed>,
     rate: Mutex<Rate>,
+    preference: Mutex<Preference>,
     moves: Counter,
 }
 
@@ -113,12 +116,26 @@ impl<D: Database> Uplink<D> {
             wanted,
             confirmed,
             rate,
+            preference: Mutex::default(),
             moves,
         }
     }
 
     pub fn node(&self) -> NodeId {
         self.peers.me()
+    }
+
+    /// The one on this node, in whatever condition.
+    pub fn own_replica(&self) -> Option<Handle<D>> {
+        self.served.shared.directory.replica(self.shard)
+    }
+
+    fn replicas_by_preference(&self) -> Vec<NodeId> {
+        let mut nodes = self.served.replicas_by_preference(self.shard);
+        if !self.preference.lock().would_share {
+            nodes.sort_by_key(|&node| node != self.node());
+        }
+        nodes
     }
 
     /// The latest that has been opened. Nothing more comes down any earlier one.
@@ -228,7 +245,7 @@ impl<D: Database> Uplink<D> {
     async fn find_any(&self, downstream: &impl Downstream) -> (NodeId, Pipe) {
         let mut wait = OFFER_WAIT;
         loop {
-            let nodes = self.served.replicas_by_preference(self.shard);
+            let nodes = self.replicas_by_preference();
             if let Some(found) = self.find(downstream, nodes, wait, |_| true).await {
                 return found;
             }
@@ -250,6 +267,19 @@ impl<D: Database> Uplink<D> {
         will_do(offer).then_some(())?;
         let stream = self.host().timeout(2 * wait, self.dial(node)).await.ok()??;
         Some((node, Pipe::new(stream)))
+    }
+
+    /// Like [`find`](Self::find), for a gateway that is well served by its own replica.
+    async fn find_near(
+        &self,
+        downstream: &impl Downstream,
+        nodes: Vec<NodeId>,
+        wait: Duration,
+    ) -> Option<(NodeId, Pipe)> {
+        let are_near = join_all(nodes.iter().map(|&node| is_near(&self.peers, node))).await;
+        let near =
+            nodes.into_iter().zip(are_near).filter_map(|(it, is_near)| is_near.then_some(it));
+        self.find(downstream, near.collect(), wait, |offer| offer == Offer::BEST).await
     }
 
     async fn dial(&self, node: NodeId) -> Option<Box<dyn Connection>> {
@@ -275,6 +305,8 @@ struct Stream<'a, D: Database, P> {
     /// Those that are not confirmed yet, each with when it was sent.
     beats: VecDeque<(u64, Instant)>,
     batch: Vec<u8>,
+    /// Since the preference was last reviewed.
+    calls: u64,
     ticks: u32,
     silent_ticks: u32,
     /// It is zero once the replica has been heard.
@@ -296,6 +328,9 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             let confirmed = &mut *uplink.confirmed.lock();
             confirmed.at_last_move = confirmed.latest;
         }
+        if let Some(own) = uplink.own_replica() {
+            uplink.preference.lock().reads = own.replica().load().reads;
+        }
         let number = uplink.stream() + 1;
         uplink.outbox.lock().open = Some(number);
         uplink.stream.store(number, SeqCst);
@@ -313,6 +348,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             owes_header: false,
             beats: VecDeque::new(),
             batch,
+            calls: 0,
             ticks: 0,
             silent_ticks: 0,
             opening_ticks,
@@ -379,7 +415,9 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         }
         drop(outbox);
         if std::mem::take(&mut self.owes_header) || !self.batch.is_empty() {
-            self.uplink.rate.lock().add(records(&self.batch).count() as u64);
+            let calls = records(&self.batch).count() as u64;
+            self.uplink.rate.lock().add(calls);
+            self.calls += calls;
             self.pipe.push(self.header, &mut self.batch);
         }
         self.pipe.poll_flush(context).map(drop)
@@ -402,6 +440,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         if self.silent_ticks > 1 && self.replica != uplink.node() {
             uplink.peers.probe(self.replica);
         }
+        self.review_preference();
         if self.search.is_some() || self.successor.is_some() {
             return;
         }
@@ -413,7 +452,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             false => return,
         };
         self.ticks = 0;
-        let mut nodes = uplink.served.replicas_by_preference(uplink.shard);
+        let mut nodes = uplink.replicas_by_preference();
         if let Some(place) = nodes.iter().position(|&node| node == self.replica) {
             nodes.remove(place);
             if is_returning {
@@ -423,6 +462,21 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             }
         }
         let wait = OFFER_WAIT * uplink.peers.slowdown();
-        self.search = Some(uplink.find(self.downstream, nodes, wait, will_do).boxed());
+        self.search = Some(match is_returning && self.replica == uplink.node() {
+            true => uplink.find_near(self.downstream, nodes, wait).boxed(),
+            false => uplink.find(self.downstream, nodes, wait, will_do).boxed(),
+        });
+    }
+
+    fn review_preference(&mut self) {
+        let uplink = self.uplink;
+        if self.header.beat.is_multiple_of(TICKS_A_SECOND)
+            && let Some(own) = uplink.own_replica()
+        {
+            let (calls, reads) = (std::mem::take(&mut self.calls), own.replica().load().reads);
+            if uplink.preference.lock().review(calls, self.replica == uplink.node(), reads) {
+                self.ticks = TICKS_TO_RETURN;
+            }
+        }
     }
 }

@@ -19,6 +19,7 @@ use super::{Connection, Deferred, ITEM_BYTES, Serve};
 use crate::frontend::WHOLE;
 use crate::frontend::gateway::{Inbox, Remote};
 use crate::frontend::hangup::Hangup;
+use crate::frontend::isolation_check::patience;
 use crate::frontend::missed::Missed;
 use crate::frontend::records::{Call, Caller, Renewal, put, up};
 use crate::protocol::reply::Told;
@@ -289,6 +290,7 @@ impl Connection<'_, Remote> {
     /// What the stream does not take now is sent on the next.
     fn send_up(&mut self) {
         let (calls, answered) = (&mut self.calls, self.answered);
+        calls.inbox.set_awaited(calls.in_flight.len() + calls.pings_sent + calls.pings_unsent > 0);
         let first_unsent = calls.sent_until.saturating_sub(answered) as usize;
         let has_calls = first_unsent < calls.in_flight.len();
         let wants_pong = calls.pings_sent == 0 && calls.pings_unsent > 0;
@@ -298,13 +300,13 @@ impl Connection<'_, Remote> {
         if !has_calls && !renews && credit == 0 {
             return;
         }
-        let (session, client) = (self.epoch.session, self.socket.account().client_name());
         let caller = calls.caller.as_deref().unwrap_or_default();
         let is_sent = self.frontend.backend.uplink.send(calls.stream, |batch| {
             if credit > 0 {
                 put(batch, up::CREDIT, calls.channel, &credit);
             }
             if renews {
+                let (session, client) = (self.epoch.session, self.socket.account().client_name());
                 Renewal { session, client, wants_pong }.put(batch, calls.channel);
             }
             for (index, it) in calls.in_flight.iter().enumerate().skip(first_unsent) {
@@ -419,11 +421,13 @@ impl Connection<'_, Remote> {
             self.frontend.host().mark("namespace.write_sent_again");
             calls.doubt_until = answered + index as u64 + 1;
         }
+        let is_next = stream == calls.stream + 1;
         (calls.stream, calls.sent_until, calls.output, calls.credit) =
             (stream, answered, vec![], 0);
         calls.pings_unsent += std::mem::take(&mut calls.pings_sent);
         let confirmed = self.frontend.backend.uplink.confirmed_at_last_move();
-        calls.owes_renewal |= calls.heard >= confirmed;
+        let is_recent = self.frontend.host().now() - calls.heard < patience(self.timeout);
+        calls.owes_renewal |= calls.heard >= confirmed || (!is_next && is_recent);
         Ok(())
     }
 }

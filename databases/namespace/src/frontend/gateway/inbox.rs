@@ -1,6 +1,7 @@
 //! What the replica has sent for one connection.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stratum_serving::hub;
@@ -12,6 +13,7 @@ pub(in crate::frontend) struct Inbox {
     /// It wakes the connection for these too.
     pub(super) notices: Arc<hub::Mailbox<Rules>>,
     pub arrivals: Mutex<Arrivals>,
+    is_awaited: AtomicBool,
 }
 
 #[derive(Default)]
@@ -27,6 +29,19 @@ pub(in crate::frontend) struct Arrivals {
 }
 
 impl Inbox {
+    pub(super) fn new(notices: Arc<hub::Mailbox<Rules>>) -> Self {
+        Self { notices, arrivals: Mutex::default(), is_awaited: AtomicBool::new(false) }
+    }
+
+    /// Whether the connection has calls or pings under way. It is a hint, of whom a new stream wakes first.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.is_awaited.store(is_awaited, Relaxed);
+    }
+
+    pub(super) fn is_awaited(&self) -> bool {
+        self.is_awaited.load(Relaxed)
+    }
+
     pub(super) fn add(&self, change: impl FnOnce(&mut Arrivals)) {
         let mut arrivals = self.arrivals.lock();
         if arrivals.hangup.is_none() {

@@ -1,4 +1,4 @@
-//! A frontend's backend on a node without a replica: one stream to some node's [`upstream`](super::upstream).
+//! A frontend's backend on any node: one stream to some node's [`upstream`](super::upstream).
 //!
 //! The gateway has all that belongs to a session's connection: its rights, its credentials, its watches
 //! and its unanswered calls. So it can take them to another replica, and the client notices nothing.
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stratum_access::Account;
 use stratum_host::Instant;
+use stratum_serving::hub::Walk;
 use stratum_serving::stream::{Broken, Downstream, Record, Uplink, records};
 use stratum_serving::{PATIENCE, Served};
 use stratum_stack::{Answer, Format};
@@ -24,7 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 pub(super) use self::inbox::Inbox;
 use super::Frontend;
-use super::backend::{Backend, Condition, Freshness, Standing};
+use super::backend::{Backend, Condition, Freshness, Standing, mode_of};
 use super::claimant::Claimant;
 use super::connection::RemoteCalls;
 use super::hangup::Hangup;
@@ -54,6 +55,8 @@ struct Channels {
     /// How many `WATCHED` this stream has brought, and how many of those the replica knows it has.
     watches_heard: u64,
     watches_acknowledged: u64,
+    /// Through the topics that this stream's replica has yet to be told.
+    walk: Option<Walk>,
     /// A node that is stopping waits until then, for clients that are still reading their last answers.
     stays_until: Instant,
 }
@@ -167,7 +170,8 @@ impl Backend for Remote {
     async fn condition(&self) -> Option<Condition> {
         let asking = self.ask(self.served.account(), Question::Totals);
         let totals = self.served.host().timeout(PATIENCE, asking).await.ok()?.ok()?;
-        Some(Condition { totals, mode: "observer" })
+        let mode = self.uplink.own_replica().map_or("observer", |it| mode_of(it.replica()));
+        Some(Condition { totals, mode })
     }
 
     fn keep_alive(&self, session: SessionId, client: &str) {
@@ -215,8 +219,7 @@ impl Backend for Remote {
         account: &Account,
     ) -> Result<(Mailbox, RemoteCalls), Hangup> {
         let mailbox = hub.attach_to_mirror(client, account)?;
-        let inbox =
-            Arc::new(Inbox { notices: mailbox.notices.clone(), arrivals: Mutex::default() });
+        let inbox = Arc::new(Inbox::new(mailbox.notices.clone()));
         let Channels { last, inboxes, .. } = &mut *self.channels.lock();
         *last += 1;
         inboxes.insert(*last, inbox.clone());
@@ -238,16 +241,20 @@ impl Downstream for Frontend<Remote> {
     }
 
     fn write_opening(&self, batch: &mut Vec<u8>) {
-        wire::encode_into(&self.hub.opening(), batch);
-        let channels = &mut *self.backend.channels.lock();
+        let (opening, channels) = (self.hub.opening(), &mut *self.backend.channels.lock());
+        wire::encode_into(&opening, batch);
+        channels.walk = (!opening.topics.is_empty()).then(Walk::default);
         (channels.watches_heard, channels.watches_acknowledged) = (0, 0);
     }
 
+    /// The other connections may owe a renewal. They are woken as a crowd is, a few at a time.
     fn resume(&self) {
-        let mut all = Vec::from_iter(self.backend.channels.lock().inboxes.clone());
+        let channels = self.backend.channels.lock();
+        let mut waiting = Vec::from_iter(channels.inboxes.iter().filter(|(_, it)| it.is_awaited()));
         // A simulation must replay exactly.
-        all.sort_unstable_by_key(|(channel, _)| *channel);
-        all.iter().for_each(|(_, inbox)| inbox.notices.announce());
+        waiting.sort_unstable_by_key(|(channel, _)| **channel);
+        waiting.iter().for_each(|(_, inbox)| inbox.notices.announce());
+        self.hub.wake_all();
     }
 
     /// No connection sees its output before the hub has all the notices that may precede it.
@@ -288,6 +295,11 @@ impl Downstream for Frontend<Remote> {
             || !topics.is_empty()
         {
             self.backend.tell(&Remark::Unwatch { watches_heard, topics });
+        }
+        if let Some(walk) = &mut channels.walk {
+            let slice = self.hub.next_slice(walk);
+            channels.walk.take_if(|_| slice.is_empty());
+            self.backend.tell(&Remark::Slice(slice));
         }
         !(channels.inboxes.is_empty() && channels.questions.is_empty())
     }

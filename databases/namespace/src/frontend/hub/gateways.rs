@@ -1,26 +1,38 @@
 //! The hub's part in gateways. At a replica each is one subscriber. Its own hub is a mirror, which has
 //! its clients' watches.
+//!
+//! A gateway may have too many topics to subscribe to in one step. So a new stream begins with one that
+//! [covers](covers) every key. The topics follow in slices while calls go on, and then the cover is dropped.
 
 use std::sync::Arc;
 
 use stratum_access::Account;
-use stratum_serving::hub::{self, Subscriptions, Topic};
+use stratum_serving::hub::{self, Subscriptions, Topic, Walk};
 
 use super::clients::{Client, Posted, Rules};
 use super::history::Dismissal;
-use super::modes::{self, Mode};
+use super::modes;
 use super::{Hub, Settings};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::mailbox::Mailbox;
 use crate::frontend::records::Opening;
 use crate::machine::Notice;
-use crate::model::{Zxid, path};
+use crate::model::Zxid;
 use crate::tree::{Session, Totals};
 
 /// A gateway that has left so much unread loses its stream.
 const UNREAD_BYTES_MAX: usize = 256 << 20;
 /// A gateway is sent each notice once, however many of its topics have it.
 pub(in crate::frontend) const GATEWAY_LABEL: hub::Label = 0;
+
+/// In an opening, and in each slice. To subscribe to so many takes about 2 ms.
+const SLICE_TOPICS_MAX: usize = 1024;
+
+/// Each has every key. With the second, the ACLs above every changed node are looked up too, as if a
+/// recursive watch were on it.
+pub(in crate::frontend) fn covers() -> [Topic; 2] {
+    [modes::all_keys(), Topic::Prefix(Default::default())]
+}
 
 type Notices = Arc<hub::Mailbox<Rules>>;
 
@@ -55,12 +67,14 @@ impl Hub {
             let since = opening.heard_until.unwrap_or(rules.zxid);
             let mut missed = rules.history.has_all_after(since).then(Vec::new);
             if let Some(missed) = missed.as_mut().filter(|_| !opening.topics.is_empty()) {
-                let has_prefixes = opening.topics.iter().any(|it| matches!(it, Topic::Prefix(_)));
                 for topic in opening.topics {
                     subscriptions.subscribe(&notices, GATEWAY_LABEL, topic)?;
                 }
-                let wanted = |it: &Notice| fire(subscriptions, &notices, it, has_prefixes);
-                rules.history.replay(&view, since, wanted, |posted| missed.push(posted));
+                let is_below_prefix = |Notice { change, path, .. }: &Notice| {
+                    let is_below = |key: &&[u8]| subscriptions.has_prefix_of(key);
+                    modes::with_keys(*change, path, |keys| keys.iter().any(is_below))
+                };
+                rules.history.replay(&view, since, is_below_prefix, |posted| missed.push(posted));
             }
             Ok(Subscribed { notices, zxid: rules.zxid, missed })
         })?
@@ -73,28 +87,6 @@ impl Hub {
     ) -> T {
         self.hub.with(|rules, subscriptions| work(rules.zxid, &rules.history, subscriptions))
     }
-}
-
-/// Does for one subscriber what publishing the notice would have. If that hears it, it says whether by
-/// a recursive watch.
-fn fire(
-    subscriptions: &mut Subscriptions<Rules>,
-    notices: &Notices,
-    Notice { change, path, .. }: &Notice,
-    has_prefixes: bool,
-) -> Option<bool> {
-    let mut is_named = false;
-    modes::with_keys(*change, path, |keys| {
-        for key in keys.iter().map(|key| bytes::Bytes::copy_from_slice(key)) {
-            is_named |= subscriptions.has(notices, GATEWAY_LABEL, Topic::Key(key.clone()));
-            is_named |= subscriptions.unsubscribe(notices, GATEWAY_LABEL, Topic::KeyOnce(key));
-        }
-    });
-    let covers = |top| subscriptions.has(notices, GATEWAY_LABEL, Mode::Recursive.topic(top));
-    let is_covered = has_prefixes
-        && *change != crate::model::Change::Children
-        && path::lineage(path).any(covers);
-    (is_named || is_covered).then_some(is_covered)
 }
 
 /// At a gateway.
@@ -124,7 +116,20 @@ impl Hub {
 
     pub fn opening(&self) -> Opening {
         let heard_until = self.heard_until();
-        Opening { heard_until, topics: self.hub.with(|_, subscriptions| subscriptions.topics()) }
+        let topics = self.hub.with(|_, subscriptions| {
+            let [plain, recursive] = covers();
+            match subscriptions.prefixes(SLICE_TOPICS_MAX) {
+                _ if subscriptions.count() == 0 => Vec::new(),
+                Some(prefixes) => [prefixes, vec![plain]].concat(),
+                None => vec![recursive],
+            }
+        });
+        Opening { heard_until, topics }
+    }
+
+    /// It is empty at the end of the walk.
+    pub fn next_slice(&self, walk: &mut Walk) -> Vec<Topic> {
+        Vec::from_iter(self.hub.with(|_, all| all.walk(walk, SLICE_TOPICS_MAX)))
     }
 
     /// They must be all that there are of their zxids.

@@ -102,13 +102,12 @@ impl History {
         (self.dismissals_after <= zxid).then(|| self.dismissals.range(first..))
     }
 
-    /// The changes after `zxid` that are `wanted`, which also says whether a recursive watch covers
-    /// each. `view` is as of the last event.
+    /// The changes after `zxid`. `view` is as of the last event.
     pub fn replay(
         &self,
         view: &View,
         zxid: Zxid,
-        mut wanted: impl FnMut(&Notice) -> Option<bool>,
+        has_recursive_watch: impl Fn(&Notice) -> bool,
         mut tell: impl FnMut(Posted),
     ) {
         let all = self.changes.range(self.changes.partition_point(|it| it.notice().zxid <= zxid)..);
@@ -118,11 +117,11 @@ impl History {
             if past.ends_acl() {
                 ancestors.end_acl(&past.notice().path, matches!(past, Past::Change(_)));
             }
-            if let Past::Change(notice) = past
-                && let Some(is_covered) = wanted(notice)
-            {
-                let restrictions =
-                    if is_covered { ancestors.of(&notice.path) } else { Restrictions::None };
+            if let Past::Change(notice) = past {
+                let restrictions = match has_recursive_watch(notice) {
+                    true => ancestors.of(&notice.path),
+                    false => Restrictions::None,
+                };
                 tell(Posted { notice: notice.clone(), restrictions });
             }
         }

@@ -24,7 +24,7 @@ pub(super) use self::ancestors::Restrictions;
 pub(super) use self::clients::{Client, Clients, Posted, Rules};
 use self::deletions::Deletions;
 pub(super) use self::encoding::{NoticeReader, NoticeWriter};
-pub(super) use self::gateways::{GATEWAY_LABEL, Subscribed};
+pub(super) use self::gateways::{GATEWAY_LABEL, Subscribed, covers};
 pub(super) use self::history::History;
 pub(super) use self::modes::Mode;
 pub(super) use self::versions::{CLAIM_BYTES, Claim, Difference};

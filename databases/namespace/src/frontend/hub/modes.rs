@@ -52,8 +52,13 @@ pub(super) fn label_of(topic: &Topic) -> Label {
     matches!(topic, Topic::Prefix(_)).into()
 }
 
+/// It is a range, and not a prefix.
+pub(super) fn all_keys() -> Topic {
+    Topic::range(Bytes::from_static(&[CHILDREN]), Some(Bytes::from_static(&[DATA + 1])))
+}
+
 /// Calls `publish` with the keys whose watches a change fires.
-pub(super) fn with_keys(change: Change, path: &str, publish: impl FnOnce(&[&[u8]])) {
+pub(super) fn with_keys<T>(change: Change, path: &str, publish: impl FnOnce(&[&[u8]]) -> T) -> T {
     match change {
         Change::Created | Change::Data => publish(&[&key(DATA, path)]),
         Change::Children => publish(&[&key(CHILDREN, path)]),

@@ -11,7 +11,7 @@ use stratum_serving::hub::{self, Subscriptions, Topic};
 use stratum_serving::stream::Broken;
 
 use super::channel::Channel;
-use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed};
+use crate::frontend::hub::{GATEWAY_LABEL, Hub, NoticeWriter, Rules, Subscribed, covers};
 use crate::frontend::records::{down, put};
 use crate::model::Zxid;
 
@@ -71,6 +71,18 @@ impl Outbox {
         contents.watches_told += 1;
         contents.unheard_watches.insert(topic.clone(), contents.watches_told);
         let _has_no_limit = subscriptions.subscribe(&self.notices, GATEWAY_LABEL, topic);
+    }
+
+    /// A one-time topic may have fired on its way here. It then costs one more notice.
+    pub(super) fn take_slice(&self, hub: &Hub, topics: Vec<Topic>) {
+        hub.with_gateways(|_, _, subscriptions| {
+            for cover in covers().into_iter().filter(|_| topics.is_empty()) {
+                subscriptions.unsubscribe(&self.notices, GATEWAY_LABEL, cover);
+            }
+            for topic in topics {
+                let _has_no_limit = subscriptions.subscribe(&self.notices, GATEWAY_LABEL, topic);
+            }
+        });
     }
 
     /// A topic stays if a watch on it is on its way to the gateway.

@@ -40,6 +40,7 @@ impl Stream {
             }
             Remark::Hello { claimant, client, .. } => _ = backend.renew_at_once(&claimant, &client),
             Remark::Backlog(client) => backend.note_backlog(client.as_deref()),
+            Remark::Slice(topics) => self.outbox.take_slice(&self.frontend.hub, topics),
             Remark::Unwatch { watches_heard, topics } => {
                 self.outbox.unwatch(&self.frontend.hub, watches_heard, topics)
             }

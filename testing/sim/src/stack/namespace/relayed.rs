@@ -38,7 +38,7 @@ pub fn a_relayed_session_moves_off_a_replica_that_is_cut_off(sim: &Sim) -> Resul
         sim.sleep(sim.between(ms(0)..TIMEOUT / 3)).await;
         let has_client = |&node: &NodeId| {
             let namespace = stage.replica(node, shard).and_then(|it| it.database());
-            namespace.is_some_and(|it| open_connections(&it).get() > 0)
+            namespace.is_some_and(|it| open_connections(&it) > 0)
         };
         let upstream = replicas.iter().copied().find(has_client).expect("it is connected");
         for other in replicas.iter().filter(|&&it| it != upstream) {

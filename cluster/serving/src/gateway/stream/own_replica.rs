@@ -1,0 +1,81 @@
+//! When a gateway on a node with a replica calls that one, and when it shares another's.
+//!
+//! Its own is the nearest. But a replica that serves anyone runs read rounds, makes entries of its own and
+//! applies each round's writes at once. That is a quarter of all the work that lone calls take, and costs
+//! less only in the millisecond that a further hop adds. So a busy gateway leaves a replica that nobody
+//! else uses. `journal/decisions/speed/connections-in-batches.md` has the figures.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_net::{Message, Peers, Request};
+use stratum_types::NodeId;
+
+/// Calls a second from which it would share. It comes back at half of that.
+const BUSY_RATE: u64 = 2000;
+/// With so many reads a second for others, its replica runs all the rounds that it can anyway.
+const OTHERS_RATE: u64 = 1000;
+/// No replica is shared whose quickest echo takes longer.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(1);
+const ECHOES_MAX: usize = 16;
+const ECHO_WAIT: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Echo;
+
+impl Message for Echo {
+    const NAME: &'static str = "serving.stream_echo";
+}
+
+impl Request for Echo {
+    type Reply = ();
+}
+
+pub(super) async fn is_near(peers: &Peers, node: NodeId) -> bool {
+    for _ in 0..ECHOES_MAX {
+        let sent = peers.host().now();
+        if peers.call(node, &Echo, ECHO_WAIT).await.is_err() {
+            return false;
+        } else if peers.host().now() - sent <= ROUND_TRIP_MAX {
+            return true;
+        }
+    }
+    false
+}
+
+#[derive(Default)]
+pub(super) struct Preference {
+    pub would_share: bool,
+    /// How many reads its replica had served at the last look.
+    pub reads: u64,
+}
+
+impl Preference {
+    /// Comes once a second. The gateway has made so many `calls`, `is_at_own` replica or not, and that has
+    /// served so many `reads` in all. Says whether the preference has changed.
+    pub fn review(&mut self, calls: u64, is_at_own: bool, reads: u64) -> bool {
+        let lately = reads.saturating_sub(std::mem::replace(&mut self.reads, reads));
+        let of_others = lately.saturating_sub(if is_at_own { calls } else { 0 });
+        let busy_rate = if self.would_share { BUSY_RATE / 2 } else { BUSY_RATE };
+        let would_share = calls >= busy_rate && of_others < OTHERS_RATE;
+        std::mem::replace(&mut self.would_share, would_share) != would_share
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_gateway_shares_and_only_while_nobody_else_reads_at_its_replica() {
+        let (mut preference, mut reads) = (Preference::default(), 0);
+        let seconds = [(100, 0), (5000, 5000), (5000, 0), (1500, 0), (500, 0), (1500, 0)];
+        let shares = seconds.map(|(calls, of_others)| {
+            let is_at_own = !preference.would_share;
+            reads += of_others + if is_at_own { calls } else { 0 };
+            preference.review(calls, is_at_own, reads);
+            preference.would_share
+        });
+        assert_eq!(shares, [false, false, true, true, false, false]);
+    }
+}

@@ -2,11 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Era, Failure, FailureKind, Place, Position, Tag, WallTime};
+use stratum_stack::{Era, Failure, FailureKind, Place, Position, Tag, WallTime, split_note};
 use stratum_types::wire;
-
-/// No database's answer begins with it, so neither is taken for the other if a request ID is used twice.
-const DECISION_MARK: u8 = 0x7f;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AttemptId {
@@ -51,10 +48,9 @@ pub enum Header {
         client: u64,
         needs_clock_poll: bool,
     },
-    /// Before the first part's command. Its outcome is a [`Decision`].
+    /// Before the first part's command. Its outcome is an answer, with a [`Decision`] as its note.
     Decide {
         attempt: Attempt,
-        digest: u64,
         tally: Tally,
     },
     Finish {
@@ -101,23 +97,19 @@ pub enum Ending {
     Abort(Place, Option<Position>),
 }
 
-/// A transaction's answer. Sessions keep it, so it may be an earlier attempt's.
+/// What a transaction's answer says besides one part's. Sessions keep it, so it may be an earlier attempt's.
 #[derive(Serialize, Deserialize)]
 pub struct Decision {
     pub attempt: AttemptId,
-    /// Of the parts from the second. Sessions compare only the first.
-    pub digest: u64,
     pub verdict: Verdict,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Verdict {
-    /// With each part's answer.
+    /// It goes with the first part's answer, and has those of the others.
     Committed(Vec<Bytes>),
-    Rejected {
-        part: u32,
-        answer: Bytes,
-    },
+    /// It goes with that part's answer.
+    Rejected { part: u32 },
 }
 
 impl Ending {
@@ -136,16 +128,13 @@ impl Ending {
 }
 
 impl Decision {
-    pub(super) fn encode(&self) -> Bytes {
-        wire::encode(&(DECISION_MARK, self))
-    }
-
-    /// For the outcome of a Decide. `None` is some other kind of request's answer.
-    pub fn decode(outcome: &[u8]) -> Result<Option<Self>, Failure> {
-        let decoded = outcome.strip_prefix(&[DECISION_MARK]).map(wire::decode).transpose();
-        decoded.map_err(|why| {
+    /// For the outcome of a Decide. There is only an answer if an earlier try was a plain write.
+    pub fn split_from(outcome: &Bytes) -> Result<(Option<Self>, Bytes), Failure> {
+        let (note, answer) = split_note(outcome);
+        let decision = note.map(wire::decode).transpose().map_err(|why| {
             let why = format!("cannot read the answer that was kept ({why}); upgrade this node");
             FailureKind::OutcomeUnknown.because(why)
-        })
+        })?;
+        Ok((decision, outcome.slice_ref(answer)))
     }
 }

@@ -29,3 +29,8 @@ gather at one replica. It now overloads every node at those times. Its seeds, ti
 `pipelined_sessions_see_one_history_in_order_through_faults` demands that an overload was met, and through gateways its first seed met none. It now overloads every node, and not one at random, since gateways gather at one replica.
 Its seeds and assertions are unchanged. The cause was inferred and not traced.
 An independent reader (a model) found the old test wrong, and the new one slightly weaker: it no longer overloads one node beside healthy ones. To keep the old faults and add one overload of all would mend that, and is not done.
+
+## When every node became a gateway
+
+To set its scene, `moved_replica_drops_answers` asked for eight reconnections: a ZooKeeper and an etcd client at each of four nodes whose replica is moved away. ZooKeeper's now stay connected.
+It asks for four, and that each of those nodes has opened a second stream. What it asks of the writes and the sessions is the same. No independent reader has seen this yet.

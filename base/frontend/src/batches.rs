@@ -57,6 +57,7 @@ impl Batches {
         let serving = poll_fn(|context| {
             self.task.register(context.waker());
             batch.append(&mut self.woken.lock());
+            host.note_batch(6 * batch.len());
             let began = host.now();
             if began - *waiting_since.get_or_insert(began) >= BACKLOG_TIME_MAX {
                 host.mark("frontend.batches_behind");

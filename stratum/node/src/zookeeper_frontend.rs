@@ -54,11 +54,7 @@ impl InstanceFrontend for ZooKeeperFrontend {
 
     /// Only a replica's own frontend can spread sessions.
     fn gateways_share(&self) -> Share {
-        if self.1.tuning.zookeeper_spreads_sessions || std::env::var("DIRECT").is_ok() {
-            Share::Rest
-        } else {
-            Share::All
-        }
+        if self.1.tuning.zookeeper_spreads_sessions { Share::Rest } else { Share::All }
     }
 
     async fn serve_as_gateway(

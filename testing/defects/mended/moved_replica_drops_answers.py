@@ -9,6 +9,7 @@ import time
 from lib import Cluster, in_background, need, verdict
 from lib.cluster import Node
 from lib.counted_writers import CountedWriters
+from lib.load_offer import metric
 
 SHARDS, TABLE_WRITERS_PER_NODE = ("s1", "s2"), 4
 
@@ -32,7 +33,8 @@ time.sleep(2)
 problems = writers.problems()
 for thread in putting:
     thread.join()
-need(writers.reconnections >= 8, "the clients did not have to move")
+need(writers.reconnections >= 4, "etcd's clients did not have to move")
+need(all(metric(cluster, node, "gateway_streams_opened") >= 2 for node in cluster.nodes[5:]), "ZooKeeper's gateways did not have to move")
 failed = [answer for answer in answers if answer[0] != 200]
 verdict([*problems, failed and f"{len(failed)} table writes failed, such as {failed[0]}"],
         f"every write that took effect was answered, through {writers.reconnections} reconnections")

@@ -375,3 +375,67 @@ fn a_client_that_reads_none_of_its_large_answers_holds_little_and_delays_nobody(
         }
     });
 }
+
+#[test]
+fn many_watches_are_subscribed_in_slices_after_a_move_and_each_hears_its_change_once() {
+    const WATCHES: usize = 5000;
+    simulate(async |cluster, mut client, mut writer| {
+        let paths = Vec::from_iter((0..WATCHES).map(|number| format!("/{number:04}")));
+        let absent = Vec::from_iter(paths.iter().map(String::as_str));
+        client.ok(set_watches(client.session.last_seen, &[], &absent, &[])).await;
+        cluster.shard.machine(2).kill();
+        let mut subscribed = Vec::new();
+        // From the last, so that at first the replica has not been told of them.
+        for path in paths.iter().rev().take(40) {
+            writer.ok(multi(MULTI, [create(path, PERSISTENT), delete(path)])).await;
+            assert_eq!(client.take_events().await, [event(Change::Created, path)]);
+            subscribed.push(count(cluster, &address(1), "zk_watch_count").await);
+            *subscribed.last_mut().unwrap() += count(cluster, &address(3), "zk_watch_count").await;
+            cluster.sim.sleep(MOMENT).await;
+        }
+        assert!(subscribed[0] < WATCHES / 2, "it was served before it had all: {subscribed:?}");
+        assert_eq!(subscribed.last(), Some(&(WATCHES - 40)), "the cover has gone");
+    });
+}
+
+#[test]
+fn a_client_stays_connected_while_the_replica_on_its_node_leaves() {
+    simulate_only(Route::ByOwnGateway, async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(get_and_watch("/zookeeper")).await;
+        assert_eq!(count(cluster, &address(2), "zk_watch_count").await, 1);
+        let counts = say(&cluster.sim.host(), &cluster.address(2), b"mntr").await;
+        assert!(counts.contains("zk_server_state\tfollower"), "{counts}");
+        cluster.shard.replica(2).announce_leaving();
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(count(cluster, &address(1), "zk_watch_count").await, 1);
+        client.ok(set("/zookeeper", "")).await;
+        assert_eq!(client.take_events().await, [event(Change::Data, "/zookeeper")]);
+    });
+}
+
+#[test]
+fn a_busy_gateway_shares_the_leaders_replica_if_that_is_near_and_comes_back_when_quiet() {
+    for is_near in [true, false] {
+        simulate_only(Route::ByOwnGateway, async |cluster| {
+            if !is_near {
+                cluster.sim.delay("n2", "n1", Duration::from_millis(2));
+            }
+            let mut client = cluster.client(2).await;
+            client.ok(get_and_watch("/zookeeper")).await;
+            let watches_at_leader = async || count(cluster, &address(1), "zk_watch_count").await;
+            for _ in 0..30 {
+                client.send(vec![exists("/"); 400]).await;
+                for _ in 0..400 {
+                    client.reply().await.unwrap().unwrap();
+                }
+                cluster.sim.sleep(2 * MOMENT).await;
+            }
+            assert_eq!(watches_at_leader().await, usize::from(is_near));
+            cluster.sim.sleep(Duration::from_secs(3)).await;
+            assert_eq!(watches_at_leader().await, 0);
+            client.ok(set("/zookeeper", "")).await;
+            assert_eq!(client.take_events().await, [event(Change::Data, "/zookeeper")]);
+        });
+    }
+}

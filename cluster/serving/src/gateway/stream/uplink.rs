@@ -45,6 +45,9 @@ const TICKS_TO_CLOSE_IDLE: u32 = 100;
 /// The first for an offer. It doubles while there is none.
 const OFFER_WAIT: Duration = Duration::from_millis(300);
 const SEARCH_PAUSE: Duration = Duration::from_millis(40);
+/// From so many records a second, those that can wait do so for this long.
+const GATHERING_RATE_MIN: u64 = 200;
+const GATHERING_TIME: Duration = Duration::from_millis(10);
 const FRAMES_PER_TURN_MAX: usize = 16;
 const LOCAL_BUFFER_BYTES: usize = 256 << 10;
 
@@ -89,6 +92,7 @@ struct Outbox {
     /// The stream that takes calls, if any does.
     open: Option<StreamNumber>,
     batch: Vec<u8>,
+    is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -145,15 +149,25 @@ impl<D: Database> Uplink<D> {
 
     /// Has `write` add records to the next batch, if `stream` still takes any.
     pub fn send(&self, stream: StreamNumber, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.add(stream, true, write)
+    }
+
+    /// The same, for records that may wait some milliseconds for others, as renewals may.
+    pub fn send_soon(&self, stream: StreamNumber, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.add(stream, false, write)
+    }
+
+    fn add(&self, stream: StreamNumber, is_urgent: bool, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let mut outbox = self.outbox.lock();
         if outbox.open != Some(stream) {
             self.wanted.notify_one();
             return false;
         }
-        let was_empty = outbox.batch.is_empty();
+        let is_news = outbox.batch.is_empty() || (is_urgent && !outbox.is_urgent);
         write(&mut outbox.batch);
+        outbox.is_urgent |= is_urgent;
         drop(outbox);
-        if was_empty {
+        if is_news {
             self.sender.wake();
         }
         true
@@ -305,6 +319,7 @@ struct Stream<'a, D: Database, P> {
     /// Those that are not confirmed yet, each with when it was sent.
     beats: VecDeque<(u64, Instant)>,
     batch: Vec<u8>,
+    gathering: Option<BoxFuture<'static, ()>>,
     /// Since the preference was last reviewed.
     calls: u64,
     ticks: u32,
@@ -348,6 +363,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             owes_header: false,
             beats: VecDeque::new(),
             batch,
+            gathering: None,
             calls: 0,
             ticks: 0,
             silent_ticks: 0,
@@ -404,10 +420,11 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
 
     fn send(&mut self, context: &mut Context) -> Result<(), Broken> {
         self.uplink.sender.register(context.waker());
-        if !self.pipe.poll_flush(context)? {
+        if !self.pipe.poll_flush(context)? || self.is_gathering(context) {
             return Ok(());
         }
         let mut outbox = self.uplink.outbox.lock();
+        (outbox.is_urgent, self.gathering) = (false, None);
         std::mem::swap(&mut outbox.batch, &mut self.batch);
         if self.successor.is_some() && outbox.open.take().is_some() {
             self.uplink.host().mark("serving.stream_parted");
@@ -421,6 +438,19 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             self.pipe.push(self.header, &mut self.batch);
         }
         self.pipe.poll_flush(context).map(drop)
+    }
+
+    /// Whether the batch has only records that [can wait](Uplink::send_soon), and more are likely.
+    fn is_gathering(&mut self, context: &mut Context) -> bool {
+        let (uplink, outbox) = (self.uplink, self.uplink.outbox.lock());
+        let can_wait = !(outbox.batch.is_empty() || outbox.is_urgent || self.owes_header);
+        drop(outbox);
+        can_wait
+            && self.successor.is_none()
+            && uplink.rate.lock().per_second(uplink.host().now()) >= GATHERING_RATE_MIN
+            && (self.gathering.get_or_insert_with(|| uplink.host().sleep(GATHERING_TIME)))
+                .poll_unpin(context)
+                .is_pending()
     }
 
     fn is_lost(&self) -> bool {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use stratum_access::{Permit, Right};
 use stratum_frontend::{COPIES, Frame};
 use stratum_host::Instant;
-use stratum_serving::stream::{StreamNumber, put_record};
+use stratum_serving::stream::{StreamNumber, Uplink, put_record};
 
 use super::watching::bytes_of;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
@@ -302,7 +302,8 @@ impl Connection<'_, Remote> {
             return;
         }
         let caller = calls.caller.as_deref().unwrap_or_default();
-        let is_sent = self.frontend.backend.uplink.send(calls.stream, |batch| {
+        let send = if has_calls || credit > 0 { Uplink::send } else { Uplink::send_soon };
+        let is_sent = send(&self.frontend.backend.uplink, calls.stream, |batch: &mut Vec<u8>| {
             if credit > 0 {
                 put(batch, up::CREDIT, calls.channel, &credit);
             }

@@ -74,10 +74,12 @@ impl Layer for Saboteur {
 }
 
 /// What [`Cluster::connect`] calls.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Route {
     Direct,
     ByGateway,
+    /// The gateway on the replica's own node.
+    ByOwnGateway,
 }
 
 pub struct Cluster {
@@ -117,10 +119,7 @@ pub fn simulate_all(
 ) {
     for &route in routes {
         for seed in 0..if route == routes[0] { SEEDS } else { SEEDS / 2 } {
-            println!(
-                "seed {seed}, {}",
-                if route == Route::Direct { "direct" } else { "by gateway" }
-            );
+            println!("seed {seed}, {:?}", route);
             let sim = Sim::new(seed);
             sim.run(async {
                 test(&Cluster::start_with(&sim, route, settings, limits).await).await
@@ -177,7 +176,18 @@ impl Cluster {
                 let budget = budgets[node as usize - 1].clone();
                 frontends.push(start_gateway(sim, node, settings, budget).await);
             }
-            let served = serve_alone(&host, shard.peers(node), handle.clone());
+            let (own, all) = (Some(handle.clone()), Vec::from_iter((1..=NODES).map(NodeId)));
+            let served = match route {
+                Route::ByOwnGateway => {
+                    let served = serve_among(&host, shard.peers(node), own, all, Budget::default());
+                    let listener = host.network().listen(&format!("n{node}:2182")).await.unwrap();
+                    let (same, staying) = (served.clone(), watch::channel(false).1);
+                    let gateway = frontend::serve_as_gateway(same, listener, settings, staying);
+                    frontends.push(host.spawn(gateway));
+                    served
+                }
+                _ => serve_alone(&host, shard.peers(node), handle.clone()),
+            };
             frontends.push(host.spawn(frontend::serve(served, handle, entrance, settings)));
         }
         // Until the nodes have compared their wall clocks, log time stands still.
@@ -196,6 +206,7 @@ impl Cluster {
     pub fn address(&self, node: u32) -> String {
         match self.route {
             Route::Direct => address(node),
+            Route::ByOwnGateway => format!("n{node}:2182"),
             Route::ByGateway => format!("g{node}:2181"),
         }
     }

@@ -2,7 +2,7 @@
 """Each of three gateways has 200,000 one-time watches, and clients that only read. The replica that serves them is killed, three times in turn.
 
 docs/namespace.md: "the gateway takes another, in about a third of a second. Sessions stay connected."
-A new stream subscribes all of a gateway's topics in one step, under the replica's hub's lock. WATCHES sets their number, and CONTROL=1 leaves them out.
+A new stream subscribed all of a gateway's topics in one step, under the replica's hub's lock. WATCHES sets their number, and CONTROL=1 leaves them out.
 """
 import os
 import re

@@ -3,7 +3,6 @@
 
 mod aside;
 mod backpressure;
-mod batches;
 mod counted_io;
 mod draining;
 mod fields;

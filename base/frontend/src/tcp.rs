@@ -13,7 +13,6 @@ use stratum_access::{Admission, Entrance, OverBudget, Permit};
 use stratum_host::{Gauge, Host, Task};
 use tokio::sync::mpsc;
 
-use crate::batches::Batches;
 use crate::grpc::ACCEPT_PAUSE;
 use crate::{FramedSocket, until_evicted};
 
@@ -151,8 +150,6 @@ pub async fn serve_tcp(
     entrance.admit_surplus(connections_max);
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
-    let batches = Arc::new(Batches::default());
-    let _serving = host.spawn(batches.clone().run(host.clone()));
     let (mut waiting_since, mut was_idle) = (host.now(), true);
     loop {
         match connections.evict_surplus(entrance.surplus_max) {
@@ -190,7 +187,7 @@ pub async fn serve_tcp(
             false => (true, peek(&mut admission).1),
         };
         let attending = attend(
-            (host.clone(), batches.clone()),
+            host.clone(),
             protocol.clone(),
             admission,
             address,
@@ -225,7 +222,7 @@ fn peek(admission: &mut Admission) -> (bool, Option<String>) {
 
 /// A connection's whole life.
 async fn attend(
-    (host, batches): (Host, Arc<Batches>),
+    host: Host,
     protocol: Arc<impl Protocol>,
     admission: Admission,
     address: String,
@@ -251,7 +248,8 @@ async fn attend(
             tokio::select! {
                 biased;
                 () = until_evicted(&host, permit) => Some(Closed::NoRoom),
-                () = permit.account().schedule(&host, if std::env::var("NOBATCH").is_ok() { host.run(permit.account().schedule(&host, conversing)).boxed() } else { batches.serve(conversing).boxed() }) => None,
+                // In a task of its own, so that a request does not poll the other two.
+                () = host.run(permit.account().schedule(&host, conversing)) => None,
                 () = permit.until_narrowed() => Some(Closed::Denied),
             }
         }

@@ -44,14 +44,13 @@ wrong node. Two found one real gap: a gateway holds notices while calls are unde
 - **One multi ran replica after replica out of memory.** Each notice had its own copy of every restricted ancestor's ACL. A batch now has each once, and `zk_long_acl_swells_gateways_notices` takes 0.1 GB, where it took over 1.
 - **A stopping node refused writes before its gateways had parted**, in 4 stops of 10. It now waits up to 0.7 s for their streams to end: none in 10.
 - **Gateways with 200,000 watches each gave up one replica after another**, since each was silent while it took in their openings. They now wait longer for a large one, and the stall fell from 3.5 s or more to 1.3.
-  `zk_many_watches_stall_gateways_failover` still fails, since sessions of 4 s are disconnected. The cure is to subscribe in slices.
+  Sessions of 4 s were still disconnected, until [topics went in slices](../speed/connections-in-batches.md#many-watches).
 - Seen once each, and [since mended](../../bugs/databases/notices-judged-by-later-watches.md): a change of replica dropped a client whose watch had been answered, and that had only plain reads left. And a watch that was added just after a change let through one older deletion, which its ancestors' ACLs had hidden until then.
 
 kazoo's suite passes through a gateway. With 11 kills and pauses of its replica, one of the 297 tests lost its connection. With 15 kills of the gateway, its only address, four failed, as tests that expect no disconnection must.
 
 ## What is not done
-- **A client of a node with a replica is still served directly**, so it moves when that replica loads a snapshot, and every such replica runs read rounds. A stream to the node's own replica works, and the simulation uses it.
-  To make it the only route changes what many scripts observe, and was not measured.
+- A client of a node with a replica was still served directly. [That has changed](../speed/connections-in-batches.md).
 - **etcd is still relayed.** The stream in `cluster/serving` knows nothing of ZooKeeper.
 - **A node with TLS that has not heard the grants relays**, as after a restart while the MetaStore is down. Relays cannot be deleted until a replica can lend those.
 - A gateway's connection is still a task of its own. Equal reads in one batch are not merged. A replica charges nobody for a gateway's subscriptions.

@@ -46,3 +46,4 @@
 - [Large values stay with their keys](large-values-stay-with-their-keys.md)
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
 - [A profile-guided build, unfinished](a-profile-guided-build.md)
+- [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing

@@ -1,0 +1,50 @@
+# Lone ZooKeeper calls: one route, and no batches of connections
+
+## The problem
+`many-clients.json` has 15,000 sessions that each call alone. At 50,000 calls a second five nodes took 4.3 to 7.2 cores, about what 97c10ed1 did.
+The plan was that a connection become compact state, served by the loop in batches. That was estimated to save a quarter.
+
+## Where the time went
+A profile with call graphs, at 25,000 calls a second, on a crowded machine, in µs a call over all five nodes. Some stacks were cut short, so trust the larger rows only.
+
+| | each replica serves its own clients | gateways share the leader's replica |
+| --- | --- | --- |
+| the kernel, on clients' sockets | 16 | 16 |
+| connections, and the two ends of the streams | 17 | 21 |
+| the loops: queues, naps, polls | 20 | 15 |
+| control tasks and peers' sockets | 32 | 10 |
+| apply, proposing, flushes | 19 | 14 |
+| other | 5 | 3 |
+| all | 109 | 79 |
+
+**The roofline** is the first row and apply: about 25 µs, or 40,000 calls a core. A call is 1.4 exchanges, with its watches and pings. Of the 13 µs that its `send`s take, 7 are the client's end of the loopback.
+The largest cause that could be removed was not the connections. It was that five replicas each ran read rounds, proposed entries of their own and applied every round at once.
+
+## The options
+
+| option | own gain | |
+| --- | --- | --- |
+| **Every client calls its node's gateway, and busy gateways share a replica** | 2.7 to 2.1 cores at 25,000. On an idle machine at 50,000, 4.6 and 4.8 to 4.0 twice. At 100,000, 7.4 against 6.7 and 7.7: none | chosen |
+| The same, but each gateway calls its own replica | 2.7 to 2.9: a loss | only while it is quiet, or far from the others, or others read there |
+| A gateway sends one batch a millisecond | 3%, and 1 to 1.7 ms more for each read | no |
+| One task polls all the connections that a turn has woken | 2.5% of a gateway: 25.6 against 26.2 µs a call | deleted. It is `base/frontend/src/batches.rs` in 280a83bf |
+| **A replica whose hub has no subscriber applies lazily** | not measured alone | chosen. Any event roused the player, so no replica of a namespace had ever been lazy |
+| **No poll of the drain, and no look at the client's name, at each wake-up** | with the batches, 2% of a gateway; so nothing that could be told from noise | kept, as it is no more code |
+| **A busy gateway's pings wait up to 10 ms for each other** | see below | chosen |
+| One allocation for all of a connection's state, with no task | not built | the most that it could save is the 8 µs that connections take outside the kernel, and the batches' |
+
+**The wrong guess** was the batches. The profile gave 6 µs a call to the scheduler and to the futures that wrap a connection. But most of that is the first touch of the connection's memory, which whoever polls it pays.
+And a node with 10,000 calls a second has four in a turn, so there is no batch to speak of. The first trial gained nothing at all, since the loops nap only when several *tasks* wake together, and now one did.
+
+**To compare two gateways on a noisy machine**, run both in one cluster, under one load, and read each process's clock. That told 2% apart, where runs in turn differed by 15%.
+
+## When a gateway shares
+A hop costs a read about 0.3 ms here, and a round trip between zones elsewhere. So a gateway leaves its node's replica only if it has 2,000 calls a second, that replica serves under 1,000 reads a second to others,
+and an echo from the other comes within 1 ms. Under `kestrel.json` every replica serves tables, and all stay. The three numbers are reasoned, and not tuned.
+
+It has a price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.
+
+## Many watches
+A new stream subscribed all its gateway's topics in one step, under the hub's lock, and the replay was filtered by them. With 600,000 that took over a second.
+To subscribe in slices and then replay would have left the gateway's clients waiting as long. So a stream now begins with one topic that has every key, and the gateway's mirror does the filtering, as it does anyway.
+The topics follow at 1,024 in a tick, and then the cover goes. The replay no longer looks at topics. A move also woke every connection at once; now only those with calls under way, and the rest as a crowd is.

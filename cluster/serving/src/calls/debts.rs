@@ -65,6 +65,11 @@ impl Debts {
         Some(Owed { tag, bytes, is_write, arrived: None, ticket })
     }
 
+    pub fn add_to(&mut self, owed: &mut Owed, bytes: usize) -> bool {
+        let more = self.owe(owed.tag, bytes, owed.is_write, Ticket::NONE);
+        more.map(|more| owed.bytes += more.bytes).is_some()
+    }
+
     /// It asks the account for many calls at a time.
     fn take_room(&mut self, bytes: usize) -> bool {
         if bytes > self.room {

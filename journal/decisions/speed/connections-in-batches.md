@@ -39,7 +39,7 @@ And a node with 10,000 calls a second has four in a turn, so there is no batch t
 **To compare two gateways on a noisy machine**, run both in one cluster, under one load, and read each process's clock. That told 2% apart, where runs in turn differed by 15%.
 
 ## When a gateway shares
-A hop costs a read about 0.3 ms here, and a round trip between zones elsewhere. So a gateway leaves its node's replica only if it has 2,000 calls a second, that replica serves under 1,000 reads a second to others,
+A hop cost the median read up to 0.2 ms on an idle machine and 1 ms on a crowded one, and costs a round trip between zones elsewhere. So a gateway leaves its node's replica only if it has 2,000 calls a second, that replica serves under 1,000 reads a second to others,
 and an echo from the other comes within 1 ms. Under `kestrel.json` every replica serves tables, and all stay. The three numbers are reasoned, and not tuned.
 
 It has a price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.

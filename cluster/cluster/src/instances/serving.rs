@@ -152,8 +152,8 @@ impl<F: InstanceFrontend> Instances<F> {
             let _ = departure.subscribe().wait_for(|&is_leaving| is_leaving).await;
             drop(staying);
         };
-        let (share, gate) = (self.frontend.gateways_share(), self.node.gate().clone());
-        let entrance = || self.entrance(&instance, entry.gateway_listener(share, drain, gate));
+        let share = self.frontend.gateways_share();
+        let entrance = || self.entrance(&instance, entry.gateway_listener(share, drain));
         let serving =
             self.frontend.serve_as_gateway(&instance, served, entrance, departure.subscribe());
         futures::join!(draining, serving);

@@ -2,8 +2,7 @@
 //!
 //! A node's port outlives its replica. Its *gateway* ends the protocol itself, and has one [`stream`] to
 //! some replica for all its clients. That gets every connection, or by the protocol's [choice](Share) only
-//! those that no frontend here can serve. A protocol that has no gateway is relayed, as all are before
-//! format 8.
+//! those that no frontend here can serve. Until format 8 is final, those are relayed instead.
 
 mod legacy;
 pub mod stream;
@@ -15,7 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use stratum_access::{Entrance, Gate};
+use stratum_access::Entrance;
 use stratum_host::{Connection, Drain, Handshake, Host, Listener, Task};
 use stratum_net::{Handler, Peers, TunnelHandler};
 use stratum_stack::{Database, Feature, Handle};
@@ -30,7 +29,6 @@ use crate::Served;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A connection stays where it is first sent, so a replica that is just starting here is worth a wait.
 const START_WAIT: Duration = Duration::from_millis(300);
-const GRANTS_WAIT: Duration = Duration::from_millis(500);
 const START_CHECK_INTERVAL: Duration = Duration::from_millis(30);
 
 /// One node's way in to one instance of a database. Clones share it.
@@ -45,7 +43,6 @@ struct Shared<D: Database> {
     to_frontend: Mutex<Option<Arrivals>>,
     /// The connections of that frontend, by the node that accepted them.
     connections: Mutex<draining::Relays>,
-    /// There is none for a protocol that has no gateway.
     to_gateway: Mutex<Option<Gateway>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
@@ -67,7 +64,6 @@ struct Gateway {
     arrivals: Arrivals,
     share: Share,
     drain: Drain,
-    gate: Gate,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -152,9 +148,9 @@ impl<D: Database> InstancePort<D> {
     }
 
     /// For the gateway. Its connections `drain` so.
-    pub fn gateway_listener(&self, share: Share, drain: Drain, gate: Gate) -> Box<dyn Listener> {
+    pub fn gateway_listener(&self, share: Share, drain: Drain) -> Box<dyn Listener> {
         let (to_gateway, arrivals) = mpsc::unbounded_channel();
-        *self.0.to_gateway.lock() = Some(Gateway { arrivals: to_gateway, share, drain, gate });
+        *self.0.to_gateway.lock() = Some(Gateway { arrivals: to_gateway, share, drain });
         Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
     }
 
@@ -180,8 +176,8 @@ impl<D: Database> InstancePort<D> {
                 if let Ok((stream, principal)) = handshake.await
                     && let Some(Self(instance)) = choose(&principal)
                 {
-                    let arrival = Arrival::new(stream, principal.clone(), address, ration);
-                    instance.pass_on(&principal, arrival).await;
+                    let arrival = Arrival::new(stream, principal, address, ration);
+                    instance.pass_on(arrival).await;
                 }
             });
             if (&mut admitting).now_or_never().is_none() {
@@ -196,8 +192,8 @@ impl<D: Database> Shared<D> {
         self.served.host()
     }
 
-    async fn pass_on(&self, principal: &Principal, arrival: Arrival) {
-        let (to, drain) = match Box::pin(self.gateway_for(principal)).await {
+    async fn pass_on(&self, arrival: Arrival) {
+        let (to, drain) = match Box::pin(self.gateway()).await {
             Some(Gateway { arrivals, drain, .. }) => (arrivals, drain),
             None => match self.serving_frontend() {
                 Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
@@ -207,19 +203,12 @@ impl<D: Database> Shared<D> {
         let _ = to.send(Arrival { drain, ..arrival });
     }
 
-    /// A gateway checks rights itself. A node that has started while the MetaStore is down cannot.
-    async fn gateway_for(&self, principal: &Principal) -> Option<Gateway> {
+    async fn gateway(&self) -> Option<Gateway> {
         self.served.common_format().has(Feature::Gateways).then_some(())?;
         let gateway = self.to_gateway.lock().clone()?;
-        if gateway.share == Share::Rest
-            && (self.serving_frontend().is_some() || self.is_about_to_serve().await)
-        {
-            return None;
-        }
-        if *principal != Principal::Anyone {
-            self.host().timeout(GRANTS_WAIT, gateway.gate.users()).await.ok()?;
-        }
-        Some(gateway)
+        let is_served_here = gateway.share == Share::Rest
+            && (self.serving_frontend().is_some() || self.is_about_to_serve().await);
+        (!is_served_here).then_some(gateway)
     }
 
     async fn is_about_to_serve(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Brings the clients of a frontend that is [tied to a replica](crate::Pinned) to it, from any node.
 //!
-//! A node's port outlives its replica. Each connection goes to the frontend here if there is one that
-//! can serve. Otherwise it goes to this node's *gateway*, which ends the protocol itself, and has one
-//! [`stream`] to some replica for all its clients. Until format 8 is final, it is relayed instead.
+//! A node's port outlives its replica. Its *gateway* ends the protocol itself, and has one [`stream`] to
+//! some replica for all its clients. That gets every connection, or by the protocol's [choice](Share) only
+//! those that no frontend here can serve. Until format 8 is final, those are relayed instead.
 
 mod legacy;
 pub mod stream;
@@ -43,12 +43,27 @@ struct Shared<D: Database> {
     to_frontend: Mutex<Option<Arrivals>>,
     /// The connections of that frontend, by the node that accepted them.
     connections: Mutex<draining::Relays>,
-    to_gateway: Mutex<Option<(Arrivals, Drain)>>,
+    to_gateway: Mutex<Option<Gateway>>,
     to_relay: Arrivals,
     upstreams: Upstreams,
     departure: watch::Sender<bool>,
     /// The nodes whose frontends have undertaken to close this node's tunnels.
     draining: Mutex<Vec<NodeId>>,
+}
+
+/// Which connections a gateway gets.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Share {
+    All,
+    /// Those that no frontend on its node can serve.
+    Rest,
+}
+
+#[derive(Clone)]
+struct Gateway {
+    arrivals: Arrivals,
+    share: Share,
+    drain: Drain,
 }
 
 type Arrivals = mpsc::UnboundedSender<Arrival>;
@@ -132,10 +147,10 @@ impl<D: Database> InstancePort<D> {
         })
     }
 
-    /// For the gateway. It gets the connections that no frontend here can serve, and they `drain` so.
-    pub fn gateway_listener(&self, drain: Drain) -> Box<dyn Listener> {
+    /// For the gateway. Its connections `drain` so.
+    pub fn gateway_listener(&self, share: Share, drain: Drain) -> Box<dyn Listener> {
         let (to_gateway, arrivals) = mpsc::unbounded_channel();
-        *self.0.to_gateway.lock() = Some((to_gateway, drain));
+        *self.0.to_gateway.lock() = Some(Gateway { arrivals: to_gateway, share, drain });
         Box::new(ArrivalListener { arrivals, ration: None, drain: Drain::NEVER, _for_relays: None })
     }
 
@@ -178,21 +193,22 @@ impl<D: Database> Shared<D> {
     }
 
     async fn pass_on(&self, arrival: Arrival) {
-        let mut gateway = None;
-        if self.serving_frontend().is_none() {
-            gateway = Box::pin(self.gateway()).await;
-        }
-        let (to, drain) = match self.serving_frontend() {
-            Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
-            None => gateway.unwrap_or_else(|| (self.to_relay.clone(), Drain::NEVER)),
+        let (to, drain) = match Box::pin(self.gateway()).await {
+            Some(Gateway { arrivals, drain, .. }) => (arrivals, drain),
+            None => match self.serving_frontend() {
+                Some(frontend) => (frontend, self.connections.lock().drain_of(self.peers.me())),
+                None => (self.to_relay.clone(), Drain::NEVER),
+            },
         };
         let _ = to.send(Arrival { drain, ..arrival });
     }
 
-    async fn gateway(&self) -> Option<(Arrivals, Drain)> {
+    async fn gateway(&self) -> Option<Gateway> {
         self.served.common_format().has(Feature::Gateways).then_some(())?;
-        self.is_about_to_serve().await;
-        self.to_gateway.lock().clone()
+        let gateway = self.to_gateway.lock().clone()?;
+        let is_served_here = gateway.share == Share::Rest
+            && (self.serving_frontend().is_some() || self.is_about_to_serve().await);
+        (!is_served_here).then_some(gateway)
     }
 
     async fn is_about_to_serve(&self) -> bool {

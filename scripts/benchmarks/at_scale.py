@@ -15,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from .by_referee import REFEREE, latencies
-from .machine import Cluster, Json, Meter, cluster
+from .machine import STRATUM, Cluster, Json, Meter, cluster
 
 TABLE = {"table_get": 78, "table_scan": 1, "table_put": 9, "table_cas": 0.5, "table_add": 0.3, "table_txn": 0.3}
 NAMES = {"ns_get": 9, "ns_children": 0.9, "ns_set": 0.8, "ns_ephemeral": 0.15, "ns_lock": 0.05}
@@ -184,4 +184,33 @@ def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others:
             list(pool.map(share, range(referees)))
 
 
-FIGURES: list[Callable[..., None]] = [fleet, sessions]
+def lost_zone(size: str = "400", shards: str = "78", rate: str = "5000") -> None:
+    """The shipped Rust client, while the zone of the MetaStore's leader freezes. Prints the stalls of the shards that were led there."""
+    with cluster(f"--nodes={size}", f"--zones={ZONES}", f"--shards={shards}") as nodes:
+        bench = nodes.command("bench", f"--shards={shards}", "--keys=20000", "--zipf=0", "--reads=50", f"--rate={rate}")
+        subprocess.run([*bench, "--seconds=1"], check=True, capture_output=True)
+        status = nodes.status()
+        victims = zone_of(nodes, status["meta_store"]["leader"])
+        lost = sum(nodes.node(it["sequencer"]) in victims for it in status["shards"] if it["tables"])
+        options = ["--no-load", "--filled", "--threads=4", f"--ranges={shards}", f"--seconds={STEADY_SECONDS}", "--json"]
+        with subprocess.Popen([*bench, *options], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as running:
+            time.sleep(STRIKE_AT + 1)
+            nodes.send(signal.SIGSTOP, victims)
+            result = json.loads(running.communicate()[0])
+            nodes.send(signal.SIGKILL, victims)
+    stalls = sorted((it["longest_stall_ms"] for kind, it in result["kinds"].items() if kind.startswith("write")), reverse=True)[:lost]
+    misses = f"failed {result['failed']['count']}, wrong {result['wrong']['count']}"
+    print(f"{lost} leaders lost: their writes stalled for {stalls[lost // 2]:.0f} ms at the median, and {stalls[0]:.0f} at most; {misses}")
+
+
+def crowd(count: str = "60000", others: str = "6") -> None:
+    """So many sessions join through gateways, all hear of each of three changes, and a third move. It needs stratum-lab beside the program."""
+    with cluster(f"--nodes={5 + int(others)}", f"--zones={ZONES}", "--shards=1") as nodes:
+        replicas, file = replicas_of(nodes, home_of(nodes.status())), nodes.file.with_name("called.json")
+        called = [{key: it for key, it in node.items() if key != "zookeeper" or node not in replicas} for node in nodes.nodes]
+        file.write_text(json.dumps(json.loads(nodes.file.read_text()) | {"nodes": called}))
+        options = [f"--cluster={file}", f"--sessions={count}", f"--watchers={count}", "--changes=3", "--seconds=3"]
+        sys.exit(subprocess.run([f"{STRATUM}-lab", "sessions", *options], check=False).returncode)
+
+
+FIGURES: list[Callable[..., None]] = [fleet, sessions, lost_zone, crowd]

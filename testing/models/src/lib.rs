@@ -15,6 +15,7 @@
 
 pub mod archive;
 mod check;
+pub mod etcd_gateway;
 pub mod gateway;
 pub mod global_index;
 pub mod growth;

@@ -11,18 +11,19 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use stratum_host::{Connection, Counter, Host, Instant};
 use stratum_net::{Health, Peers};
-use stratum_stack::Database;
+use stratum_stack::{Database, Handle};
 use stratum_types::{LogId, NodeId};
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
 use super::downlink::OpenStream;
 use super::offers::{Inquiry, Offer, Rate, best_offer};
+use super::own_replica::{Preference, is_near};
 use super::pipe::{Broken, Header, Pipe, records};
 use crate::{PATIENCE, Served};
 
@@ -39,10 +40,14 @@ const OPENING_BYTES_PER_TICK: usize = 64 << 10;
 const TICKS_TO_PART: u32 = 10;
 /// How often a gateway asks the replicas that it would prefer.
 const TICKS_TO_RETURN: u32 = 100;
+const TICKS_A_SECOND: u64 = 10;
 const TICKS_TO_CLOSE_IDLE: u32 = 100;
 /// The first for an offer. It doubles while there is none.
 const OFFER_WAIT: Duration = Duration::from_millis(300);
 const SEARCH_PAUSE: Duration = Duration::from_millis(40);
+/// From so many records a second, those that can wait do so for this long.
+const GATHERING_RATE_MIN: u64 = 200;
+const GATHERING_TIME: Duration = Duration::from_millis(10);
 const FRAMES_PER_TURN_MAX: usize = 16;
 const LOCAL_BUFFER_BYTES: usize = 256 << 10;
 
@@ -78,6 +83,7 @@ pub struct Uplink<D: Database> {
     wanted: Notify,
     confirmed: Mutex<Confirmed>,
     rate: Mutex<Rate>,
+    preference: Mutex<Preference>,
     moves: Counter,
 }
 
@@ -86,6 +92,7 @@ struct Outbox {
     /// The stream that takes calls, if any does.
     open: Option<StreamNumber>,
     batch: Vec<u8>,
+    is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -113,12 +120,26 @@ impl<D: Database> Uplink<D> {
             wanted,
             confirmed,
             rate,
+            preference: Mutex::default(),
             moves,
         }
     }
 
     pub fn node(&self) -> NodeId {
         self.peers.me()
+    }
+
+    /// The one on this node, in whatever condition.
+    pub fn own_replica(&self) -> Option<Handle<D>> {
+        self.served.shared.directory.replica(self.shard)
+    }
+
+    fn replicas_by_preference(&self) -> Vec<NodeId> {
+        let mut nodes = self.served.replicas_by_preference(self.shard);
+        if !self.preference.lock().would_share {
+            nodes.sort_by_key(|&node| node != self.node());
+        }
+        nodes
     }
 
     /// The latest that has been opened. Nothing more comes down any earlier one.
@@ -128,15 +149,25 @@ impl<D: Database> Uplink<D> {
 
     /// Has `write` add records to the next batch, if `stream` still takes any.
     pub fn send(&self, stream: StreamNumber, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.add(stream, true, write)
+    }
+
+    /// The same, for records that may wait some milliseconds for others, as renewals may.
+    pub fn send_soon(&self, stream: StreamNumber, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+        self.add(stream, false, write)
+    }
+
+    fn add(&self, stream: StreamNumber, is_urgent: bool, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         let mut outbox = self.outbox.lock();
         if outbox.open != Some(stream) {
             self.wanted.notify_one();
             return false;
         }
-        let was_empty = outbox.batch.is_empty();
+        let is_news = outbox.batch.is_empty() || (is_urgent && !outbox.is_urgent);
         write(&mut outbox.batch);
+        outbox.is_urgent |= is_urgent;
         drop(outbox);
-        if was_empty {
+        if is_news {
             self.sender.wake();
         }
         true
@@ -228,7 +259,7 @@ impl<D: Database> Uplink<D> {
     async fn find_any(&self, downstream: &impl Downstream) -> (NodeId, Pipe) {
         let mut wait = OFFER_WAIT;
         loop {
-            let nodes = self.served.replicas_by_preference(self.shard);
+            let nodes = self.replicas_by_preference();
             if let Some(found) = self.find(downstream, nodes, wait, |_| true).await {
                 return found;
             }
@@ -250,6 +281,19 @@ impl<D: Database> Uplink<D> {
         will_do(offer).then_some(())?;
         let stream = self.host().timeout(2 * wait, self.dial(node)).await.ok()??;
         Some((node, Pipe::new(stream)))
+    }
+
+    /// Like [`find`](Self::find), for a gateway that is well served by its own replica.
+    async fn find_near(
+        &self,
+        downstream: &impl Downstream,
+        nodes: Vec<NodeId>,
+        wait: Duration,
+    ) -> Option<(NodeId, Pipe)> {
+        let are_near = join_all(nodes.iter().map(|&node| is_near(&self.peers, node))).await;
+        let near =
+            nodes.into_iter().zip(are_near).filter_map(|(it, is_near)| is_near.then_some(it));
+        self.find(downstream, near.collect(), wait, |offer| offer == Offer::BEST).await
     }
 
     async fn dial(&self, node: NodeId) -> Option<Box<dyn Connection>> {
@@ -275,6 +319,9 @@ struct Stream<'a, D: Database, P> {
     /// Those that are not confirmed yet, each with when it was sent.
     beats: VecDeque<(u64, Instant)>,
     batch: Vec<u8>,
+    gathering: Option<BoxFuture<'static, ()>>,
+    /// Since the preference was last reviewed.
+    calls: u64,
     ticks: u32,
     silent_ticks: u32,
     /// It is zero once the replica has been heard.
@@ -296,6 +343,9 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             let confirmed = &mut *uplink.confirmed.lock();
             confirmed.at_last_move = confirmed.latest;
         }
+        if let Some(own) = uplink.own_replica() {
+            uplink.preference.lock().reads = own.replica().load().reads;
+        }
         let number = uplink.stream() + 1;
         uplink.outbox.lock().open = Some(number);
         uplink.stream.store(number, SeqCst);
@@ -313,6 +363,8 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             owes_header: false,
             beats: VecDeque::new(),
             batch,
+            gathering: None,
+            calls: 0,
             ticks: 0,
             silent_ticks: 0,
             opening_ticks,
@@ -368,10 +420,11 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
 
     fn send(&mut self, context: &mut Context) -> Result<(), Broken> {
         self.uplink.sender.register(context.waker());
-        if !self.pipe.poll_flush(context)? {
+        if !self.pipe.poll_flush(context)? || self.is_gathering(context) {
             return Ok(());
         }
         let mut outbox = self.uplink.outbox.lock();
+        (outbox.is_urgent, self.gathering) = (false, None);
         std::mem::swap(&mut outbox.batch, &mut self.batch);
         if self.successor.is_some() && outbox.open.take().is_some() {
             self.uplink.host().mark("serving.stream_parted");
@@ -379,10 +432,25 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         }
         drop(outbox);
         if std::mem::take(&mut self.owes_header) || !self.batch.is_empty() {
-            self.uplink.rate.lock().add(records(&self.batch).count() as u64);
+            let calls = records(&self.batch).count() as u64;
+            self.uplink.rate.lock().add(calls);
+            self.calls += calls;
             self.pipe.push(self.header, &mut self.batch);
         }
         self.pipe.poll_flush(context).map(drop)
+    }
+
+    /// Whether the batch has only records that [can wait](Uplink::send_soon), and more are likely.
+    fn is_gathering(&mut self, context: &mut Context) -> bool {
+        let (uplink, outbox) = (self.uplink, self.uplink.outbox.lock());
+        let can_wait = !(outbox.batch.is_empty() || outbox.is_urgent || self.owes_header);
+        drop(outbox);
+        can_wait
+            && self.successor.is_none()
+            && uplink.rate.lock().per_second(uplink.host().now()) >= GATHERING_RATE_MIN
+            && (self.gathering.get_or_insert_with(|| uplink.host().sleep(GATHERING_TIME)))
+                .poll_unpin(context)
+                .is_pending()
     }
 
     fn is_lost(&self) -> bool {
@@ -402,6 +470,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         if self.silent_ticks > 1 && self.replica != uplink.node() {
             uplink.peers.probe(self.replica);
         }
+        self.review_preference();
         if self.search.is_some() || self.successor.is_some() {
             return;
         }
@@ -413,7 +482,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             false => return,
         };
         self.ticks = 0;
-        let mut nodes = uplink.served.replicas_by_preference(uplink.shard);
+        let mut nodes = uplink.replicas_by_preference();
         if let Some(place) = nodes.iter().position(|&node| node == self.replica) {
             nodes.remove(place);
             if is_returning {
@@ -423,6 +492,21 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             }
         }
         let wait = OFFER_WAIT * uplink.peers.slowdown();
-        self.search = Some(uplink.find(self.downstream, nodes, wait, will_do).boxed());
+        self.search = Some(match is_returning && self.replica == uplink.node() {
+            true => uplink.find_near(self.downstream, nodes, wait).boxed(),
+            false => uplink.find(self.downstream, nodes, wait, will_do).boxed(),
+        });
+    }
+
+    fn review_preference(&mut self) {
+        let uplink = self.uplink;
+        if self.header.beat.is_multiple_of(TICKS_A_SECOND)
+            && let Some(own) = uplink.own_replica()
+        {
+            let (calls, reads) = (std::mem::take(&mut self.calls), own.replica().load().reads);
+            if uplink.preference.lock().review(calls, self.replica == uplink.node(), reads) {
+                self.ticks = TICKS_TO_RETURN;
+            }
+        }
     }
 }

@@ -15,8 +15,6 @@ use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
 const BUSY_THRESHOLD: usize = 24;
-/// The same for the connections that one look at the sockets wakes.
-pub(crate) const BUSY_CONNECTIONS: usize = 4;
 
 /// What a real or a simulated machine provides. Protocol code uses it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -288,13 +286,6 @@ impl Host {
     /// more of them at once.
     pub fn note_batch(&self, requests: usize) {
         if requests >= BUSY_THRESHOLD {
-            self.machine.note_busy();
-        }
-    }
-
-    /// The same, for a task that serves so many connections which were woken together.
-    pub fn note_woken(&self, connections: usize) {
-        if connections >= BUSY_CONNECTIONS {
             self.machine.note_busy();
         }
     }

@@ -119,7 +119,8 @@ and checks that the shard still owns the place. With `Recall`, a retry that reac
 It is in the serving path now, so transactions and other people's databases get it too.
 
 **A transaction asks each quota once, for all of its parts.** Part by part, one with more parts than the burst would never get in.
-One that a full table refuses still prepares its other parts, if it has an ID. That costs holds, and spares the coordinator a second path.
+A `BatchGet` and a look-up had that fault: their later reads are now paid for, and never refused.
+A transaction that a full table refuses still prepares its other parts, if it has an ID. That costs holds, and spares the coordinator a second path.
 
 ### Figures
 

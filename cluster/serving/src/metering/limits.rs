@@ -74,7 +74,12 @@ impl CurrentLimits {
         }
         let limits = self.limits.load();
         let limiters = [limits.clients.get(client), limits.of(database, call.table)];
-        limiters.iter().flatten().try_for_each(|it| it.admit(now, Cost::of([&call]), call.key))?;
+        for limiter in limiters.iter().flatten() {
+            match call.is_follow_up {
+                true => limiter.charge(Cost::of([&call]).units),
+                false => limiter.admit(now, Cost::of([&call]), call.key)?,
+            }
+        }
         let is_read = call.effect == Effect::Read;
         Ok(Payers(limiters.map(|it| it.filter(|_| is_read).cloned())))
     }

@@ -36,6 +36,9 @@ pub struct Call<'a> {
     pub bytes: usize,
     /// How many rows a write has besides the first.
     pub more_rows: usize,
+    /// It is a later read of a request that has been let in, so it is paid for and never refused.
+    /// Otherwise a request with more reads than a rate has at once would never get through.
+    pub is_follow_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -13,12 +13,14 @@ use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{BatchGetResponse, Reply, reply::Response};
 
 use super::exchange::Exchange;
+use super::metering::Grouping;
 use super::{Frontend, translate};
 
 pub(super) async fn answer(
     frontend: Arc<Frontend>,
     permit: Permit,
     pb::BatchGetRequest { table, keys }: pb::BatchGetRequest,
+    grouping: Grouping,
 ) -> Result<BatchGetResponse, Failure> {
     super::checks::table_name(&table)?;
     let mut wanted = keys.len() as u64;
@@ -27,6 +29,7 @@ pub(super) async fn answer(
     }
     let mut charge = permit.account().hold(0);
     let mut exchange = Exchange::new(frontend, permit);
+    exchange.grouping = grouping;
     for (tag, key) in (0..).zip(keys) {
         let get = Request::Get(pb::GetRequest { table: table.clone(), key: Some(key) });
         exchange.admit(tag, get.encoded_len(), get);

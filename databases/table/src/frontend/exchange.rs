@@ -19,7 +19,7 @@ use stratum_types::wire;
 
 use super::global::look_ups::{LookUp, Next};
 use super::global::writes::minds;
-use super::metering::{self, Admission};
+use super::metering::{self, Admission, Grouping};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
 use super::reads::Read;
@@ -45,6 +45,7 @@ pub(super) struct Exchange {
     last_indexes: Option<((DatasetId, u64), Vec<GlobalIndex>)>,
     /// Those that take several steps, such as transactions.
     long_calls: FuturesUnordered<BoxFuture<'static, (Owed, Result<Ended, Failure>)>>,
+    pub grouping: Grouping,
     pub outbox: Outbox,
     /// When the message came whose calls are being admitted.
     pub arrived: Instant,
@@ -63,6 +64,7 @@ impl Exchange {
             calls: frontend.served.by(permit.account()).calls(),
             outbox: Outbox::new(frontend.clone()),
             arrived: frontend.served.host().now(),
+            grouping: Grouping::Separate,
             last_table: None,
             last_name: String::new(),
             strangers: FuturesUnordered::new(),
@@ -182,11 +184,8 @@ impl Exchange {
                 self.outbox.shed(tag);
                 continue;
             };
-            let call = Call { table: &look_up.name, ..Effect::Read.on(b"") };
-            if let Err(over) = self.served().meter().check(&mut owed.ticket, call) {
-                self.outbox.refuse(self.calls.withdraw(owed), metering::refusal(over));
-                continue;
-            }
+            let call = Call { table: &look_up.name, is_follow_up: true, ..Effect::Read.on(b"") };
+            let _never_refused = self.served().meter().check(&mut owed.ticket, call);
             match look_up.next(&self.frontend, &self.permit, entries) {
                 Next::Get(read) => self.calls.read(owed, read),
                 Next::Finish(rest) if self.calls.admit_more(&mut owed, PART_BYTES) => {
@@ -221,7 +220,7 @@ impl Exchange {
 
     fn begin(&mut self, mut owed: Owed, request: Request, bytes: usize, table: &Dataset) {
         let (mut tickets, refusal) =
-            match metering::admit(self.served(), &mut owed.ticket, &request, bytes) {
+            match self.grouping.admit(self.calls.served(), &mut owed.ticket, &request, bytes) {
                 Admission::Granted(tickets) => (tickets, None),
                 Admission::OnlyIfRetry(refusal) => (Default::default(), Some(refusal)),
                 Admission::Refused(why) => {

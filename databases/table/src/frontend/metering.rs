@@ -21,15 +21,47 @@ pub(super) enum Admission {
     Refused(pb::Failure),
 }
 
-/// For a request of so many `bytes`, whose table exists. A transaction takes the ticket.
-pub(super) fn admit(
+/// How an exchange's calls belong together.
+pub(super) enum Grouping {
+    Separate,
+    /// They are the gets of one request, which is let in or refused with the first.
+    Together,
+    LetIn,
+    Refused(pb::Failure),
+}
+
+impl Grouping {
+    /// For a request of so many `bytes`, whose table exists. A transaction takes the ticket.
+    pub fn admit(
+        &mut self,
+        served: &Served<Table>,
+        ticket: &mut Ticket,
+        request: &Request,
+        bytes: usize,
+    ) -> Admission {
+        if let Self::Refused(why) = self {
+            return Admission::Refused(why.clone());
+        }
+        let admission = admit(served, ticket, request, bytes, matches!(self, Self::LetIn));
+        match (&self, &admission) {
+            (Self::Together, Admission::Refused(why)) => *self = Self::Refused(why.clone()),
+            (Self::Together, _) => *self = Self::LetIn,
+            _ => {}
+        }
+        admission
+    }
+}
+
+fn admit(
     served: &Served<Table>,
     ticket: &mut Ticket,
     request: &Request,
     bytes: usize,
+    is_follow_up: bool,
 ) -> Admission {
     let mut check = |call| {
-        let call = Call { table: request.table(), key: request.partition(), bytes, ..call };
+        let call =
+            Call { table: request.table(), key: request.partition(), bytes, is_follow_up, ..call };
         served.meter().check(ticket, call).map(|()| Tickets::default())
     };
     let (checked, has_id) = match request {

@@ -55,13 +55,13 @@ struct Frontend {
 
 impl Frontend {
     fn new(served: Served<Table>, secret: Vec<u8>) -> Self {
-        let host = served.host().clone();
+        let (host, served) = (served.host().clone(), served.metered_by_frontend());
         let metrics = host.metrics();
         Self {
             tables: Tables::new(served.clone()),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
-            served: served.answering::<Read>().transacting().metered_by_frontend(),
+            served: served.answering::<Read>().transacting(),
             host,
             secret,
         }

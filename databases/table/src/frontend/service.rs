@@ -21,6 +21,7 @@ use stratum_table_api::shallow::{self, reply};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange::{COLUMN_BYTES, Exchange};
+use super::metering::Grouping;
 use super::pipeline::Pipeline;
 use super::{FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
 
@@ -226,7 +227,10 @@ impl TableStore for Service {
     ) -> Answer<shallow::BatchGetResponse> {
         self.check_load()?;
         let permit = permit_of(&request).clone();
-        Ok(Response::new(batch_get::answer(self.0.clone(), permit, request.into_inner()).await?))
+        Ok(Response::new(
+            batch_get::answer(self.0.clone(), permit, request.into_inner(), Grouping::Together)
+                .await?,
+        ))
     }
 
     async fn scan_table(

@@ -16,6 +16,7 @@ use stratum_stack::{Dataset, DatasetId};
 use stratum_table_api::pb::{self, Code, Failure, Value};
 use stratum_table_api::shallow::RowsPage;
 
+use crate::frontend::metering::Grouping;
 use crate::frontend::reads::{Found, Read};
 use crate::frontend::{Frontend, batch_get, checks, rights, translate};
 use crate::state::cells::Cells;
@@ -174,7 +175,9 @@ impl LookUp {
         };
         let (places, keys): (Vec<_>, _) = addresses.iter().enumerate().filter_map(key).unzip();
         let request = pb::BatchGetRequest { table: self.name.clone(), keys };
-        let results = batch_get::answer(frontend.clone(), permit.clone(), request).await?.results;
+        let results = batch_get::answer(frontend.clone(), permit.clone(), request, Grouping::LetIn)
+            .await?
+            .results;
         let asked = Asked { count: results.len(), rest: places.get(results.len()).copied() };
         let rows = places.into_iter().zip(results.into_iter().map(|result| result.row));
         Ok((rows.filter(|(_, row)| self.matches(row)).collect(), asked))

@@ -5,6 +5,7 @@ A write must count once. A look-up of more rows than the rate has at once must g
 The retry of a write that filled the table must get its first answer.
 """
 import re
+import time
 
 from lib import Cluster, need, verdict, wait_for
 
@@ -27,10 +28,11 @@ def put(row):
 answers = [put(row) for row in range(ROWS)]
 need(all(status == 200 for status, _ in answers), f"ordinary puts got {answers}")
 wait_for(lambda: writes_counted() >= ROWS, 30)
+time.sleep(2)
+problems = [(count := writes_counted()) != ROWS and f"{ROWS} writes were counted as {count}"]
 cluster.must("quota", "set", "table", "t", "--space", "100B")
 need(wait_for(lambda: cluster.http("PUT", "/v1/tables/t/rows/new/s?if_version=999999", {})[0] == 403, 60, pause=3), "the table is not full")
-problems = [(again := put(ROWS - 1)) != answers[-1] and f"the retry got {again}"]
-problems.append((count := writes_counted()) >= 2 * ROWS and f"{ROWS} writes were counted as {count}")
+problems.append((again := put(ROWS - 1)) != answers[-1] and f"the retry got {again}")
 
 cluster.must("quota", "set", "table", "t", "--rate", "2")
 problems.append(not wait_for(lambda: cluster.http("POST", "/v1/tables/t/lookup", {"team": "red"})[0] == 200, 30, pause=2) and "no look-up gets through")

@@ -33,6 +33,32 @@ A plain release build of 753d9c29 on an idle machine of 32 virtual cores, with a
 
 A snapshot no longer finds a third replica that has diverged. The rolling digest and the audit every 6 to 12 hours still do.
 
+## The second figures
+4f5a5b8a, on a machine of the same kind. One run each, and ba83eb32 has the driver.
+
+| | before | now |
+| --- | --- | --- |
+| `catch_up`: healthy after | 25.7 s | **16.3 s** |
+| thousands of puts a second: before; while it was down; while it returned | 159; 180; 149 | 154; 196; 167 |
+| the same during the audit | 108 to 116 | 165 to 187 |
+| the audit, with a store of 3.3 and of 2.6 GB | 9.2 s | 5.7 s |
+
+Only the audit by a pair bears on those. The leader held writes back for 51 s of about 60 for apply, and for 8 to make batches. So apply is the flood's limit on an idle machine too.
+`catch_up_at_saturation` passed in 31 s, on 16 cores beside a fill, and now counts as mended. It was not run on the earlier build, which may have passed too. `replay` played 335,000 a second on those cores.
+
+**One shard at its real size** had 37 million rows, 24.5 GB on each of three nodes, and a budget of 4,096 MiB. The disk had room for two stores, so the followers' were in memory. It filled at 152,000 rows a second.
+The nodes were then restarted, and had 45 s to warm their caches. Their memory was not capped: instead their files left the page cache each second.
+
+| 28,125 calls a second, none refused | reads' p99, ms | writes' | the three nodes' cores |
+| --- | --- | --- | --- |
+| a control of 50,000 rows | 2.8 to 3.6 | 7.2 to 8.2 | 0.59 to 0.69 |
+| each 24 s of four minutes | 5.0, 5.4, 5.2, 4.7, 4.6, 4.7, 4.8, 4.2, 4.3, 4.0 | 7.5 to 8.4 | 2.17, 2.69, 1.83, and falling to 1.30 |
+| each 18 s of a rebuild from nothing | 7.1, 17.9, 13.9, 13.4, 4.6 | 9.8, 42.9, 20.7, 44.4, 8.2 | |
+| the 90 s after it | 3.6 to 4.1 | 7.4 to 7.8 | |
+
+The copy and its check took 82 s, of which the audit took 57. With three replicas the leader is the donor's partner, so it read its whole store from the disk that its cold gets, all three logs and the new copy used.
+That is the likely cause of the slow calls, and with five replicas it would not audit. Ten minutes, five replicas and the ten million rows were not run.
+
 ## What lost
 - **A saturated shard yields a tenth to a replica that is far behind** (9615dbb4). It was built to pass [the old check](../../replaced-checks/catching-up-without-a-throttle.md), which wants the replica back during the flood.
   With it the replica was back at 30 and 34 s, and the shard kept 92 to 95% in one scene. Without it, it was back at 32 and 33 s, and the shard kept 97%. A follower plays about twice as fast as a leader can take writes, so it is not needed.

@@ -2,8 +2,8 @@
 """The brief's third failure, with rows of its size. `stratum bench` offers 150 MB/s in writes of 600 B, which may be more
 than the shard takes. A follower is down for 20 s of that, and returns.
 
-It fetches a snapshot, and must then play the log faster than it grows, at the rate that its peers can only just play. So it stays
-behind for as long as the flood lasts, and the shard is left with a replica fewer. It must be healthy within 100 s, while the flood goes
+It fetches a snapshot, and must then play the log faster than it grows, at the rate that its peers can only just play. So it stayed
+behind for as long as the flood lasted, and the shard was left with a replica fewer. It must be healthy within 100 s, while the flood goes
 on and no second passes without a commit. With CONTROL=1 a fifth of the rate is offered.
 It needs 16 cores and 80 GB of memory, and has a network of its own.
 """

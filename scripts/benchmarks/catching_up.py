@@ -14,7 +14,7 @@ from itertools import pairwise
 from urllib.request import Request, urlopen
 
 from .by_referee import REFEREE, workload
-from .machine import Cluster, Json, cluster, cpu_seconds, get
+from .machine import Cluster, Json, cluster, cpu_seconds, get, peak_mib
 
 WARM_SECONDS, DOWN_SECONDS, AFTER_SECONDS = 8, 20, 8
 DONOR_DOWN_SECONDS = 3
@@ -132,6 +132,7 @@ def catch_up(rows: str = "2000000", rate: str = "250000", count: str = "5", pati
             flood.wait()
         if "WRONG" in report.read_text() or not nodes.await_healthy(60):
             sys.exit("an answer was wrong, or a node stays unhealthy")
+        print("each node's peak, in MiB:", *map(peak_mib, nodes.nodes))
         compare_replicas(nodes)
 
 

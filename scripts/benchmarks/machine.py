@@ -112,6 +112,12 @@ def cpu_seconds(node: Json) -> float:
     return 0
 
 
+def peak_mib(node: Json) -> int:
+    """The most memory that its process has held."""
+    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) >> 10 for line in lines if line.startswith("VmHWM:"))
+
+
 @dataclass
 class Usage:
     """Each node's cores, and the whole machine's TCP, over some time."""

@@ -42,7 +42,25 @@ And a node with 10,000 calls a second has four in a turn, so there is no batch t
 A hop cost the median read up to 0.2 ms on an idle machine and 1 ms on a crowded one, and costs a round trip between zones elsewhere. So a gateway leaves its node's replica only if it has 2,000 calls a second, that replica serves under 1,000 reads a second to others,
 and an echo from the other comes within 1 ms. Under `kestrel.json` every replica serves tables, and all stay. The three numbers are reasoned, and not tuned.
 
-It has a price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.
+The first rule ignored bytes. Three gateways with 3,500 reads a second of 100 KB went to one replica, and the p99 rose from 12 ms to 860. A replica paces one client's large answers to 500 MB a second,
+which is the likely cause. So a gateway with 16 MB a second now stays, and bytes count toward what a replica takes.
+
+## What the one route costs elsewhere
+Three nodes on five cores of a crowded machine, twelve sessions, one run each. Cores; the median read and write in ms.
+
+| | served directly | through gateways |
+| --- | --- | --- |
+| 300 calls a second, from six sessions | 0.25; 0.4, 1.1 | 0.25; 0.4, 1.1 |
+| 150,000 pipelined reads | 0.86; 2.2 | 0.85; 2.5 |
+| 50,000, a tenth writes | 1.17; 4.0, 6.0 | 0.95; 4.7, 6.5 |
+| 20,000 writes | 1.18; 6.1 | 1.13; 7.6 |
+| 1,500 calls of 100 KB | 0.63; 0.5 | 0.78; 0.5 |
+| 300 calls of 900 KB | 0.52; 1.6 | 0.76; 2.5 |
+| 9,000 idle sessions | 0.28 | 0.27 |
+
+Large values are copied three more times. All of a node's small reads now pass through two tasks, so one node's highest rate of pipelined reads is probably lower. That was not measured.
+
+Sharing has another price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.
 
 ## Many watches
 A new stream subscribed all its gateway's topics in one step, under the hub's lock, and the replay was filtered by them. With 600,000 that took over a second.

@@ -183,6 +183,7 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
                 self.told.beat = beat;
             }
             self.responder.seal(&mut self.batch)?;
+            self.all.rate.lock().add_bytes(self.batch.len());
             self.pipe.push(self.told, &mut self.batch);
         }
         match self.pipe.poll_flush(context)? && self.heard.is_parting && self.responder.is_settled()
@@ -197,6 +198,7 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         for count in 1..=FRAMES_PER_TURN_MAX {
             let Poll::Ready((header, batch)) = self.pipe.poll_frame(context)? else { break };
             calls += records(&batch).count();
+            self.all.rate.lock().add_bytes(batch.len());
             self.responder.take(batch)?;
             if std::mem::replace(&mut self.heard, header).beat != header.beat {
                 self.note_beat(header.beat);

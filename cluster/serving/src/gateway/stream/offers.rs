@@ -19,6 +19,8 @@ use crate::Served;
 const TAKEN_RATE_MAX: u64 = 120_000;
 /// Beyond this it sends one away each second, if another replica has room.
 const KEPT_RATE_MAX: u64 = 180_000;
+/// So many bytes of a batch count as one more call. A replica then takes gateways up to about 250 MB a second.
+const BYTES_A_CALL: usize = 2 << 10;
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Is answered once the replica has passed a read barrier.
@@ -62,6 +64,10 @@ pub(super) struct Rate {
 impl Rate {
     pub fn add(&mut self, calls: u64) {
         self.calls += calls;
+    }
+
+    pub fn add_bytes(&mut self, bytes: usize) {
+        self.add((bytes / BYTES_A_CALL) as u64);
     }
 
     pub fn per_second(&mut self, now: Instant) -> u64 {

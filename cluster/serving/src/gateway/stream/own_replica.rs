@@ -13,6 +13,9 @@ use stratum_types::NodeId;
 
 /// Calls a second from which it would share. It comes back at half of that.
 const BUSY_RATE: u64 = 2000;
+/// Bytes a second from which it comes back, since large values cost more to send on than rounds do. It
+/// goes only below half of that.
+const BULK_RATE: u64 = 32 << 20;
 /// With so many reads a second for others, its replica runs all the rounds that it can anyway.
 const OTHERS_RATE: u64 = 1000;
 /// No replica is shared whose quickest echo takes longer.
@@ -43,6 +46,13 @@ pub(super) async fn is_near(peers: &Peers, node: NodeId) -> bool {
     false
 }
 
+/// What a stream has carried, both ways.
+#[derive(Default)]
+pub(super) struct Carried {
+    pub calls: u64,
+    pub bytes: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Preference {
     pub would_share: bool,
@@ -51,13 +61,17 @@ pub(super) struct Preference {
 }
 
 impl Preference {
-    /// Comes once a second. The gateway has made so many `calls`, `is_at_own` replica or not, and that has
-    /// served so many `reads` in all. Says whether the preference has changed.
-    pub fn review(&mut self, calls: u64, is_at_own: bool, reads: u64) -> bool {
+    /// Comes once a second. The stream `is_at_own` replica or not, and that has served so many `reads` in
+    /// all. Says whether the preference has changed.
+    pub fn review(&mut self, carried: Carried, is_at_own: bool, reads: u64) -> bool {
+        let Carried { calls, bytes } = carried;
         let lately = reads.saturating_sub(std::mem::replace(&mut self.reads, reads));
         let of_others = lately.saturating_sub(if is_at_own { calls } else { 0 });
-        let busy_rate = if self.would_share { BUSY_RATE / 2 } else { BUSY_RATE };
-        let would_share = calls >= busy_rate && of_others < OTHERS_RATE;
+        let (busy_rate, bulk_rate) = match self.would_share {
+            true => (BUSY_RATE / 2, BULK_RATE),
+            false => (BUSY_RATE, BULK_RATE / 2),
+        };
+        let would_share = calls >= busy_rate && bytes < bulk_rate && of_others < OTHERS_RATE;
         std::mem::replace(&mut self.would_share, would_share) != would_share
     }
 }
@@ -73,9 +87,19 @@ mod tests {
         let shares = seconds.map(|(calls, of_others)| {
             let is_at_own = !preference.would_share;
             reads += of_others + if is_at_own { calls } else { 0 };
-            preference.review(calls, is_at_own, reads);
+            preference.review(Carried { calls, bytes: 0 }, is_at_own, reads);
             preference.would_share
         });
         assert_eq!(shares, [false, false, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_gateway_that_moves_large_values_does_not_share() {
+        let mut preference = Preference::default();
+        let shares = [20, 1, 20, 40].map(|megabytes| {
+            preference.review(Carried { calls: 5000, bytes: megabytes << 20 }, true, 0);
+            preference.would_share
+        });
+        assert_eq!(shares, [false, true, true, false]);
     }
 }

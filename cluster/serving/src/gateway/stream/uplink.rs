@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 
 use super::downlink::OpenStream;
 use super::offers::{Inquiry, Offer, Rate, best_offer};
-use super::own_replica::{Preference, is_near};
+use super::own_replica::{Carried, Preference, is_near};
 use super::pipe::{Broken, Header, Pipe, records};
 use crate::{PATIENCE, Served};
 
@@ -321,7 +321,7 @@ struct Stream<'a, D: Database, P> {
     batch: Vec<u8>,
     gathering: Option<BoxFuture<'static, ()>>,
     /// Since the preference was last reviewed.
-    calls: u64,
+    carried: Carried,
     ticks: u32,
     silent_ticks: u32,
     /// It is zero once the replica has been heard.
@@ -364,7 +364,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             beats: VecDeque::new(),
             batch,
             gathering: None,
-            calls: 0,
+            carried: Carried::default(),
             ticks: 0,
             silent_ticks: 0,
             opening_ticks,
@@ -406,6 +406,7 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
                 return Ok(());
             };
             self.downstream.take(&batch)?;
+            self.note_bytes(batch.len());
             while let Some((_, sent)) = self.beats.pop_front_if(|(it, _)| *it <= header.beat) {
                 self.uplink.confirmed.lock().latest = sent;
             }
@@ -434,7 +435,8 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         if std::mem::take(&mut self.owes_header) || !self.batch.is_empty() {
             let calls = records(&self.batch).count() as u64;
             self.uplink.rate.lock().add(calls);
-            self.calls += calls;
+            self.carried.calls += calls;
+            self.note_bytes(self.batch.len());
             self.pipe.push(self.header, &mut self.batch);
         }
         self.pipe.poll_flush(context).map(drop)
@@ -451,6 +453,11 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
             && (self.gathering.get_or_insert_with(|| uplink.host().sleep(GATHERING_TIME)))
                 .poll_unpin(context)
                 .is_pending()
+    }
+
+    fn note_bytes(&mut self, bytes: usize) {
+        self.carried.bytes += bytes as u64;
+        self.uplink.rate.lock().add_bytes(bytes);
     }
 
     fn is_lost(&self) -> bool {
@@ -503,8 +510,8 @@ impl<'a, D: Database, P: Downstream> Stream<'a, D, P> {
         if self.header.beat.is_multiple_of(TICKS_A_SECOND)
             && let Some(own) = uplink.own_replica()
         {
-            let (calls, reads) = (std::mem::take(&mut self.calls), own.replica().load().reads);
-            if uplink.preference.lock().review(calls, self.replica == uplink.node(), reads) {
+            let (carried, reads) = (std::mem::take(&mut self.carried), own.replica().load().reads);
+            if uplink.preference.lock().review(carried, self.replica == uplink.node(), reads) {
                 self.ticks = TICKS_TO_RETURN;
             }
         }

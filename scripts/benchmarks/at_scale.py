@@ -4,6 +4,7 @@ Packets and connections are the whole machine's, so run these in a network names
 """
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -30,6 +31,7 @@ HEALING_SECONDS_MAX = 60
 SETTLING_SECONDS = 16
 # For one referee, so that it needs no more than 20,000 open files.
 SESSIONS_MAX = 15_000
+REFEREES_SHARE_OF_CORES = 3 / 8
 
 
 class Load:
@@ -165,6 +167,10 @@ def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others:
     referees = -(-int(count) // SESSIONS_MAX)
     workload = {"namespace": {"sessions": int(count) // referees, "nodes": 20_000 // referees, "value_bytes": [[1, 100]]}}
     mix = {"ns_get": 87.3, "ns_children": 2.7, "ns_set": 10}
+    # A referee makes threads for all the cores that it may use, so several would crowd each other and the servers.
+    cores = sorted(os.sched_getaffinity(0))
+    each = int(len(cores) * REFEREES_SHARE_OF_CORES) // referees
+    os.sched_setaffinity(0, servers_cores := cores[each * referees :])
     with cluster(f"--nodes={5 + int(others)}", f"--zones={ZONES}", "--shards=1") as nodes:
         home = home_of(nodes.status())
         replicas = replicas_of(nodes, home)
@@ -173,7 +179,9 @@ def sessions(count: str = "10000", rate: str = "20000", fault: str = "", others:
         seconds, all_loading = FAULT_SECONDS if fault else STEADY_SECONDS * min(referees, 2), threading.Barrier(referees)
 
         def share(number: int) -> None:
+            os.sched_setaffinity(0, cores[each * number :][:each] or cores)  # Of this thread, and so of what it starts.
             with load(nodes, called, workload, seconds=seconds, rate=int(rate) // referees, mix=mix):
+                os.sched_setaffinity(0, servers_cores)
                 all_loading.wait(seconds)
                 if number == 0 and fault:
                     strike(nodes, Load(), victims, FAULTS[fault])

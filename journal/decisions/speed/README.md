@@ -47,5 +47,4 @@
 - [Herds and floods](herds-and-floods.md): crowds of watchers, turns for ports, and pacing by lag
 - [A profile-guided build](a-profile-guided-build.md)
 - [Fewer loops, and honest gaps between read rounds](fewer-loops-and-honest-gaps.md)
-- [A profile-guided build, unfinished](a-profile-guided-build.md)
 - [Lone ZooKeeper calls](connections-in-batches.md): one route through gateways, and batches of connections that gained nothing

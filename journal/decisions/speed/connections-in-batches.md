@@ -30,7 +30,7 @@ The largest cause that could be removed was not the connections. It was that fiv
 | One task polls all the connections that a turn has woken | 2.5% of a gateway: 25.6 against 26.2 µs a call | deleted. It is `base/frontend/src/batches.rs` in 280a83bf |
 | **A replica whose hub has no subscriber applies lazily** | not measured alone | chosen. Any event roused the player, so no replica of a namespace had ever been lazy |
 | **No poll of the drain, and no look at the client's name, at each wake-up** | with the batches, 2% of a gateway; so nothing that could be told from noise | kept, as it is no more code |
-| **A busy gateway's pings wait up to 10 ms for each other** | see below | chosen |
+| **A busy gateway's pings wait up to 10 ms for each other** | none that shows with 9,000 idle sessions. It is meant for [a crowd](../../runs/sessions-at-e7ad1221.md), where it has not been measured | chosen |
 | One allocation for all of a connection's state, with no task | not built | the most that it could save is the 8 µs that connections take outside the kernel, and the batches' |
 
 **The wrong guess** was the batches. The profile gave 6 µs a call to the scheduler and to the futures that wrap a connection. But most of that is the first touch of the connection's memory, which whoever polls it pays.

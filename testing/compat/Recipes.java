@@ -21,8 +21,8 @@ import org.apache.zookeeper.*;
  */
 public class Recipes {
   static final int PATIENCE_SECONDS = 90;
-  /** An emptied container lasts a minute at most. */
-  static final int CONTAINER_SECONDS = 60 + 15;
+  /** For two nested containers, each of which lasts a minute at most once it is empty. */
+  static final int CONTAINER_SECONDS = 2 * 60 + 15;
 
   interface Recipe {
     void run(Round round, String path) throws Exception;
@@ -77,7 +77,7 @@ public class Recipes {
       return name;
     }));
     for (int i = 0; i < RECIPES.size(); i++) {
-      var done = running.poll(PATIENCE_SECONDS + CONTAINER_SECONDS, SECONDS);
+      var done = running.poll(i == RECIPES.size() - 1 ? PATIENCE_SECONDS + CONTAINER_SECONDS : PATIENCE_SECONDS, SECONDS);
       check(done != null, "every recipe finishes");
       System.out.println("ok " + root + "/" + done.get());
     }
@@ -249,7 +249,7 @@ public class Recipes {
     round.halfway();
     until(() -> round.b.checkExists().forPath(path + "/brief") == null, "a TTL node goes");
     round.b.delete().forPath(path + "/box/item");
-    until(CONTAINER_SECONDS, () -> round.b.checkExists().forPath(path + "/box") == null, "an emptied container goes");
+    until(CONTAINER_SECONDS, () -> round.b.checkExists().forPath(path) == null, "emptied containers go");
   }
 
   static void transaction(Round round, String path) throws Exception {

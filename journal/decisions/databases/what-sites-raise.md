@@ -40,4 +40,7 @@ The importer counts lines, for its bookmark and to tell rows apart. Rewriting an
 An unnamed first column is left out only where it has digits alone. R's row names can be the only key, and dropping them in silence would lose data.
 
 ## Checks that changed
-`Recipes.java` waited 45 s for two nested containers, of at most 15 s each. It now waits 75 s for one, of at most 60. The differential test still awaits nested ones, and its clients and those of `reaping.rs` now keep their sessions alive meanwhile.
+`Recipes.java` waited 45 s for two nested containers, of at most 15 s each. It now waits 135 s for the same two, of at most 60 each. The clients of the differential test and of `reaping.rs` now keep their sessions alive meanwhile.
+
+A second reader (a model) found that my first change had left four checks weaker. The recipe awaited only one container. `ns_lock_takes_parents_data` watched for 35 s, and so could no longer fail.
+The fuzzer ended before any container went, and one script's control would have failed. All four now wait as that reader advised. **A longer delay makes every check that something does *not* happen pass in silence.**

@@ -1,5 +1,7 @@
 //! Seeded fuzzing: of the decoder alone, and of everything behind it.
 
+use std::time::Duration;
+
 use rand::Rng;
 use stratum_namespace::Namespace;
 use stratum_namespace::protocol::Tagged;
@@ -75,7 +77,8 @@ fn whatever_clients_send_the_tree_stays_whole_and_the_replicas_agree() {
             }
         }
         client.send([self::call(CLOSE_SESSION, ())]).await;
-        cluster.sim.sleep(client.session.timeout * 2).await;
+        // Long enough for sessions to expire, and then for a container and its parent to go.
+        cluster.sim.sleep(client.session.timeout * 2 + Duration::from_secs(120)).await;
         check_tree(cluster).await;
         for node in 2..=NODES {
             assert!(cluster.shard.contents(node).await == cluster.shard.contents(1).await);

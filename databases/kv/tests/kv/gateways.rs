@@ -9,14 +9,17 @@ use futures::{StreamExt, stream};
 use stratum_access::{Budget, MemoryLimits};
 use stratum_host::Task;
 use stratum_kv::frontend::{Frontend, Streaming};
-use stratum_kv::pb::{self, watch_request::Request};
+use stratum_kv::pb::{self, event::Kind, watch_request::Request};
 use stratum_serving::testing::serve_among;
 use stratum_stack::Format;
 use stratum_types::NodeId;
 use tokio::sync::mpsc;
 
+use crate::limits::put_many;
 use crate::watches::{next, revisions};
-use crate::{Rig, Route, ZERO, everything, open_frontend, put, settings, simulate_by};
+use crate::{
+    Rig, Route, ZERO, delete_everything, everything, open_frontend, put, settings, simulate_by,
+};
 
 const MOMENT: Duration = Duration::from_millis(50);
 const GATEWAY: u32 = 4;
@@ -127,6 +130,32 @@ fn a_watch_whose_events_are_compacted_during_a_move_is_told_so() {
         let told = next(&mut responses).await;
         assert_eq!((told.canceled, told.compact_revision, told.events.len()), (true, 4, 0));
         assert_eq!(rig.sim.marked("kv.news_had_gap"), 1);
+    });
+}
+
+#[test]
+fn many_watchers_of_one_stream_cross_a_gap_in_few_round_trips() {
+    const WATCHERS: usize = 1000;
+    simulate(async |rig, gateway| {
+        put_many(rig, 4000, 0).await;
+        let (mut responses, ask) = watch(gateway, prefix("a")).await;
+        for index in 1..WATCHERS {
+            let key = format!("a/{index}").into();
+            ask.send(Request::Create(pb::WatchCreate { key, ..Default::default() })).unwrap();
+            assert!(next(&mut responses).await.created);
+        }
+        let asked = rig.sim.marked("kv.history_asked");
+        rig.frontend.put(put("a/7", "")).await.unwrap();
+        rig.frontend.delete(delete_everything()).await.unwrap();
+        let mut told = Vec::new();
+        while told.len() < 4 {
+            let response = next(&mut responses).await;
+            told.extend(response.events.iter().map(|it| (response.watch_id, it.kind())));
+        }
+        told.sort_by_key(|(id, _)| *id);
+        assert_eq!(told, [(0, Kind::Put), (0, Kind::Delete), (7, Kind::Put), (7, Kind::Delete)]);
+        assert!(rig.sim.marked("kv.news_had_gap") > 0);
+        assert!(rig.sim.marked("kv.history_asked") - asked < WATCHERS as u64 / 4);
     });
 }
 

@@ -51,12 +51,14 @@ impl Follower {
         Self { local, mailbox, told: heard, is_behind, wants_previous }
     }
 
-    /// Has the page reach the revision after which the news have all that its watcher wants.
+    /// Has the pages reach the revision after which the news have all that their watchers want.
     pub fn subscribe_for(&mut self, history: History) -> History {
-        self.wants_previous |= history.interest.wants_previous;
         let posted_after = self.local.hub.with(|rules, all| {
-            let _it_has_no_budget =
-                all.subscribe(&self.mailbox, LABEL, topic_of(&history.interest.span));
+            for interest in history.cursors.iter().map(|it| &it.interest) {
+                self.wants_previous |= interest.wants_previous;
+                let _it_has_no_budget =
+                    all.subscribe(&self.mailbox, LABEL, topic_of(&interest.span));
+            }
             rules.revision
         });
         History { reaching: history.reaching.max(posted_after).max(self.told), ..history }

@@ -9,6 +9,9 @@ use crate::frontend::local::Local;
 use crate::frontend::questions::Question;
 use crate::history::{Revision, Stamp, Totals};
 
+/// No further watcher gets a page once those of one question have taken this much work.
+const WORK_MAX: usize = 64 << 10;
+
 /// Finds where a watch from "now" begins.
 #[derive(Serialize, Deserialize)]
 pub struct Start;
@@ -36,15 +39,20 @@ impl Question for AwaitNews {
     }
 }
 
-/// The next page of a watcher that is behind.
+/// The next page of each of some watchers that are behind. It is answered for the first few, if they have much.
 #[derive(Serialize, Deserialize)]
 pub struct History {
+    pub(super) cursors: Vec<Cursor>,
+    /// Their mailbox has nothing up to this revision any more, so the history must.
+    pub(super) reaching: Revision,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Cursor {
     pub(super) interest: Interest,
     pub(super) next: Revision,
-    /// As when it began, unless its first revision was compacted by then.
+    /// As when its watch began, unless its first revision was compacted by then.
     pub(super) records_imported: Option<u64>,
-    /// The watcher's mailbox has nothing up to this revision any more, so the history must.
-    pub(super) reaching: Revision,
     pub(super) page_bytes: usize,
 }
 
@@ -58,7 +66,7 @@ pub enum Turn {
     Compacted(Revision),
 }
 
-impl History {
+impl Cursor {
     /// A compaction that came after it began ends it only once its next changes are swept away. An import
     /// or a leap does so at once, since no change tells of those.
     fn is_kept(&self, totals: &Totals) -> bool {
@@ -70,19 +78,28 @@ impl History {
 }
 
 impl Question for History {
-    type Answer = Turn;
+    type Answer = Vec<Turn>;
 
-    async fn answer(self, local: &Local) -> Result<Turn, Status> {
+    async fn answer(self, local: &Local) -> Result<Vec<Turn>, Status> {
         let view = local.stale_view()?;
         let totals = local.sound(Totals::load(&view))?;
-        if !totals.shows(self.reaching) {
-            return Ok(Turn::Stalled);
+        local.host.mark("kv.history_asked");
+        let (mut turns, mut work) = (Vec::new(), 0);
+        for cursor in &self.cursors {
+            turns.push(if !totals.shows(self.reaching) {
+                Turn::Stalled
+            } else if !cursor.is_kept(&totals) {
+                Turn::Compacted(totals.earliest())
+            } else {
+                let page = local.sound(Page::of_history(local, cursor, &view, &totals).await)?;
+                work += page.as_ref().map_or(0, |it| it.work);
+                page.map_or(Turn::Stalled, |page| Turn::Page(page, totals.revision))
+            });
+            if work >= WORK_MAX {
+                break;
+            }
         }
-        if !self.is_kept(&totals) {
-            return Ok(Turn::Compacted(totals.earliest()));
-        }
-        let page = local.sound(Page::of_history(local, &self, &view, &totals).await)?;
-        Ok(page.map_or(Turn::Stalled, |page| Turn::Page(page, totals.revision)))
+        Ok(turns)
     }
 }
 

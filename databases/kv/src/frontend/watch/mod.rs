@@ -30,8 +30,8 @@ use stratum_serving::hub::{Mail, Mailbox};
 use tonic::{Code, Status};
 
 pub(super) use self::follower::Follower;
-use self::history::Turn;
 pub(super) use self::history::{AwaitNews, History, Start};
+use self::history::{Cursor, Turn};
 use self::hub::Notice;
 pub(super) use self::hub::{Hub, Rules};
 pub(super) use self::key_orders::KeyOrders;
@@ -62,6 +62,9 @@ const BYTE_TIME: Duration = Duration::from_nanos(2);
 const YIELD_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 128;
 
+/// A gateway asks for the first pages of several watchers at once, up to this much in their requests.
+const CURSOR_BYTES_MAX: usize = 128 << 10;
+
 type WatchId = i64;
 /// In an answer that is about no one watch.
 const NO_WATCH: WatchId = -1;
@@ -72,7 +75,7 @@ struct Watcher {
     /// It has been sent all that it wants before this. Unless it is behind, it has also been sent,
     /// or is about to be, all up to [`Stream::heard`].
     next: Revision,
-    /// See [`History`].
+    /// See [`Cursor`].
     records_imported: Option<u64>,
     /// It has had no events since progress was last reported.
     is_quiet: bool,
@@ -98,7 +101,7 @@ struct Stream {
     outbox: VecDeque<pb::WatchResponse>,
     /// It has been emptied into `turns`, and is kept because it pays for those events.
     mail: Option<Mail<Rules>>,
-    /// For the page that is being made or is in `outbox`.
+    /// For the pages in `outbox`.
     page_charge: Charge,
     answer_copies: usize,
     /// Since it last let other tasks run.
@@ -184,6 +187,11 @@ pub(super) fn resumable(status: Status, wants_leader: bool) -> Status {
 }
 
 impl Watcher {
+    fn cursor(&self) -> Cursor {
+        let Self { next, records_imported, page_bytes, .. } = *self;
+        Cursor { interest: self.interest.clone(), next, records_imported, page_bytes }
+    }
+
     /// Call it whenever there is no room for a page of so many bytes.
     fn has_waited_too_long_for(&mut self, bytes: usize, now: Instant) -> bool {
         let waited = now - *self.no_room_since.get_or_insert(now);
@@ -229,7 +237,8 @@ impl Stream {
                 stratum_host::yield_now().await;
             }
             match self.turns.pop_first() {
-                Some((id, posted)) => self.take_turn(id, posted).await?,
+                Some((id, posted)) if posted.is_empty() => self.catch_up(id).await?,
+                Some((id, posted)) => self.pass_on(id, posted)?,
                 None if self.report_progress() => {}
                 None => self.begin_round().await?,
             }
@@ -284,22 +293,50 @@ impl Stream {
         Ok(())
     }
 
-    /// Sends a watcher one page: of what was `posted`, or of the history if it is behind.
-    async fn take_turn(&mut self, id: WatchId, posted: Vec<Notice>) -> Result<(), Status> {
+    /// Sends a watcher one page of what was `posted`.
+    fn pass_on(&mut self, id: WatchId, posted: Vec<Notice>) -> Result<(), Status> {
         let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        let (frontend, mut page_bytes) = (&self.frontend, PAGE_BYTES);
-        let turn = if let Some(first) = posted.first() {
-            watcher.next = first.revision();
-            frontend.page_of_posted(&watcher.interest, posted, self.heard)
-        } else {
-            page_bytes = watcher.page_bytes;
-            if page_bytes > PAGE_BYTES_MIN {
-                self.permit.account().pace(&frontend.host, BYTE_TIME * page_bytes as u32).await;
-            }
-            let Watcher { next, records_imported, .. } = *watcher;
-            let (interest, reaching) = (watcher.interest.clone(), self.heard);
-            frontend.ask(History { interest, next, records_imported, reaching, page_bytes }).await
+        watcher.next = posted[0].revision();
+        let turn = self.frontend.page_of_posted(&watcher.interest, posted, self.heard);
+        self.take_turn(id, turn, PAGE_BYTES)
+    }
+
+    /// Sends a watcher that is behind one page of the history, and perhaps some whose turns are next.
+    async fn catch_up(&mut self, id: WatchId) -> Result<(), Status> {
+        let Some(&Watcher { page_bytes, .. }) = self.watchers.get(&id) else { return Ok(()) };
+        let (frontend, mut ids) = (&self.frontend, vec![id]);
+        if page_bytes > PAGE_BYTES_MIN {
+            self.permit.account().pace(&frontend.host, BYTE_TIME * page_bytes as u32).await;
+        } else if let Route::Gateway(..) = frontend.route {
+            // After a gap all are behind, and a round trip for each would hold up the stream for seconds.
+            let mut bytes = 0;
+            let behind = self.turns.iter().filter(|(_, posted)| posted.is_empty());
+            let watchers = behind.filter_map(|(id, _)| self.watchers.get_key_value(id));
+            let next = watchers.take_while(|(_, it)| {
+                bytes += requests::bytes_of(&it.request);
+                it.page_bytes == page_bytes && bytes <= CURSOR_BYTES_MAX
+            });
+            ids.extend(next.map(|(&id, _)| id));
+        }
+        let cursors = ids.iter().map(|id| self.watchers[id].cursor()).collect();
+        let turns = match frontend.ask(History { cursors, reaching: self.heard }).await {
+            Ok(turns) => turns,
+            Err(why) => return self.take_turn(id, Err(why), page_bytes),
         };
+        ids.into_iter().zip(turns).try_for_each(|(id, turn)| {
+            self.turns.remove(&id);
+            self.take_turn(id, Ok(turn), page_bytes)
+        })
+    }
+
+    /// For a page that was to have about `page_bytes`.
+    fn take_turn(
+        &mut self,
+        id: WatchId,
+        turn: Result<Turn, Status>,
+        page_bytes: usize,
+    ) -> Result<(), Status> {
+        let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
         let wanted_bytes = match turn {
             Ok(Turn::Page(page, newest)) => {
                 self.work += page.work;
@@ -309,7 +346,8 @@ impl Stream {
                     self.cancel_as_compacted(id, why);
                     return Ok(());
                 }
-                if self.page_charge.try_set(self.answer_copies * page.bytes()).is_ok() {
+                let held = self.page_charge.bytes() + self.answer_copies * page.bytes();
+                if self.page_charge.try_set(held).is_ok() {
                     watcher.page_bytes = match page.rest {
                         Some(_) if has_no_revision => 2 * page_bytes,
                         Some(_) => (2 * page_bytes).min(PAGE_BYTES),

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Host;
 use stratum_stack::{BriefReader, Fault, View};
 
+use super::PAGE_BYTES_MIN;
+use super::history::Cursor;
 use super::hub::Notice;
-use super::{History, PAGE_BYTES_MIN};
 use crate::frontend::RequestLimits;
 use crate::frontend::local::Local;
 use crate::history::{
@@ -94,7 +95,7 @@ impl Page {
     /// There is none if the watcher must wait.
     pub(super) async fn of_history(
         local: &Local,
-        asked: &History,
+        asked: &Cursor,
         view: &View,
         totals: &Totals,
     ) -> Result<Option<Self>, Fault> {
@@ -113,7 +114,7 @@ impl Page {
 
     async fn of_large_revision(
         local: &Local,
-        &History { ref interest, next, page_bytes, .. }: &History,
+        &Cursor { ref interest, next, page_bytes, .. }: &Cursor,
         view: &View,
     ) -> Result<Option<Self>, Fault> {
         let empty = Self { rest: Some(next + 1), ..Self::default() };
@@ -135,7 +136,7 @@ impl Page {
     /// `unfinished` revision.
     fn of_revisions(
         host: &Host,
-        &History { ref interest, next, page_bytes: work_max, .. }: &History,
+        &Cursor { ref interest, next, page_bytes: work_max, .. }: &Cursor,
         view: &View,
         unfinished: Option<Revision>,
     ) -> Result<Self, Fault> {

@@ -121,7 +121,7 @@ impl Stream {
 }
 
 /// The span of one key has a second copy of it. The hub charges for the first.
-fn bytes_of(request: &pb::WatchCreate) -> usize {
+pub(super) fn bytes_of(request: &pb::WatchCreate) -> usize {
     WATCHER_BYTES + request.key.len() + request.range_end.len()
 }
 

@@ -114,7 +114,10 @@ impl<P: Protocol> Mailbox<P> {
 
     /// Waits until it [`has_news`](Self::has_news). It is safe to cancel.
     pub async fn news(&self) {
-        let poll = |context: &mut Context| match self.has_news(context) {
+        // A subscriber that has news leaves no waker, so the next cannot wake it while it is busy with these.
+        let has_news =
+            |context: &Context| self.has_news.swap(false, SeqCst) || self.has_news(context);
+        let poll = |context: &mut Context| match has_news(context) {
             true => Poll::Ready(()),
             false => Poll::Pending,
         };

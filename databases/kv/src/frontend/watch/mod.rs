@@ -17,6 +17,7 @@ mod key_orders;
 mod pace;
 mod page;
 mod requests;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -31,14 +32,13 @@ use tonic::{Code, Status};
 
 pub(super) use self::follower::Follower;
 pub(super) use self::history::{AwaitNews, History, Start};
-use self::history::{Cursor, Turn};
 use self::hub::Notice;
 pub(super) use self::hub::{Hub, Rules};
 pub(super) use self::key_orders::KeyOrders;
 pub(super) use self::pace::Pace;
-use self::page::{Interest, Page, bytes_of};
-use super::{Frontend, Route, Streaming, no_leader, overloaded};
-use crate::history::{Revision, Totals};
+use self::page::{Interest, bytes_of};
+use super::{Frontend, Streaming, no_leader, overloaded};
+use crate::history::Revision;
 use crate::pb;
 
 const MAILBOX_BYTES_MAX: usize = 4 << 20;
@@ -47,23 +47,9 @@ const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
 /// large deletion or an import is under way.
 const STALL_PAUSE: Duration = Duration::from_millis(50);
 const PAGE_BYTES_MIN: usize = 4 << 10;
-/// Pages grow beyond this only for a revision that needs it.
-const PAGE_BYTES: usize = 1 << 20;
-/// A revision with twice this in events ends the watch.
-const PAGE_BYTES_MAX: usize = 32 << 20;
-/// A watch is cancelled if its client has no room for its next revision for this long. A revision
-/// no larger than one put may only be waiting for its turn in a crowd, and gets longer.
-const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
-const ROOM_WAIT_IN_CROWD_MAX: Duration = Duration::from_secs(120);
-const PUT_BYTES_MAX: usize = 2 * super::RequestLimits::ETCD.message_bytes();
-/// A client catches up at 250 MB a second at most.
-const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
 const YIELD_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 128;
-
-/// A gateway asks for the first pages of several watchers at once, up to this much in their requests.
-const CURSOR_BYTES_MAX: usize = 128 << 10;
 
 type WatchId = i64;
 /// In an answer that is about no one watch.
@@ -75,7 +61,7 @@ struct Watcher {
     /// It has been sent all that it wants before this. Unless it is behind, it has also been sent,
     /// or is about to be, all up to [`Stream::heard`].
     next: Revision,
-    /// See [`Cursor`].
+    /// See [`Cursor`](history::Cursor).
     records_imported: Option<u64>,
     /// It has had no events since progress was last reported.
     is_quiet: bool,
@@ -186,38 +172,6 @@ pub(super) fn resumable(status: Status, wants_leader: bool) -> Status {
     }
 }
 
-impl Watcher {
-    fn cursor(&self) -> Cursor {
-        let Self { next, records_imported, page_bytes, .. } = *self;
-        Cursor { interest: self.interest.clone(), next, records_imported, page_bytes }
-    }
-
-    /// Call it whenever there is no room for a page of so many bytes.
-    fn has_waited_too_long_for(&mut self, bytes: usize, now: Instant) -> bool {
-        let waited = now - *self.no_room_since.get_or_insert(now);
-        waited > if bytes > PUT_BYTES_MAX { ROOM_WAIT_MAX } else { ROOM_WAIT_IN_CROWD_MAX }
-    }
-}
-
-impl Frontend {
-    /// `posted` has all of a watcher's events up to `heard`.
-    fn page_of_posted(
-        &self,
-        interest: &Interest,
-        posted: Vec<Notice>,
-        heard: Revision,
-    ) -> Result<Turn, Status> {
-        let Route::Direct(local) = &self.route else {
-            return Ok(Turn::Page(Page::of_told(interest, &posted, PAGE_BYTES), heard));
-        };
-        let view = local.stale_view()?;
-        if !local.sound(Totals::load(&view))?.shows(heard) {
-            return Ok(Turn::Stalled);
-        }
-        Ok(Turn::Page(local.sound(Page::of_applied(interest, &view, posted, PAGE_BYTES))?, heard))
-    }
-}
-
 impl Stream {
     async fn respond(&mut self) -> Result<pb::WatchResponse, Status> {
         loop {
@@ -291,127 +245,6 @@ impl Stream {
         (self.heard, self.mail) = (self.heard.max(revision), Some(mail));
         self.turns.extend(self.behind.iter().map(|&id| (id, Vec::new())));
         Ok(())
-    }
-
-    /// Sends a watcher one page of what was `posted`.
-    fn pass_on(&mut self, id: WatchId, posted: Vec<Notice>) -> Result<(), Status> {
-        let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        watcher.next = posted[0].revision();
-        let turn = self.frontend.page_of_posted(&watcher.interest, posted, self.heard);
-        self.take_turn(id, turn, PAGE_BYTES)
-    }
-
-    /// Sends a watcher that is behind one page of the history, and perhaps some whose turns are next.
-    async fn catch_up(&mut self, id: WatchId) -> Result<(), Status> {
-        let Some(&Watcher { page_bytes, .. }) = self.watchers.get(&id) else { return Ok(()) };
-        let (frontend, mut ids) = (&self.frontend, vec![id]);
-        if page_bytes > PAGE_BYTES_MIN {
-            self.permit.account().pace(&frontend.host, BYTE_TIME * page_bytes as u32).await;
-        } else if let Route::Gateway(..) = frontend.route {
-            // After a gap all are behind, and a round trip for each would hold up the stream for seconds.
-            let mut bytes = 0;
-            let behind = self.turns.iter().filter(|(_, posted)| posted.is_empty());
-            let watchers = behind.filter_map(|(id, _)| self.watchers.get_key_value(id));
-            let next = watchers.take_while(|(_, it)| {
-                bytes += requests::bytes_of(&it.request);
-                it.page_bytes == page_bytes && bytes <= CURSOR_BYTES_MAX
-            });
-            ids.extend(next.map(|(&id, _)| id));
-        }
-        let cursors = ids.iter().map(|id| self.watchers[id].cursor()).collect();
-        let turns = match frontend.ask(History { cursors, reaching: self.heard }).await {
-            Ok(turns) => turns,
-            Err(why) => return self.take_turn(id, Err(why), page_bytes),
-        };
-        ids.into_iter().zip(turns).try_for_each(|(id, turn)| {
-            self.turns.remove(&id);
-            self.take_turn(id, Ok(turn), page_bytes)
-        })
-    }
-
-    /// For a page that was to have about `page_bytes`.
-    fn take_turn(
-        &mut self,
-        id: WatchId,
-        turn: Result<Turn, Status>,
-        page_bytes: usize,
-    ) -> Result<(), Status> {
-        let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        let wanted_bytes = match turn {
-            Ok(Turn::Page(page, newest)) => {
-                self.work += page.work;
-                let has_no_revision = page.rest == Some(watcher.next);
-                if has_no_revision && page_bytes >= PAGE_BYTES_MAX {
-                    let why = "one revision has too many events; read the keys again";
-                    self.cancel_as_compacted(id, why);
-                    return Ok(());
-                }
-                let held = self.page_charge.bytes() + self.answer_copies * page.bytes();
-                if self.page_charge.try_set(held).is_ok() {
-                    watcher.page_bytes = match page.rest {
-                        Some(_) if has_no_revision => 2 * page_bytes,
-                        Some(_) => (2 * page_bytes).min(PAGE_BYTES),
-                        None => PAGE_BYTES_MIN,
-                    };
-                    watcher.no_room_since.take_if(|_| !has_no_revision);
-                    self.send(id, page, newest);
-                    return Ok(());
-                }
-                Some(page.bytes())
-            }
-            Ok(Turn::Stalled) => None,
-            Ok(Turn::Compacted(compact_revision)) => {
-                self.cancel(id, pb::WatchResponse { compact_revision, ..Default::default() });
-                return Ok(());
-            }
-            // There was no room for it on its way to this gateway.
-            Err(why) if why.code() == Code::ResourceExhausted => Some(2 * page_bytes),
-            Err(why) => return Err(why),
-        };
-        let now = self.frontend.host.now();
-        if wanted_bytes.is_some_and(|bytes| watcher.has_waited_too_long_for(bytes, now)) {
-            let why = "this client holds too much of the node's memory for the events of one \
-                revision; read the keys again, or raise one_client_memory_mib";
-            self.cancel_as_compacted(id, why);
-        } else {
-            watcher.page_bytes = PAGE_BYTES_MIN;
-            self.is_stalled = true;
-            self.behind.insert(id);
-        }
-        Ok(())
-    }
-
-    /// Ends a watch whose next revision cannot be sent. etcd's client reports a cancellation only if
-    /// it has a `compact_revision`, and that is also the error after which programs list again.
-    fn cancel_as_compacted(&mut self, id: WatchId, why: &str) {
-        let (compact_revision, cancel_reason) = (self.watchers[&id].next + 1, why.into());
-        self.cancel(
-            id,
-            pb::WatchResponse { compact_revision, cancel_reason, ..Default::default() },
-        );
-    }
-
-    /// Unless the page says otherwise, it has all of the watcher's events up to `newest`.
-    fn send(&mut self, watch_id: WatchId, page: Page, newest: Revision) {
-        let Some(watcher) = self.watchers.get_mut(&watch_id) else { return };
-        watcher.next = watcher.next.max(page.rest.unwrap_or(newest + 1));
-        watcher.is_quiet &= page.events.is_empty();
-        match page.rest {
-            Some(_) => self.behind.insert(watch_id),
-            None => self.behind.remove(&watch_id),
-        };
-        let header = self.frontend.header(watcher.next - 1);
-        let mut parts = page.parts(watcher.request.fragment).into_iter().peekable();
-        while let Some(events) = parts.next() {
-            let fragment = parts.peek().is_some();
-            self.outbox.push_back(pb::WatchResponse {
-                header,
-                watch_id,
-                fragment,
-                events,
-                ..Default::default()
-            });
-        }
     }
 
     /// Says whether there was any to report. A client resumes from the revision that it is told, so

@@ -1,4 +1,4 @@
-//! Spaces the answers of busy streams. An answer costs a wake-up and a write, which is twenty times
+//! Spaces the answers of busy streams. An answer costs a wake-up and a write, which is some forty times
 //! what an event in it does. So a crowd that hears of every change is told of more at a time, and
 //! leaves the thread to those who call.
 
@@ -9,7 +9,7 @@ use stratum_host::Instant;
 
 /// A store's streams on one node send 8,000 answers a second before any of them rests.
 const ANSWER_TIME: Duration = Duration::from_micros(125);
-const REST_MAX: Duration = Duration::from_millis(25);
+const REST_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Pace {

@@ -137,10 +137,16 @@ features! {
         GrowthIntent,
         /// Nodes ask each other what their clients use, and the map has quotas.
         Usage,
+        /// A node's record has its name and its program's version.
+        NodeLabels,
+        /// A node can be taken off the map, and its record is then `null`.
+        NodeRemoval,
         /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
         DigestsAreSums,
         /// A snapshot's receiver may ask for the next round while it still reads the last.
         RoundsOverlap,
+        /// Only a snapshot's donor and one other replica audit their states for it, unless they differ.
+        AuditsByPairs,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.

@@ -23,7 +23,7 @@ impl Question for Members {
 
     async fn answer(self, local: &Local) -> Result<Self::Answer, Status> {
         let member = |node: NodeId| pb::Member {
-            id: node.0.into(),
+            id: member_id(node),
             name: node.to_string(),
             client_urls: (local.settings.url_of)(node).into_iter().collect(),
         };
@@ -48,7 +48,7 @@ impl Question for ReplicaStatus {
             // Clients divide by it.
             db_size: totals.bytes.cast_signed().max(1),
             db_size_in_use: totals.bytes.cast_signed().max(1),
-            leader: replica.check_writable().map_or(0, |()| replica.members().leader.0.into()),
+            leader: replica.check_writable().map_or(0, |()| member_id(replica.members().leader)),
             raft_index: position.0,
             raft_applied_index: position.0,
             raft_term: 1,
@@ -91,7 +91,7 @@ impl Frontend {
     /// The one alarm shows that the disks are full. It comes and goes by itself.
     pub async fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::AlarmResponse, Status> {
         let (header, is_raised) = (self.stale_header().await?, self.ask(IsOutOfSpace).await?);
-        let member_id = self.member().0.into();
+        let member_id = member_id(self.member());
         let alarms = Vec::from_iter(
             is_raised.then(|| pb::Alarm { member_id, alarm: pb::alarm::Kind::Nospace.into() }),
         );
@@ -103,4 +103,9 @@ impl Frontend {
             Action::Get | Action::Deactivate => Ok(pb::AlarmResponse { header, alarms }),
         }
     }
+}
+
+/// To etcd's clients 0 means nobody, so n0 gets a number that no other node can have.
+pub(super) fn member_id(node: NodeId) -> u64 {
+    if node.0 == 0 { 1 << u32::BITS } else { node.0.into() }
 }

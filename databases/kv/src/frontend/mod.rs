@@ -194,7 +194,7 @@ impl Frontend {
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {
-        let member_id = self.member().0.into();
+        let member_id = cluster::member_id(self.member());
         Some(pb::Header { cluster_id: self.settings.cluster_id, member_id, revision, raft_term: 1 })
     }
 

@@ -19,6 +19,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
 use super::offers::{Inquiry, Offer, Rate};
+use super::own_replica::Echo;
 use super::pipe::{Broken, Header, Pipe, records};
 use crate::{PATIENCE, Served};
 
@@ -93,6 +94,7 @@ impl<D: Database> Served<D> {
             let all = asked.clone();
             asked.host.spawn(async move { responder.reply(&all.offer(inquiry).await) }).detach();
         });
+        let _echoes = peers.serve(|_, Echo, responder| responder.reply(&()));
         let open = host.metrics().labelled("database", D::NAME).labelled("shard", shard);
         let open = open.gauge("gateway_streams", "Gateways that this replica serves");
         let mut streams = FuturesUnordered::new();
@@ -181,6 +183,7 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
                 self.told.beat = beat;
             }
             self.responder.seal(&mut self.batch)?;
+            self.all.rate.lock().add_bytes(self.batch.len());
             self.pipe.push(self.told, &mut self.batch);
         }
         match self.pipe.poll_flush(context)? && self.heard.is_parting && self.responder.is_settled()
@@ -195,6 +198,7 @@ impl<D: Database, U: Upstream> Downlink<'_, D, U> {
         for count in 1..=FRAMES_PER_TURN_MAX {
             let Poll::Ready((header, batch)) = self.pipe.poll_frame(context)? else { break };
             calls += records(&batch).count();
+            self.all.rate.lock().add_bytes(batch.len());
             self.responder.take(batch)?;
             if std::mem::replace(&mut self.heard, header).beat != header.beat {
                 self.note_beat(header.beat);

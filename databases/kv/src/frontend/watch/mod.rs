@@ -17,6 +17,7 @@ mod key_orders;
 mod pace;
 mod page;
 mod requests;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,15 +31,14 @@ use stratum_serving::hub::{Mail, Mailbox};
 use tonic::{Code, Status};
 
 pub(super) use self::follower::Follower;
-use self::history::Turn;
 pub(super) use self::history::{AwaitNews, History, Start};
 use self::hub::Notice;
 pub(super) use self::hub::{Hub, Rules};
 pub(super) use self::key_orders::KeyOrders;
 pub(super) use self::pace::Pace;
-use self::page::{Interest, Page, bytes_of};
-use super::{Frontend, Route, Streaming, no_leader, overloaded};
-use crate::history::{Revision, Totals};
+use self::page::{Interest, bytes_of};
+use super::{Frontend, Streaming, no_leader, overloaded};
+use crate::history::Revision;
 use crate::pb;
 
 const MAILBOX_BYTES_MAX: usize = 4 << 20;
@@ -47,17 +47,6 @@ const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
 /// large deletion or an import is under way.
 const STALL_PAUSE: Duration = Duration::from_millis(50);
 const PAGE_BYTES_MIN: usize = 4 << 10;
-/// Pages grow beyond this only for a revision that needs it.
-const PAGE_BYTES: usize = 1 << 20;
-/// A revision with twice this in events ends the watch.
-const PAGE_BYTES_MAX: usize = 32 << 20;
-/// A watch is cancelled if its client has no room for its next revision for this long. A revision
-/// no larger than one put may only be waiting for its turn in a crowd, and gets longer.
-const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
-const ROOM_WAIT_IN_CROWD_MAX: Duration = Duration::from_secs(120);
-const PUT_BYTES_MAX: usize = 2 * super::RequestLimits::ETCD.message_bytes();
-/// A client catches up at 250 MB a second at most.
-const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
 const YIELD_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 128;
@@ -72,7 +61,7 @@ struct Watcher {
     /// It has been sent all that it wants before this. Unless it is behind, it has also been sent,
     /// or is about to be, all up to [`Stream::heard`].
     next: Revision,
-    /// See [`History`].
+    /// See [`Cursor`](history::Cursor).
     records_imported: Option<u64>,
     /// It has had no events since progress was last reported.
     is_quiet: bool,
@@ -98,7 +87,7 @@ struct Stream {
     outbox: VecDeque<pb::WatchResponse>,
     /// It has been emptied into `turns`, and is kept because it pays for those events.
     mail: Option<Mail<Rules>>,
-    /// For the page that is being made or is in `outbox`.
+    /// For the pages in `outbox`.
     page_charge: Charge,
     answer_copies: usize,
     /// Since it last let other tasks run.
@@ -183,33 +172,6 @@ pub(super) fn resumable(status: Status, wants_leader: bool) -> Status {
     }
 }
 
-impl Watcher {
-    /// Call it whenever there is no room for a page of so many bytes.
-    fn has_waited_too_long_for(&mut self, bytes: usize, now: Instant) -> bool {
-        let waited = now - *self.no_room_since.get_or_insert(now);
-        waited > if bytes > PUT_BYTES_MAX { ROOM_WAIT_MAX } else { ROOM_WAIT_IN_CROWD_MAX }
-    }
-}
-
-impl Frontend {
-    /// `posted` has all of a watcher's events up to `heard`.
-    fn page_of_posted(
-        &self,
-        interest: &Interest,
-        posted: Vec<Notice>,
-        heard: Revision,
-    ) -> Result<Turn, Status> {
-        let Route::Direct(local) = &self.route else {
-            return Ok(Turn::Page(Page::of_told(interest, &posted, PAGE_BYTES), heard));
-        };
-        let view = local.stale_view()?;
-        if !local.sound(Totals::load(&view))?.shows(heard) {
-            return Ok(Turn::Stalled);
-        }
-        Ok(Turn::Page(local.sound(Page::of_applied(interest, &view, posted, PAGE_BYTES))?, heard))
-    }
-}
-
 impl Stream {
     async fn respond(&mut self) -> Result<pb::WatchResponse, Status> {
         loop {
@@ -229,7 +191,8 @@ impl Stream {
                 stratum_host::yield_now().await;
             }
             match self.turns.pop_first() {
-                Some((id, posted)) => self.take_turn(id, posted).await?,
+                Some((id, posted)) if posted.is_empty() => self.catch_up(id).await?,
+                Some((id, posted)) => self.pass_on(id, posted)?,
                 None if self.report_progress() => {}
                 None => self.begin_round().await?,
             }
@@ -282,98 +245,6 @@ impl Stream {
         (self.heard, self.mail) = (self.heard.max(revision), Some(mail));
         self.turns.extend(self.behind.iter().map(|&id| (id, Vec::new())));
         Ok(())
-    }
-
-    /// Sends a watcher one page: of what was `posted`, or of the history if it is behind.
-    async fn take_turn(&mut self, id: WatchId, posted: Vec<Notice>) -> Result<(), Status> {
-        let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        let (frontend, mut page_bytes) = (&self.frontend, PAGE_BYTES);
-        let turn = if let Some(first) = posted.first() {
-            watcher.next = first.revision();
-            frontend.page_of_posted(&watcher.interest, posted, self.heard)
-        } else {
-            page_bytes = watcher.page_bytes;
-            if page_bytes > PAGE_BYTES_MIN {
-                self.permit.account().pace(&frontend.host, BYTE_TIME * page_bytes as u32).await;
-            }
-            let Watcher { next, records_imported, .. } = *watcher;
-            let (interest, reaching) = (watcher.interest.clone(), self.heard);
-            frontend.ask(History { interest, next, records_imported, reaching, page_bytes }).await
-        };
-        let wanted_bytes = match turn {
-            Ok(Turn::Page(page, newest)) => {
-                self.work += page.work;
-                let has_no_revision = page.rest == Some(watcher.next);
-                if has_no_revision && page_bytes >= PAGE_BYTES_MAX {
-                    let why = "one revision has too many events; read the keys again";
-                    self.cancel_as_compacted(id, why);
-                    return Ok(());
-                }
-                if self.page_charge.try_set(self.answer_copies * page.bytes()).is_ok() {
-                    watcher.page_bytes = match page.rest {
-                        Some(_) if has_no_revision => 2 * page_bytes,
-                        Some(_) => (2 * page_bytes).min(PAGE_BYTES),
-                        None => PAGE_BYTES_MIN,
-                    };
-                    watcher.no_room_since.take_if(|_| !has_no_revision);
-                    self.send(id, page, newest);
-                    return Ok(());
-                }
-                Some(page.bytes())
-            }
-            Ok(Turn::Stalled) => None,
-            Ok(Turn::Compacted(compact_revision)) => {
-                self.cancel(id, pb::WatchResponse { compact_revision, ..Default::default() });
-                return Ok(());
-            }
-            // There was no room for it on its way to this gateway.
-            Err(why) if why.code() == Code::ResourceExhausted => Some(2 * page_bytes),
-            Err(why) => return Err(why),
-        };
-        let now = self.frontend.host.now();
-        if wanted_bytes.is_some_and(|bytes| watcher.has_waited_too_long_for(bytes, now)) {
-            let why = "this client holds too much of the node's memory for the events of one \
-                revision; read the keys again, or raise one_client_memory_mib";
-            self.cancel_as_compacted(id, why);
-        } else {
-            watcher.page_bytes = PAGE_BYTES_MIN;
-            self.is_stalled = true;
-            self.behind.insert(id);
-        }
-        Ok(())
-    }
-
-    /// Ends a watch whose next revision cannot be sent. etcd's client reports a cancellation only if
-    /// it has a `compact_revision`, and that is also the error after which programs list again.
-    fn cancel_as_compacted(&mut self, id: WatchId, why: &str) {
-        let (compact_revision, cancel_reason) = (self.watchers[&id].next + 1, why.into());
-        self.cancel(
-            id,
-            pb::WatchResponse { compact_revision, cancel_reason, ..Default::default() },
-        );
-    }
-
-    /// Unless the page says otherwise, it has all of the watcher's events up to `newest`.
-    fn send(&mut self, watch_id: WatchId, page: Page, newest: Revision) {
-        let Some(watcher) = self.watchers.get_mut(&watch_id) else { return };
-        watcher.next = watcher.next.max(page.rest.unwrap_or(newest + 1));
-        watcher.is_quiet &= page.events.is_empty();
-        match page.rest {
-            Some(_) => self.behind.insert(watch_id),
-            None => self.behind.remove(&watch_id),
-        };
-        let header = self.frontend.header(watcher.next - 1);
-        let mut parts = page.parts(watcher.request.fragment).into_iter().peekable();
-        while let Some(events) = parts.next() {
-            let fragment = parts.peek().is_some();
-            self.outbox.push_back(pb::WatchResponse {
-                header,
-                watch_id,
-                fragment,
-                events,
-                ..Default::default()
-            });
-        }
     }
 
     /// Says whether there was any to report. A client resumes from the revision that it is told, so

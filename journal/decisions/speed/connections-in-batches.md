@@ -58,7 +58,10 @@ Three nodes on five cores of a crowded machine, twelve sessions, one run each. C
 | 300 calls of 900 KB | 0.52; 1.6 | 0.76; 2.5 |
 | 9,000 idle sessions | 0.28 | 0.27 |
 
-Large values are copied three more times. All of a node's small reads now pass through two tasks, so one node's highest rate of pipelined reads is probably lower. That was not measured.
+Large values are copied three more times. All of a node's small reads now pass through two tasks. So one node's highest rate of pipelined reads fell from 1,300,000 to 950,000 a second, and one connection's from 820,000 to 400,000.
+
+**The stream had no turns for clients.** A replica takes its calls in order, and each connection could have 1,024 there. Beside a client that pipelined reads on 20 connections, another's read took 20 ms, and beside 300 it took 335.
+Served directly it took under 1 ms. Gateways had always been so, and no test had looked. A client's connections [now share a window](../../../databases/namespace/src/frontend/gateway/windows.rs).
 
 Sharing has another price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.
 

@@ -74,8 +74,11 @@ impl<E> Feeds<E> {
         Feed(queue)
     }
 
+    /// They are unless their readers have all said otherwise. With no reader, nobody has.
     pub fn are_awaited(&self) -> bool {
-        self.open.lock().iter().filter_map(Weak::upgrade).any(|it| it.is_awaited.load(Relaxed))
+        let open = self.open.lock();
+        open.is_empty()
+            || open.iter().filter_map(Weak::upgrade).any(|it| it.is_awaited.load(Relaxed))
     }
 
     pub fn publish(

@@ -439,3 +439,28 @@ fn a_busy_gateway_shares_the_leaders_replica_if_that_is_near_and_comes_back_when
         });
     }
 }
+
+#[test]
+fn one_clients_pipelines_share_a_window_and_all_are_answered() {
+    const PIPELINES: usize = 20;
+    const CALLS: usize = 1000;
+    simulate(async |cluster, mut client, mut other| {
+        client.ok(create("/n", PERSISTENT)).await;
+        let mut flood = Vec::new();
+        for _ in 0..PIPELINES {
+            flood.push(cluster.client(2).await);
+        }
+        cluster.sim.delay("n2", "g2", 3 * MOMENT);
+        for client in &mut flood {
+            client.send(vec![set("/n", ""); CALLS]).await;
+        }
+        cluster.sim.sleep(2 * MOMENT).await;
+        let taken = other.ok(get("/n")).await.version() as usize;
+        assert!((2000..PIPELINES * CALLS / 3).contains(&taken), "the replica was sent {taken}");
+        for client in &mut flood {
+            for _ in 0..CALLS {
+                client.reply().await.unwrap().unwrap();
+            }
+        }
+    });
+}

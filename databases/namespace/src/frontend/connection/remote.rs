@@ -17,7 +17,7 @@ use stratum_serving::stream::{StreamNumber, Uplink, put_record};
 use super::watching::bytes_of;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
 use crate::frontend::WHOLE;
-use crate::frontend::gateway::{Inbox, Remote};
+use crate::frontend::gateway::{Inbox, Remote, Window};
 use crate::frontend::hangup::Hangup;
 use crate::frontend::isolation_check::patience;
 use crate::frontend::missed::Missed;
@@ -25,7 +25,6 @@ use crate::frontend::records::{Call, Caller, Renewal, put, up};
 use crate::protocol::reply::Told;
 use crate::protocol::{Kind, Request, Tagged, WatchRequest};
 
-const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
 /// Any more that wait for the replica get no pong.
 const PINGS_MAX: usize = 1 << 14;
@@ -44,6 +43,7 @@ pub(in crate::frontend) struct RemoteCalls {
     /// An encoded [`Caller`]. It is made again after each login.
     caller: Option<Box<[u8]>>,
     in_flight: VecDeque<InFlight>,
+    window: Window,
     bytes: usize,
     writes: u64,
     /// These count the connection's requests: up to which are on this stream, have been on any, and wait
@@ -99,6 +99,7 @@ impl RemoteCalls {
             stream,
             caller,
             in_flight,
+            window: Window::default(),
             bytes,
             writes,
             sent_until,
@@ -234,12 +235,12 @@ impl RemoteCalls {
 }
 
 impl Connection<'_, Remote> {
-    fn has_room_for_call(&self) -> bool {
-        let calls = &self.calls;
+    fn has_room_for_call(&mut self) -> bool {
+        let (calls, windows) = (&mut self.calls, &self.frontend.backend.windows);
         let is_last = |it: &InFlight| matches!(it.purpose, Purpose::FindWatches | Purpose::Close);
-        !self.socket.is_congested()
+        calls.window.has_room(calls.in_flight.len(), windows, self.socket.account())
+            && !self.socket.is_congested()
             && self.answered >= calls.doubt_until
-            && calls.in_flight.len() < IN_FLIGHT_MAX
             && calls.bytes < IN_FLIGHT_BYTES_MAX
             && !calls.in_flight.back().is_some_and(is_last)
     }

@@ -5,6 +5,7 @@
 //! `journal/decisions/databases/gateways.md` has the reasons.
 
 mod inbox;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use stratum_types::{LogId, NodeId, wire};
 use tokio::sync::{oneshot, watch};
 
 pub(super) use self::inbox::Inbox;
+pub(super) use self::windows::Window;
+use self::windows::Windows;
 use super::Frontend;
 use super::backend::{Backend, Condition, Freshness, Standing, mode_of};
 use super::claimant::Claimant;
@@ -42,6 +45,7 @@ const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Remote {
     pub uplink: Uplink<Namespace>,
+    pub windows: Windows,
     served: Served<Namespace>,
     channels: Mutex<Channels>,
     is_leaving: AtomicBool,
@@ -63,8 +67,8 @@ struct Channels {
 
 impl Remote {
     pub fn new(served: Served<Namespace>, shard: LogId) -> Self {
-        let (channels, is_leaving) = Default::default();
-        Self { uplink: Uplink::new(served.clone(), shard), served, channels, is_leaving }
+        let (windows, channels, is_leaving) = Default::default();
+        Self { uplink: Uplink::new(served.clone(), shard), windows, served, channels, is_leaving }
     }
 
     /// Keeps a node that is to stop from stopping, until its connections have drained.
@@ -282,7 +286,8 @@ impl Downstream for Frontend<Remote> {
     }
 
     fn tick(&self) -> bool {
-        let Remote { uplink, channels, .. } = &self.backend;
+        let Remote { uplink, windows, channels, .. } = &self.backend;
+        windows.forget_unused();
         if uplink.is_cut_off() {
             self.hub.dismiss(Hangup::CutOff, |_| true);
         }

@@ -135,6 +135,11 @@ impl<Q: Query> Calls<Q> {
         self.debts.owe(tag, bytes, is_write, self.served.meter().ticket())
     }
 
+    /// For a call that proves to need more. If this says no, shed it.
+    pub fn admit_more(&mut self, owed: &mut Owed, bytes: usize) -> bool {
+        self.debts.add_to(owed, bytes)
+    }
+
     /// For a call that the frontend answers itself after all. It gives back the tag.
     pub fn withdraw(&mut self, owed: Owed) -> u64 {
         self.debts.settle(owed)

@@ -1,6 +1,7 @@
 //! Sends all that `h2` writes in one turn with one system call. By itself it makes one for each
 //! frame of over 256 bytes, which costs many times as much as a copy.
 
+use std::cell::Cell;
 use std::io::{ErrorKind, IoSlice, Result};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -13,6 +14,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 const GATHERED_BYTES_MAX: usize = 64 << 10;
 /// A longer write is worth a system call of its own, and is not copied.
 const COPIED_BYTES_MAX: usize = GATHERED_BYTES_MAX / 2;
+
+thread_local! {
+    /// A new buffer for each turn would be in no cache, and would be copied as it grew.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Once [`poll_end_turn`](Self::poll_end_turn) has been called, only that flushes it.
 pub(crate) struct Gathered<S>(Arc<Mutex<State<S>>>);
@@ -37,8 +43,8 @@ impl<S: AsyncWrite + Unpin> Gathered<S> {
         let state = &mut *self.0.lock();
         state.has_turns = true;
         let flushed = state.poll_flush(context);
-        if state.unsent.is_empty() {
-            state.unsent = Vec::new();
+        if state.unsent.is_empty() && state.unsent.capacity() > 0 {
+            SPARE.set(std::mem::take(&mut state.unsent));
         }
         state.charge.set(state.unsent.capacity());
         flushed
@@ -84,6 +90,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Gathered<S> {
         }
         if bytes > COPIED_BYTES_MAX {
             return Pin::new(&mut state.stream).poll_write_vectored(cx, from);
+        }
+        if state.has_turns && state.unsent.capacity() == 0 {
+            state.unsent = SPARE.take();
         }
         // A second write is likely to be one of many.
         let room = if state.unsent.is_empty() { bytes } else { GATHERED_BYTES_MAX };

@@ -2,10 +2,11 @@
 // stratum/tests/processes/kv.rs run it; each command exits with 0 only if all was well.
 //
 //	differential STRATUM ETCD [SEED [CALLS]]   random calls to two empty servers
-//	recipes ENDPOINTS                          the concurrency package, and large things
+//	recipes ENDPOINTS [MEMBERS]                the concurrency package, and large things
 //	streams ENDPOINTS                          RangeStream beside Range, as the user app
 //	names METHODS DESCRIPTORS                  the gateway's names in JSON beside etcd's
 //	load ENDPOINTS                             checked load, until standard input ends
+//	timing ENDPOINTS JOB SIZE [RATE]           one job of scripts/etcd-speed
 package main
 
 import (
@@ -38,13 +39,16 @@ func main() {
 	case "streams":
 		streams(os.Args[2])
 	case "recipes":
-		recipes(strings.Split(os.Args[2], ","))
+		endpoints := strings.Split(os.Args[2], ",")
+		recipes(endpoints, number(3, len(endpoints)))
 	case "names":
 		names(os.Args[2], os.Args[3])
 	case "load":
 		load(strings.Split(os.Args[2], ","))
+	case "timing":
+		timing(strings.Split(os.Args[2], ","), os.Args[3], number(4, 1), number(5, 0))
 	default:
-		panic("the commands are differential, recipes, streams, names and load")
+		panic("the commands are differential, recipes, streams, names, load and timing")
 	}
 }
 

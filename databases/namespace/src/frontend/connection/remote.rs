@@ -12,13 +12,14 @@ use std::time::Duration;
 use stratum_access::{Permit, Right};
 use stratum_frontend::{COPIES, Frame};
 use stratum_host::Instant;
-use stratum_serving::stream::{StreamNumber, put_record};
+use stratum_serving::stream::{StreamNumber, Uplink, put_record};
 
 use super::watching::bytes_of;
 use super::{Connection, Deferred, ITEM_BYTES, Serve};
 use crate::frontend::WHOLE;
 use crate::frontend::gateway::{Inbox, Remote};
 use crate::frontend::hangup::Hangup;
+use crate::frontend::isolation_check::patience;
 use crate::frontend::missed::Missed;
 use crate::frontend::records::{Call, Caller, Renewal, put, up};
 use crate::protocol::reply::Told;
@@ -290,6 +291,7 @@ impl Connection<'_, Remote> {
     /// What the stream does not take now is sent on the next.
     fn send_up(&mut self) {
         let (calls, answered) = (&mut self.calls, self.answered);
+        calls.inbox.set_awaited(calls.in_flight.len() + calls.pings_sent + calls.pings_unsent > 0);
         let first_unsent = calls.sent_until.saturating_sub(answered) as usize;
         let has_calls = first_unsent < calls.in_flight.len();
         let wants_pong = calls.pings_sent == 0 && calls.pings_unsent > 0;
@@ -299,13 +301,14 @@ impl Connection<'_, Remote> {
         if !has_calls && !renews && credit == 0 {
             return;
         }
-        let (session, client) = (self.epoch.session, self.socket.account().client_name());
         let caller = calls.caller.as_deref().unwrap_or_default();
-        let is_sent = self.frontend.backend.uplink.send(calls.stream, |batch| {
+        let send = if has_calls || credit > 0 { Uplink::send } else { Uplink::send_soon };
+        let is_sent = send(&self.frontend.backend.uplink, calls.stream, |batch: &mut Vec<u8>| {
             if credit > 0 {
                 put(batch, up::CREDIT, calls.channel, &credit);
             }
             if renews {
+                let (session, client) = (self.epoch.session, self.socket.account().client_name());
                 Renewal { session, client, wants_pong }.put(batch, calls.channel);
             }
             for (index, it) in calls.in_flight.iter().enumerate().skip(first_unsent) {
@@ -420,11 +423,13 @@ impl Connection<'_, Remote> {
             self.frontend.host().mark("namespace.write_sent_again");
             calls.doubt_until = answered + index as u64 + 1;
         }
+        let is_next = stream == calls.stream + 1;
         (calls.stream, calls.sent_until, calls.output, calls.credit) =
             (stream, answered, vec![], 0);
         calls.pings_unsent += std::mem::take(&mut calls.pings_sent);
         let confirmed = self.frontend.backend.uplink.confirmed_at_last_move();
-        calls.owes_renewal |= calls.heard >= confirmed;
+        let is_recent = self.frontend.host().now() - calls.heard < patience(self.timeout);
+        calls.owes_renewal |= calls.heard >= confirmed || (!is_next && is_recent);
         Ok(())
     }
 }

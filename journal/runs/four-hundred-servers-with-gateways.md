@@ -84,3 +84,8 @@ The tunnel and interrupts took as much again as the servers themselves. The name
 5. **Followers took snapshots during the loading**, 36 times, since they did not gain on the log. With three stores on a disk, seven shards then refused writes for a while, and the controller began two repairs.
 6. **The hottest key's shard split after the restart**, when retries had raised its load. Its disks had no room for that and for a lost zone's log too, so its writes stalled for 14 and 17 s.
 7. **At twice the load the servers used 1.2 times the cores**, so most of their cost is still fixed. The shards whose leaders' machines were full shed the rest.
+
+## The second question, at 3b4fd97f
+[Leaders now leave crowded machines, and clients leave lost leaders](../decisions/cluster/leaders-leave-crowded-machines.md). Stores and rounds have changed too.
+**Does a zone's loss now stall no shard for 2 s, and fail under 0.1% of the tables' calls? Do the handovers shorten the tail, and come to rest?**
+One machine cannot say, since all of its nodes share their cores, so that no follower ever has more room than its leader.

@@ -13,17 +13,21 @@ use crate::{Node, ShardLoad};
 
 /// A follower whose cores are less used than this can lead.
 const ROOMY_PERCENT: u8 = 50;
-/// Fewer calls a second are not worth a seal.
-const CALLS_MIN: u64 = 1000;
+/// Fewer reads a second are not worth a seal.
+const READS_MIN: u64 = 1000;
 const HANDOVER_WAIT: Duration = Duration::from_secs(3);
+
+/// Every replica plays every write. So in a bulk load a follower has room only while its own shards pause.
+fn most_worth_moving(led: impl Iterator<Item = (LogId, ShardLoad)>) -> Option<LogId> {
+    let mostly_read =
+        led.filter(|(_, it)| it.reads_per_second >= it.writes_per_second.max(READS_MIN));
+    mostly_read.max_by_key(|(_, it)| it.reads_per_second).map(|(shard, _)| shard)
+}
 
 impl Node {
     /// For a crowded node. Says whether it has given up one of the shards that it has `led`.
     pub(super) async fn leave_crowd(&self, led: impl Iterator<Item = (LogId, ShardLoad)>) -> bool {
-        let calls = led.map(|(shard, it)| (it.reads_per_second + it.writes_per_second, shard));
-        let Some((_, shard)) = calls.max().filter(|&(calls, _)| calls >= CALLS_MIN) else {
-            return false;
-        };
+        let Some(shard) = most_worth_moving(led) else { return false };
         // Two leaders on one machine are crowded together, and only one of them need go.
         if self.host().random().is_multiple_of(2) {
             return false;
@@ -69,5 +73,24 @@ impl Node {
                 && is_preferred(node) >= is_preferred(self.id())
         };
         replicas.filter(may_lead).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_most_read_shard_goes_and_one_in_a_bulk_load_stays() {
+        let chosen = |rates: &[(u64, u64)]| {
+            let loads = rates.iter().map(|&(reads_per_second, writes_per_second)| ShardLoad {
+                reads_per_second,
+                writes_per_second,
+                ..ShardLoad::default()
+            });
+            most_worth_moving((0..).map(LogId).zip(loads))
+        };
+        assert_eq!(chosen(&[(5000, 500), (20_000, 2000), (30_000, 50_000)]), Some(LogId(1)));
+        assert_eq!(chosen(&[(0, 50_000), (999, 0)]), None);
     }
 }

@@ -22,6 +22,7 @@ use crate::datasets::{check_revision, no_such_dataset};
 use crate::fan_out::{Covered, OnSlice};
 use crate::floors::Discard;
 use crate::job::Job;
+use crate::transactions::leads;
 
 /// Calls that change nothing renew a revision only so often, or no real change could name it in time.
 const RENEWAL_GAP_MS: u64 = 1000;
@@ -232,8 +233,12 @@ impl<D: Configurable> Served<D> {
 
     /// This node's replica of a shard, if it leads that. It is for background work that one node should do.
     pub fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
-        let leads = |it: &Handle<D>| it.replica().members().leader == it.replica().node();
         self.shared.directory.replica(shard).filter(leads)
+    }
+
+    /// All of those.
+    pub fn led_replicas(&self) -> Vec<Handle<D>> {
+        self.shared.directory.replicas().into_iter().filter(leads).collect()
     }
 }
 

@@ -282,7 +282,7 @@ fn places_of<D: Database>(Parts { first, others, .. }: &Parts<D>) -> Result<Vec<
     Ok(places)
 }
 
-fn leads<D: Database>(replica: &Handle<D>) -> bool {
+pub(crate) fn leads<D: Database>(replica: &Handle<D>) -> bool {
     replica.replica().members().leader == replica.replica().node()
 }
 

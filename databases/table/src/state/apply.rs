@@ -64,7 +64,7 @@ impl Database for Table {
                 Borrowed::WriteIf { table, partition, mutations, gets, .. }
                 | Borrowed::PlannedWrite { table, partition, mutations, gets, .. },
             ) => (table, partition, mutations, Some(gets)),
-            Some(Borrowed::EditEntries { place, edits }) => {
+            Some(Borrowed::EditEntries { place, edits, .. }) => {
                 edits.iter().all(|edit| command.will_get(&edit.key(place.dataset)));
                 return;
             }
@@ -199,6 +199,9 @@ fn apply<B: AsRef<[u8]>>(
             );
         }
         Command::PlannedWrite { table, partition, mutations, conditions, gets, plan } => {
+            if plan.has_foreign_decider {
+                global::note_foreign_decider(txn, table)?;
+            }
             let (partition, mutations) = (partition.as_ref(), mutations.as_ref());
             return write(
                 txn,
@@ -209,7 +212,12 @@ fn apply<B: AsRef<[u8]>>(
                 Some(&plan),
             );
         }
-        Command::EditEntries { place, edits } => entries::edit(txn, place.dataset, &edits)?,
+        Command::EditEntries { place, edits, has_foreign_decider } => {
+            if has_foreign_decider {
+                global::note_foreign_decider(txn, place.dataset)?;
+            }
+            entries::edit(txn, place.dataset, &edits)?;
+        }
         Command::Confirm { table, index, address, value } => {
             build::confirm(txn, table, index, (&address, value))?;
         }

@@ -53,7 +53,7 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
         plan: Box<Plan>,
     },
     /// Changes entries of global indexes, in the transaction of their rows.
-    EditEntries { place: Place, edits: Vec<Edit> },
+    EditEntries { place: Place, edits: Vec<Edit>, has_foreign_decider: bool },
     /// Is accepted if the row has this value in a global index.
     Confirm { table: DatasetId, index: GlobalIndexId, address: Bytes, value: ValueId },
     /// Says how far the shard with this place has built a global index.

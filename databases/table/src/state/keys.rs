@@ -3,6 +3,7 @@
 //! ```text
 //! table 0                                its head: the last version given out on this shard
 //! table 1  address                       a row
+//! table 7                                that another table has decided a change of its global indexes
 //! table 8                                its features, if it has any
 //! table 9                                its chores
 //! table 10 index value address           an index entry
@@ -41,6 +42,7 @@ pub const LAST_LOSS: &[u8] = &[2];
 pub enum Space {
     Head = 0,
     Rows = 1,
+    ForeignDeciders = 7,
     Features = 8,
     Chores = 9,
     Index = 10,

@@ -14,9 +14,9 @@ use stratum_table_api::json::text_or_bytes;
 use super::indexes_of;
 use crate::frontend::Tables;
 use crate::state::features::Features;
-use crate::state::global::build::{Unfilled, UnfilledPage, UnfilledRow};
+use crate::state::global::build::{Survey, Unfilled, UnfilledPage, UnfilledRow};
 use crate::state::global::entries::{Claim, Edit, EntryChange};
-use crate::state::global::{GlobalIndex, Stage};
+use crate::state::global::{GlobalIndex, Stage, last_loss};
 use crate::state::keys::Address;
 use crate::{Command, Settings};
 
@@ -37,8 +37,11 @@ impl Tables {
             if !std::mem::take(&mut has_more) {
                 self.0.host().tick(LOOK_INTERVAL).await;
             }
-            for (name, table) in self.0.all_known() {
-                match self.see_to(&name, &table).await {
+            let mut tables = self.0.all_known();
+            tables.retain(|(_, table)| !indexes_of(table).is_empty());
+            let loss = if tables.is_empty() { 0 } else { self.last_loss_here().await };
+            for (name, table) in tables {
+                match self.see_to(&name, &table, loss).await {
                     Ok(has_worked) => has_more |= has_worked,
                     Err(why) => tracing::debug!("a global index of {name:?} must wait: {why}"),
                 }
@@ -46,19 +49,33 @@ impl Tables {
         }
     }
 
+    /// Of all the shards that this node leads, whichever tables they have.
+    async fn last_loss_here(&self) -> u64 {
+        let mut last = 0;
+        for replica in self.0.led_replicas() {
+            if let Ok(view) = replica.read_stale() {
+                last = last.max(self.0.read_view(&replica, view, last_loss).await.unwrap_or(0));
+            }
+        }
+        last
+    }
+
     /// Says whether any build has got further.
-    async fn see_to(&self, name: &str, table: &Dataset) -> Result<bool, Failure> {
+    async fn see_to(&self, name: &str, table: &Dataset, loss: u64) -> Result<bool, Failure> {
         let (indexes, id, mut has_worked) = (indexes_of(table), table.id, false);
-        if indexes.is_empty() {
-            return Ok(false);
+        let kept = || indexes.iter().filter(|index| index.stage != Stage::Dropping);
+        for index in kept().filter(|index| index.last_loss < loss) {
+            self.account_for(loss, name, table, index).await?;
         }
         for &HashRange { first_hash, shard, .. } in &table.ranges {
             let Some(replica) = self.0.led_replica(shard) else { continue };
             let Ok(view) = replica.read_stale() else { continue };
             let own = self.0.read_view(&replica, view, move |it| Features::read(it, id)).await?;
-            for index in indexes.iter().filter(|index| index.stage != Stage::Dropping) {
+            for index in kept() {
                 match own.global_index(index.id) {
-                    Some(own) if own.is_suspect => self.begin_anew(name, table, index).await?,
+                    Some(own) if own.is_suspect => {
+                        self.begin_anew(name, table, index, loss).await?
+                    }
                     Some(own) if own.unfilled.is_some() => {
                         has_worked |=
                             self.fill(Place { dataset: id, hash: first_hash }, index).await;
@@ -79,14 +96,39 @@ impl Tables {
         Ok(has_worked)
     }
 
+    /// For a loss that may have been on another table's shard. One on the table's own makes the index suspect there.
+    async fn account_for(
+        &self,
+        loss: u64,
+        name: &str,
+        table: &Dataset,
+        index: &GlobalIndex,
+    ) -> Result<(), Failure> {
+        let shards = self.0.read_each(table, Survey).await?;
+        if shards.iter().any(|shard| shard.has_foreign_deciders) {
+            return self.begin_anew(name, table, index, loss).await;
+        }
+        if !shards.iter().all(|shard| shard.index(index.id).is_some_and(|it| !it.is_suspect)) {
+            return Ok(());
+        }
+        let excuse = |settings: &mut Settings| {
+            let same = settings.global_indexes.iter_mut().filter(|it| it.id == index.id);
+            same.for_each(|it| it.last_loss = it.last_loss.max(loss));
+            Ok(())
+        };
+        self.0.configure(name, excuse).await
+    }
+
     /// Under another ID, so that the old entries go whole.
     async fn begin_anew(
         &self,
         name: &str,
         table: &Dataset,
         old: &GlobalIndex,
+        loss: u64,
     ) -> Result<(), Failure> {
-        let new = self.define(table, old.columns.clone(), old.is_unique).await?;
+        let mut new = self.define(table, old.columns.clone(), old.is_unique).await?;
+        new.last_loss = new.last_loss.max(old.last_loss).max(loss);
         let replace = |settings: &mut Settings| {
             for index in settings.global_indexes.iter_mut().filter(|it| it.id == old.id) {
                 *index = match index.stage {
@@ -154,7 +196,9 @@ impl Tables {
             let edit = Edit { index, value, change };
             let place = Place { dataset: table, hash: edit.hash() };
             let confirm = self.0.transact(Command::Confirm { table, index, address, value });
-            let sent = confirm.and(Command::EditEntries { place, edits: vec![edit] }).await;
+            let sent = confirm
+                .and(Command::EditEntries { place, edits: vec![edit], has_foreign_decider: false })
+                .await;
             sent.map(|it| matches!(it, Transacted::Applied(_)))
         };
         if !index.is_unique {

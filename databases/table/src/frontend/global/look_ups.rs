@@ -21,6 +21,7 @@ use crate::frontend::{Frontend, batch_get, checks, rights, translate};
 use crate::state::cells::Cells;
 use crate::state::global::entries::{Entries, ValueId, Wanted, join};
 use crate::state::keys::Address;
+use crate::state::page_rows;
 
 /// After a unique value's row has changed twice between the two reads.
 const PAUSE: Duration = Duration::from_millis(5);
@@ -109,6 +110,7 @@ impl LookUp {
     ) -> Result<RowsPage, Failure> {
         let (served, host) = (frontend.served.by(permit.account()), &frontend.host);
         let (deadline, columns) = (host.now() + PATIENCE / 2, self.wanted.columns.clone());
+        let limit = page_rows(self.wanted.limit as usize);
         while host.now() < deadline {
             let found = match entries.take() {
                 Some(entries) => Found::Entries(Box::new(entries)),
@@ -127,7 +129,8 @@ impl LookUp {
                     return Err(Code::Refused.because(why));
                 }
                 Entries::Unique(address) => {
-                    let (rows, asked) = self.get(&frontend, &permit, address.as_slice()).await?;
+                    let (rows, asked) =
+                        self.get(&frontend, &permit, address.as_slice(), limit).await?;
                     if rows.len() == asked.count {
                         return Ok(RowsPage { rows: rows.into_values().collect(), next: None });
                     }
@@ -136,7 +139,7 @@ impl LookUp {
                     host.sleep(PAUSE).await;
                 }
                 Entries::Page { addresses, next } => {
-                    let (rows, asked) = self.get(&frontend, &permit, &addresses).await?;
+                    let (rows, asked) = self.get(&frontend, &permit, &addresses, limit).await?;
                     let after = |at: usize| self.position_after(&addresses[at]);
                     let next = asked.rest.map(|at| after(at - 1)).or(next);
                     // A page's token is made from a row in it, so it tells of none that is hidden.
@@ -146,7 +149,10 @@ impl LookUp {
                         return Ok(RowsPage { rows: rows.into_values().collect(), next });
                     };
                     let table = served.find_by_id(self.table).await.map_err(translate)?;
-                    Arc::make_mut(&mut self).go_to(&table, from);
+                    let look_up = Arc::make_mut(&mut self);
+                    look_up.go_to(&table, from);
+                    // Many more may be hidden.
+                    look_up.wanted.limit = 0;
                 }
             }
         }
@@ -164,6 +170,7 @@ impl LookUp {
         frontend: &Arc<Frontend>,
         permit: &Permit,
         addresses: &[Bytes],
+        limit: usize,
     ) -> Result<(BTreeMap<usize, Bytes>, Asked), Failure> {
         let key = |(at, address): (usize, &Bytes)| {
             let Address { partition, sort, .. } = self.readable(permit, address)?;
@@ -172,7 +179,9 @@ impl LookUp {
                 pb::Key { partition: address.slice_ref(partition), sort: address.slice_ref(sort) },
             ))
         };
-        let (places, keys): (Vec<_>, _) = addresses.iter().enumerate().filter_map(key).unzip();
+        let (places, mut keys): (Vec<_>, Vec<_>) =
+            addresses.iter().enumerate().filter_map(key).unzip();
+        keys.truncate(limit);
         let request = pb::BatchGetRequest { table: self.name.clone(), keys };
         let results = batch_get::answer(frontend.clone(), permit.clone(), request).await?.results;
         let asked = Asked { count: results.len(), rest: places.get(results.len()).copied() };

@@ -100,7 +100,7 @@ impl Tables {
         }
         let shards = self.0.read_each(table, Survey).await?;
         let describe = |GlobalIndex { id, columns, is_unique, .. }| {
-            let all = || shards.iter().map(|(own, _)| own.iter().find(|it| it.definition.id == id));
+            let all = || shards.iter().map(|shard| shard.index(id));
             pb::GlobalIndex {
                 columns,
                 unique: is_unique,
@@ -125,7 +125,7 @@ impl Tables {
         columns: Vec<String>,
         is_unique: bool,
     ) -> Result<GlobalIndex, Failure> {
-        let losses = self.0.read_each(table, Survey).await?.into_iter().map(|(_, loss)| loss);
+        let losses = self.0.read_each(table, Survey).await?.into_iter().map(|it| it.last_loss);
         let (id, last_loss) = (self.0.host().random(), losses.max().unwrap_or(0));
         Ok(GlobalIndex { id, columns, is_unique, stage: Stage::Building, last_loss })
     }
@@ -134,8 +134,9 @@ impl Tables {
         let Some(table) = self.0.find_latest(name).await? else { return Ok(()) };
         let shards = self.0.read_each(&table, Survey).await?;
         let is_due = |index: &GlobalIndex| {
-            let is_filled = |it: &ShardIndex| it.definition.id == index.id && it.unfilled.is_none();
-            index.stage.is_building() && shards.iter().all(|(own, _)| own.iter().any(is_filled))
+            let is_filled = |it: &ShardIndex| it.unfilled.is_none();
+            index.stage.is_building()
+                && shards.iter().all(|it| it.index(index.id).is_some_and(is_filled))
         };
         if !table.settings::<Table>()?.global_indexes.iter().any(is_due) {
             return Ok(());

@@ -145,18 +145,25 @@ impl Tables {
             None => None,
         };
         let consequences = consequences.filter(|it| writes.len() + it.edits.len() <= PARTS_MAX);
-        let plan = |part: usize, moves, obstacle| {
-            let (write, request) = (&*writes[part], digest_of::<Table>(&writes[part]));
-            write.clone().planned(Plan { request, moves, obstacle })
+        let decider = writes[0].place().map(|place| place.dataset);
+        let plan = |write: &Command, table, moves: &[Move], obstacle| {
+            let has_foreign_decider = table != decider && !moves.is_empty();
+            let (request, moves) = (digest_of::<Table>(write), digest_of_moves(moves));
+            write.clone().planned(Plan { request, moves, obstacle, has_foreign_decider })
+        };
+        let edit = |(place, edits): (Place, _)| Command::EditEntries {
+            place,
+            edits,
+            has_foreign_decider: Some(place.dataset) != decider,
         };
         let parts = match forecasts.zip(consequences) {
             Some((forecasts, Consequences { edits, mut obstacle })) => {
-                let digests = forecasts.iter().map(|(_, it)| digest_of_moves(&it.moves));
-                let own = digests.enumerate().map(|(part, it)| plan(part, it, obstacle.take()));
-                let edit = |(place, edits)| Command::EditEntries { place, edits };
+                let own = (writes.iter().zip(&forecasts)).map(|(write, (table, it))| {
+                    plan(write, Some(*table), &it.moves, obstacle.take())
+                });
                 Vec::from_iter(own.chain(edits.into_iter().map(edit)))
             }
-            None => vec![plan(0, 0, Some(Obstacle::TooManyEntries))],
+            None => vec![plan(&writes[0], decider, &[], Some(Obstacle::TooManyEntries))],
         };
         let others = Vec::from_iter(writes[1..].iter().map(|it| Command::clone(it)));
         terms.begin(&self.0, parts).in_place_of(&others).await

@@ -9,7 +9,7 @@ use stratum_serving::{Query, ShardQuery};
 use stratum_stack::{DatasetId, Direction, Fault, Place, Read, Slice, Txn, View};
 
 use super::entries::ValueId;
-use super::{GlobalIndexId, ShardIndex, last_loss};
+use super::{GlobalIndexId, ShardIndex, has_foreign_deciders, last_loss};
 use crate::state::apply::Step;
 use crate::state::features::Features;
 use crate::state::keys::{self, PREFIX_BYTES, Space};
@@ -117,16 +117,33 @@ pub(crate) fn note_filled(
     Ok(())
 }
 
-/// What each shard has made of a table's global indexes, and its [`last_loss`].
+/// Asks what each shard has made of a table's global indexes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Survey;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Surveyed {
+    indexes: Vec<ShardIndex>,
+    pub last_loss: u64,
+    pub has_foreign_deciders: bool,
+}
+
+impl Surveyed {
+    pub fn index(&self, id: GlobalIndexId) -> Option<&ShardIndex> {
+        self.indexes.iter().find(|index| index.definition.id == id)
+    }
+}
 
 impl ShardQuery for Survey {
     type Database = Table;
     const NAME: &'static str = "global_indexes";
-    type Answer = (Vec<ShardIndex>, u64);
+    type Answer = Surveyed;
 
-    fn read(&self, view: &View, slice: Slice) -> Result<Self::Answer, Fault> {
-        Ok((Features::read(view, slice.dataset)?.global, last_loss(view)?))
+    fn read(&self, view: &View, slice: Slice) -> Result<Surveyed, Fault> {
+        Ok(Surveyed {
+            indexes: Features::read(view, slice.dataset)?.global,
+            last_loss: last_loss(view)?,
+            has_foreign_deciders: has_foreign_deciders(view, slice.dataset)?,
+        })
     }
 }

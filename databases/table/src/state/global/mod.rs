@@ -16,7 +16,7 @@ use stratum_stack::{DatasetId, Fault, Read, Txn};
 use super::chores::Chores;
 use super::features::Features;
 use super::head::Head;
-use super::keys;
+use super::keys::{self, Space};
 
 /// It is random, so that none is used twice even if the map goes back.
 pub type GlobalIndexId = u64;
@@ -29,7 +29,7 @@ pub struct GlobalIndex {
     pub columns: Vec<String>,
     pub is_unique: bool,
     pub stage: Stage,
-    /// The latest [loss](last_loss) that any of the table's shards had had before it was defined.
+    /// It is known to be sound in spite of every [loss](last_loss) up to this one.
     pub last_loss: u64,
 }
 
@@ -111,6 +111,19 @@ pub(super) fn configure(
 /// The token floor of the last loss that left this shard behind others, or zero. A later loss has a higher one.
 pub(crate) fn last_loss(state: &impl Read) -> Result<u64, Fault> {
     Ok(state.get_value(keys::LAST_LOSS)?.unwrap_or(0))
+}
+
+/// A loss on a shard of the deciding table can leave such a change half done, though this table has lost nothing.
+/// A half that is done has left this note.
+pub(super) fn note_foreign_decider(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
+    if !has_foreign_deciders(txn, table)? {
+        txn.put(&Space::ForeignDeciders.of(table), Bytes::new());
+    }
+    Ok(())
+}
+
+fn has_foreign_deciders(state: &impl Read, table: DatasetId) -> Result<bool, Fault> {
+    Ok(state.get(&Space::ForeignDeciders.of(table))?.is_some())
 }
 
 /// Rows here may lack their entries elsewhere, and entries here their rows.

@@ -42,6 +42,8 @@ pub struct Plan {
     pub(crate) moves: u64,
     /// Why the transaction must fail. That comes through the first part, so that its session keeps the answer.
     pub(crate) obstacle: Option<Obstacle>,
+    /// It has moves, and the transaction's first part is in another table.
+    pub(crate) has_foreign_decider: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,57 @@
+# Global indexes
+
+## The problem
+A query by value asked every shard: 1,557 µs of the servers' CPU on 16 shards, against 55 to 98 for a get. The manual advised a key of your own, and after ten kills of a client,
+60 of 2,713 services were missing from such a key and 46 were under a wrong owner. Nothing kept a value unique.
+
+## The choice
+**The row's shard refuses any write that changes an indexed value, unless it comes with a plan for just that change. The frontend sends such a write in one transaction with the edits of its entries.**
+
+The frontend foresees the change by a read, as Calvin's reconnaissance does. Only the check in `apply` decides, so a wrong forecast costs a second try and never an entry. An old client,
+an import and a node with an old map all meet that check.
+
+| option | why not |
+| --- | --- |
+| a helper in the clients | Any other client goes around it. |
+| entries as hints: add, write the row, delete later | To free an orphan, or to take over a claim, the row's shard must first be fenced. That is the transaction layer's floor, written again. Two rows could not swap values. |
+| a copy of the row in each entry | A look-up would be one read. But every write would be a transaction, and the copy could not have the row's version, which is given out after its entries are prepared. |
+| a second table | Its drop, its rights and its restore would each have to be tied to the first's. Entries are a key space of the same dataset, so splits, moves and backups needed nothing. |
+| a plan that names the rows' versions | A row with a busy counter could never change its indexed value. The plan names the moves instead. |
+| the coordinator derives the parts | It would need a ninth method of `Database`. The layer is untouched. The serving path gained `in_place_of`, since a retry may have other parts than its first try, or none. |
+
+These were reasoned, and not built.
+
+## Details that took thought
+- **A hold is on a place, and takes about 75 transactions a second.** With one place for each value, `state=running` would have been that slow. So a value's entries are spread over 65,536 adjacent hashes, by the row's address.
+  A look-up reads that range, and waits for the intents in it. A split may fall inside it.
+- **A duplicate is answered by a transaction too.** It holds the claim as it was read, and the first part then checks its plan and fails. A rejection by the entry's own part could have been for a value that the row would no longer get.
+  And since the session keeps that answer, a client can report a duplicate even after a try that got none.
+- **A duplicate has no code of its own.** The released clients take an unknown code for an unknown outcome, and would retry until their deadline.
+- **A first try guesses the claims**: the old value is this row's, and the new one is free. That saves a read, and costs a duplicate two more commits.
+- **Values are kept as 128 bits of SHA-256**, so they have no limit, and the build has one obstacle fewer.
+- **There is no special case for an empty table.** To refuse a table with rows, all shards would have to agree that it has none, which is as much protocol as a build.
+- **A loss is mended by building anew under another ID.** One pass over the rows does that, and the old entries go whole. A whole restore must not set it off, so `on_loss` is told whether its shard is behind others.
+- **A page's token is made from a row that the page has**, so it names no row that the caller may not read.
+
+## What the model found
+[The model](../../../testing/models/src/global_index/mod.rs) has two rows, two values, stale plans, the builder, expiry, a split, a drop and a loss. Each of 15 weakenings breaks it. My first design broke it twice, both times in a drop,
+which I had thought too simple to go wrong:
+
+1. A row's shard had dropped the index, and took a write with no entry, while the value's shard still answered look-ups. A drop now has two steps: all shards stop answering, and then all stop keeping.
+2. Between those two, a shard still had a claim whose row had changed unseen, and refused a value that nobody had. Once a shard has heard of a drop, every value there is free.
+
+Writing it also showed that a shard can lose an index whole, hear of it again as new, and build its own rows while the other shards' entries on it are gone. So a definition names the last loss that it follows.
+
+The model missed one case, since its transactions are one step. If the first part is in another table, a loss there can tear a change of an index whose own shards have lost nothing. I found it by reading.
+To rebuild every index after any loss would stop all unique inserts in a large cluster. So the half that is done leaves a note, and only tables with that note are rebuilt for another's loss.
+
+## What was checked
+- The simulation `global-indexes` calls the real frontend under faults and splits, while indexes are built and dropped. At its end it compares look-ups, and the count of stored entries, with the rows.
+- [A script](../../../testing/promises/global_indexes.py) does the same on processes, restores four points, and takes one shard back. That left two duplicates, which the build named.
+
+## What is left
+- **Times to live.** Expiry happens in `apply`, which cannot start a transaction. The likeliest design has it note such a row as overdue, and the builder delete it by a planned write. That needs a cursor past the deleted notes,
+  and must hand the notes back when the last index is dropped.
+- A build takes one transaction for each row, and stops at its shard's first obstacle, so many duplicates are named one at a time.
+- A loss rebuilds all of an index, however little was lost, and a unique one takes no new value meanwhile.
+- Ranges of values, and look-ups inside a transaction.

@@ -61,6 +61,15 @@ def compare(of, when):
     return None
 
 
+def was_built_again(of, table):
+    return any(f'global index of "{table}"' in log_of(node).replace("\\", "") for node in of.nodes)
+
+
+def is_on_others(table):
+    (route,) = cluster.ok("GET", f"/v1/tables/{table}/routes")["routes"]
+    return others[0].entry["table"] in route["writers"]
+
+
 def strike(node):
     if random.random() < 0.5:
         cluster.kill(node)
@@ -106,6 +115,14 @@ others = [node for node in cluster.nodes if node.id not in members]
 for shard in cluster.status()["shards"]:
     nodes = ",".join([it.id for it in others] if shard["id"] == "s2" else members)
     need(wait_for(lambda shard=shard, nodes=nodes: cluster.cli("shard", "move", shard["id"], nodes)[0] == 0, 90), "a shard does not move")
+# The table `apart` has no part on s2, but a transaction that `t` decided has changed its index. `alone` has had none.
+for name in ("apart", "alone"):
+    while cluster.ok("PUT", f"/v1/tables/{name}?shards=1") and is_on_others(name):
+        cluster.ok("DELETE", f"/v1/tables/{name}")
+        cluster.ok("PUT", f"/v1/tables/filler-{random.random()}?shards=1")
+    cluster.must("table", "index", name, "email", "--unique")
+cluster.must("table", "transact", "get", "t", "0", "", "--and", "put", "apart", "0", "", "email:=1")
+cluster.must("table", "put", "alone", "0", "", "email:=1")
 cluster.kill(others[0])
 write_while(lambda: time.sleep(3))
 cluster.kill(*others[1:])
@@ -125,12 +142,14 @@ if twins:
 for name in twins:
     need(wait_for(lambda name=name: cluster.http("DELETE", f"/v1/tables/t/rows/{name}/")[0] == 200, 30), "a duplicate cannot be deleted")
 compare(cluster, "after the loss")
+problems.append(not wait_for(lambda: was_built_again(cluster, "apart"), 30) and "an index that another table's loss may have torn is kept")
+problems.append(was_built_again(cluster, "alone") and "an index that no loss concerns is built again")
 cluster.shut_down()
 
 whole = [point for point in points if cluster.cli("backup", "verify", folder, "--point", point)[0] == 0]
 for point in random.sample(whole, 4):
     restored = Cluster(nodes=1, second=True, tune=SMALL, command=("restore", folder, "--point", point))
     compare(restored, f"at point {point}")
-    problems.append("built again" in log_of(restored.nodes[0]) and f"point {point} is whole, and was indexed anew")
+    problems.append(was_built_again(restored, "t") and f"point {point} is whole, and was indexed anew")
     restored.shut_down()
 verdict(problems, "every index had just the rows")

@@ -16,6 +16,9 @@ use tokio::time::{Instant, sleep_until};
 const TABLE: &str = "look_ups";
 /// How many rows have each value of `team`.
 const TEAM_ROWS: u32 = 10;
+/// So many clients make a flood, each with so many calls in flight.
+const FLOODERS: usize = 4;
+const CALLERS: usize = 2048;
 /// Of `/proc/PID/stat`.
 const TICK_MICROSECONDS: f64 = 10_000.0;
 
@@ -28,7 +31,7 @@ struct Bench {
     seconds: f64,
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let [nodes, pids, numbers @ ..] = &arguments[..] else { return Err("name some nodes".into()) };
@@ -67,6 +70,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
         bench.offer("gets", reads, get).await;
         bench.offer("unique look-ups", reads, look_up).await;
     }
+    let flooders = (0..FLOODERS).map(|_| Client::new(nodes.split(',')).map(|it| it.table(TABLE)));
+    let flooders = flooders.collect::<Result<Vec<_>, _>>()?;
+    for _ in 0..3 {
+        bench.flood("gets", &flooders, get).await;
+        bench.flood("unique look-ups", &flooders, look_up).await;
+    }
     bench.offer("look-ups of ten rows", reads / 10, look_up_team).await;
     table.create_index("email").await?;
     table.await_index("email").await?;
@@ -100,6 +109,29 @@ impl Bench {
             "{name}: {:.0} a second, {failed} failed; p50 {p50:.1?}, p99 {p99:.1?}; {cpu:.1} us each",
             done / took
         );
+    }
+
+    /// At a fixed rate, much of the CPU is what a node spends however few calls come. Here little is.
+    async fn flood<F>(&self, name: &str, tables: &[Table], call: fn(Table, u32) -> F)
+    where
+        F: Future<Output = Outcome> + Send + 'static,
+    {
+        let (end, ticks, rows) =
+            (Instant::now() + Duration::from_secs_f64(self.seconds), self.ticks(), self.rows);
+        let mut callers = JoinSet::new();
+        for table in tables.iter().cycle().take(FLOODERS * CALLERS).cloned() {
+            callers.spawn(async move {
+                let mut done = 0u32;
+                while Instant::now() < end {
+                    done +=
+                        u32::from(call(table.clone(), rand::random_range(0..rows)).await.is_ok());
+                }
+                done
+            });
+        }
+        let done = f64::from(callers.join_all().await.into_iter().sum::<u32>());
+        let cpu = (self.ticks() - ticks) as f64 * TICK_MICROSECONDS / done;
+        println!("a flood of {name}: {:.0} a second; {cpu:.2} us each", done / self.seconds);
     }
 
     fn ticks(&self) -> u64 {

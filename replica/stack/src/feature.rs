@@ -137,10 +137,16 @@ features! {
         GrowthIntent,
         /// Nodes ask each other what their clients use, and the map has quotas.
         Usage,
+        /// A node's record has its name and its program's version.
+        NodeLabels,
+        /// A node can be taken off the map, and its record is then `null`.
+        NodeRemoval,
         /// The digest of a whole state is the sum of a hash of each row, so several threads can make it.
         DigestsAreSums,
         /// A snapshot's receiver may ask for the next round while it still reads the last.
         RoundsOverlap,
+        /// Only a snapshot's donor and one other replica audit their states for it, unless they differ.
+        AuditsByPairs,
         /// An import names the clients that may resume each session.
         ImportNamesSessionOwners,
         /// The namespace records each persistent watch, and the last deletion of its node.
@@ -151,7 +157,7 @@ features! {
         SessionPasswordsAreHashed,
         /// A backup has users' secrets for SASL only under a key that the cluster's secret gives.
         BackupsSealLogins,
-        /// A node without a replica ends ZooKeeper's protocol itself, and has one stream to a replica.
+        /// A node without a replica ends ZooKeeper's and etcd's protocols itself, and has one stream to a replica.
         Gateways,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,

@@ -1,15 +1,19 @@
-//! Serves each instance of the key-value store that has a replica on this node.
+//! Serves each instance of the key-value store from this node's replica of it, or else as a gateway.
+
+use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_access::users::TokenKey;
 use stratum_cluster::{Instance, InstanceFrontend, Node};
 use stratum_frontend::serve_grpc_and_http;
-use stratum_host::Listener;
+use stratum_host::{Gauge, Host, Listener, Metrics};
 use stratum_kv::Kv;
 use stratum_kv::frontend::{Auth, Frontend, RequestLimits, Settings};
 use stratum_serving::Served;
+use stratum_serving::stream::Payers;
 use stratum_stack::{Handle, Priority};
 use stratum_types::LogId;
+use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::{Config, Port};
@@ -30,18 +34,49 @@ impl InstanceFrontend for EtcdFrontend {
         kv: Handle<Kv>,
         entrance: Entrance,
     ) {
-        let (host, settings) =
-            (served.host().clone(), self.settings(instance, kv.replica().shard()));
+        let (host, shard) = (served.host().clone(), kv.replica().shard());
+        let settings = self.settings(instance, shard);
         let importing = super::import_reports::keep_reporting(&self.0, instance, kv.clone());
         let (frontend, _open) = Frontend::open(served, kv, settings);
-        let paths =
-            frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
-        let (identify, routes) = (frontend.clone().identify(), frontend.routes());
-        futures::join!(serve_grpc_and_http(host, entrance, routes, paths, identify), importing);
+        count_connections(&entrance, host.metrics().labelled("shard", shard));
+        let gateways = frontend.serve_gateways(Payers::at(&entrance));
+        futures::join!(self.serve_port(host, frontend.clone(), entrance), gateways, importing);
+    }
+
+    async fn serve_as_gateway(
+        &self,
+        instance: &Instance,
+        served: Served<Kv>,
+        entrance: impl FnOnce() -> Entrance + Send,
+        mut departure: watch::Receiver<bool>,
+    ) {
+        let (host, entrance) = (served.host().clone(), entrance());
+        let shard = served.instance_shard().expect("it reaches only that instance");
+        let (frontend, _open) = Frontend::open_gateway(served, self.settings(instance, shard));
+        let metrics = host.metrics().labelled("shard", shard).labelled("via", "gateway");
+        let (own, open) = (frontend.clone(), count_connections(&entrance, metrics));
+        let seeing_off = async move {
+            let _ = departure.wait_for(|&is_leaving| is_leaving).await;
+            own.until_drained(|| open.get() > 0).await;
+        };
+        futures::join!(self.serve_port(host, frontend, entrance), seeing_off);
     }
 }
 
+fn count_connections(entrance: &Entrance, metrics: Metrics) -> Gauge {
+    let open = metrics.gauge("kv_connections", "Open connections to the etcd API");
+    entrance.count_connections_in(open.clone());
+    open
+}
+
 impl EtcdFrontend {
+    async fn serve_port(&self, host: Host, frontend: Arc<Frontend>, entrance: Entrance) {
+        let paths =
+            frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
+        let (identify, routes) = (frontend.clone().identify(), frontend.routes());
+        serve_grpc_and_http(host, entrance, routes, paths, identify).await;
+    }
+
     fn settings(&self, instance: &Instance, shard: LogId) -> Settings {
         let Self(node, config) = self;
         // An instance that is made anew has another history, and so must not pass for its namesake.

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use stratum_models::{
-    archive, check, gateway, global_index, growth, histories, lease, lifetimes, lives, log, losses,
-    points, read_rounds, transactions,
+    archive, check, etcd_gateway, gateway, global_index, growth, histories, lease, lifetimes,
+    lives, log, losses, points, read_rounds, transactions,
 };
 
 /// Searches a protocol model for a run that breaks a promise.
@@ -81,7 +81,14 @@ enum Command {
         #[arg(long)]
         weaken: Option<global_index::Weakening>,
     },
-    /// A gateway's change of replica.
+    /// An etcd gateway's change of replica.
+    EtcdGateway {
+        #[command(flatten)]
+        bounds: etcd_gateway::Bounds,
+        #[arg(long)]
+        weaken: Option<etcd_gateway::Weakening>,
+    },
+    /// A ZooKeeper gateway's change of replica.
     Gateway {
         #[command(flatten)]
         bounds: gateway::Bounds,
@@ -123,6 +130,9 @@ fn main() -> ExitCode {
             check(global_index::GlobalIndex { bounds, weakening: weaken })
         }
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::EtcdGateway { bounds, weaken } => {
+            check(etcd_gateway::EtcdGateway { bounds, weakening: weaken })
+        }
         Command::Gateway { bounds, weaken } => {
             check(gateway::Gateway { bounds, weakening: weaken })
         }

@@ -1,6 +1,7 @@
 //! Who subscribes to what, and what that costs them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use stratum_access::{Account, Charge, OverBudget};
@@ -15,6 +16,10 @@ const FREED_PER_TURN: usize = 1024;
 /// Tells one subscriber's subscriptions apart. Under one label it gets each notice once, however
 /// many of its topics have it.
 pub type Label = i64;
+
+/// How far a [walk](Subscriptions::walk) has come: to a mailbox, and the last of its subscriptions.
+#[derive(Default)]
+pub struct Walk(u64, Option<(Label, Topic)>);
 
 pub struct Subscriptions<P: Protocol> {
     pub(super) index: Index,
@@ -127,6 +132,29 @@ impl<P: Protocol> Subscriptions<P> {
         self.index.sorted_topics()
     }
 
+    /// Those of its topics that are prefixes, unless there are more than `count_max`.
+    pub fn prefixes(&self, count_max: usize) -> Option<Vec<Topic>> {
+        self.index.sorted_prefixes(count_max)
+    }
+
+    /// Whether anybody subscribes to a prefix of this key.
+    pub fn has_prefix_of(&self, key: &[u8]) -> bool {
+        self.index.has_prefix_of(key)
+    }
+
+    /// The topics of the next `count` subscriptions. A walk meets all that last from its beginning to
+    /// its end, which is when this gives none.
+    pub fn walk(&self, walk: &mut Walk, count: usize) -> BTreeSet<Topic> {
+        let Walk(number, last) = std::mem::take(walk);
+        let rest = self.subscribers.range(number..).flat_map(|(&of, subscriber)| {
+            let after = last.as_ref().filter(|_| of == number).map_or(Unbounded, Excluded);
+            subscriber.held.range::<(Label, Topic), _>((after, Unbounded)).map(move |it| (of, it.0))
+        });
+        let met = Vec::from_iter(rest.take(count));
+        *walk = met.last().map_or(Walk(u64::MAX, None), |&(of, it)| Walk(of, Some(it.clone())));
+        met.into_iter().map(|(_, (_, topic))| topic.clone()).collect()
+    }
+
     pub fn has(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {
         self.held_since(mailbox, label, topic).is_some()
     }
@@ -134,6 +162,11 @@ impl<P: Protocol> Subscriptions<P> {
     /// The subscription has had no notice up to this [number](Mailbox::last_taken), and all after it.
     pub fn held_since(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> Option<u64> {
         self.subscribers.get(&mailbox.number)?.held.get(&(label, topic)).copied()
+    }
+
+    pub fn topics_of(&self, mailbox: &Mailbox<P>) -> Vec<Topic> {
+        let held = self.subscribers.get(&mailbox.number).into_iter().flat_map(|it| &it.held);
+        held.map(|((_, topic), _)| topic.clone()).collect()
     }
 
     /// How many mailboxes have a subscription, and about how many topics have one.

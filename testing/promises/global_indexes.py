@@ -121,7 +121,7 @@ for name in ("apart", "alone"):
         cluster.ok("DELETE", f"/v1/tables/{name}")
         cluster.ok("PUT", f"/v1/tables/filler-{random.random()}?shards=1")
     cluster.must("table", "index", name, "email", "--unique")
-cluster.must("table", "transact", "get", "t", "0", "", "--and", "put", "apart", "0", "", "email:=1")
+cluster.must("table", "transact", "put", "t", "first", "", "n:=1", "--and", "put", "apart", "0", "", "email:=1")
 cluster.must("table", "put", "alone", "0", "", "email:=1")
 cluster.kill(others[0])
 write_while(lambda: time.sleep(3))

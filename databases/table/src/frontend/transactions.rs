@@ -41,18 +41,20 @@ pub(super) async fn answer(
         is_indexed |= minds(&global::indexes_of(&table), &command);
         commands.push(command);
     }
+    let count = commands.len();
     let transacted = match is_indexed {
         true => Box::pin(frontend.tables.by(permit.account()).transact(commands, terms)).await,
         false => terms.begin(&served, commands).await,
     };
-    response(transacted.map_err(translate)?)
+    response(transacted.map_err(translate)?, count)
 }
 
-fn response(transacted: Transacted<Table>) -> Result<TransactResponse, Failure> {
+/// It may have had more `parts` than its client gave it, for global indexes. So may an earlier try.
+fn response(transacted: Transacted<Table>, parts: usize) -> Result<TransactResponse, Failure> {
     let not_applied = TransactResponse::default();
     Ok(match transacted {
         Transacted::Applied(all) => {
-            let results = all.into_iter().enumerate().map(result).collect();
+            let results = all.into_iter().take(parts).enumerate().map(result).collect();
             TransactResponse { applied: true, results, ..not_applied }
         }
         Transacted::Rejected { part, rejection: Rejection::Unmet { mutation, row } } => {

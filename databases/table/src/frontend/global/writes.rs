@@ -86,7 +86,7 @@ impl Tables {
         })
     }
 
-    /// Like [`Served::transact`], for writes to tables that may have global indexes.
+    /// Like [`Served::transact`], for writes to tables that may have global indexes. The entries' replies come last.
     pub(crate) async fn transact(
         &self,
         writes: Vec<Command>,
@@ -107,10 +107,6 @@ impl Tables {
                 }
                 // An entry cannot be first.
                 Ok(Transacted::Reorder { part }) if part >= writes.len() => {}
-                Ok(Transacted::Applied(mut replies)) => {
-                    replies.truncate(writes.len());
-                    return Ok(Transacted::Applied(replies));
-                }
                 outcome => return outcome,
             }
             terms.may_reorder = false;

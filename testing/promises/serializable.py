@@ -20,7 +20,7 @@ private_network()
 clusters.STRATUM = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of the last release"))
 cluster = Cluster(nodes=7, shards=2, tune=SMALL)
 clusters.STRATUM = STRATUM
-calls, is_running = [], True
+calls, wrong_verdicts, is_running = [], [], True
 
 
 def access(account, row, amount=None):
@@ -65,9 +65,15 @@ class Client:
             return {"table": self.table, "partition": account, **({"gets": [""]} if amount is None else {"mutations": adding(amount, conditions)})}
         began, is_write = time.monotonic(), any(it is not None for it in amounts.values())
         code, answer = self.send("POST", "/v1/transactions", list(itertools.starmap(part, amounts.items())), is_write=is_write, answers=(200, 412))
+        guarded = {account: amount for account, amount in amounts.items() if not may_overdraw and (amount or 0) < 0}
         if code == 412:
-            return Call(began, time.monotonic(), (access(list(amounts)[answer["part"]], answer["row"]),))
+            found = access(account := list(amounts)[answer["part"]], answer["row"])
+            if account not in guarded or found.balance + guarded[account] >= 0:
+                wrong_verdicts.append(f"{amounts} was refused, though its condition held: {answer}")
+            return Call(began, time.monotonic(), (found,))
         rows = [(it.get("rows") or it["gets"])[-1] for it in answer["results"]]
+        if any(account in guarded and access(account, row).balance < 0 for account, row in zip(amounts, rows)):
+            wrong_verdicts.append(f"{amounts} overdrew an account in spite of its condition: {answer}")
         return Call(began, time.monotonic(), tuple(map(access, amounts, rows, amounts.values())))
 
     def transfer(self):
@@ -133,5 +139,5 @@ for client in clients:
 calls.append(Client("t").transact(dict.fromkeys(ACCOUNTS)))
 sums = [sum(it.balance for it in call.accesses) for call in calls if len(call.accesses) == len(ACCOUNTS)]
 transactions = sum(len(call.accesses) > 1 for call in calls)
-verdict([violation(calls), any(sums) and f"read-only transactions saw the sums {set(sums)}", *uncaught_faults()],
+verdict([violation(calls), *wrong_verdicts[:3], any(sums) and f"read-only transactions saw the sums {set(sums)}", *uncaught_faults()],
         f"{len(calls)} calls are strictly serializable, of which {transactions} are transactions, and {len(sums)} sums were right")

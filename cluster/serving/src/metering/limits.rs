@@ -85,7 +85,7 @@ impl CurrentLimits {
     }
 
     /// Each quota is asked once, for all of its parts. Asked for one at a time, a small one might never
-    /// have enough for the last. Deletions that come with nothing but reads are let in, as lone ones are.
+    /// have enough for the last. Deletions that come with nothing else are let in, as lone ones are.
     pub fn check_parts(
         &self,
         now: Instant,
@@ -93,8 +93,7 @@ impl CurrentLimits {
         database: &str,
         calls: &[Call],
     ) -> Result<Vec<Payers>, OverLimit> {
-        let has = |effect| calls.iter().any(|it| it.effect == effect);
-        if has(Effect::Delete) && !has(Effect::Write) {
+        if calls.iter().all(|it| it.effect == Effect::Delete) {
             return Ok(Vec::new());
         }
         let (limits, mut by_table) = (self.limits.load(), BTreeMap::<_, Vec<_>>::new());
@@ -316,7 +315,8 @@ mod tests {
             limits.check_parts(start + Duration::from_secs(seconds), "app", "table", parts).is_ok()
         };
         assert!(is_let_in(0, &parts) && !is_let_in(24, &parts));
-        assert!(is_let_in(24, &[Effect::Read.on(b""), Effect::Delete.on(b"")]));
+        assert!(is_let_in(24, &[Effect::Delete.on(b""); 2]));
+        assert!(!is_let_in(24, &[Effect::Read.on(b""), Effect::Delete.on(b"")]));
         assert!(is_let_in(25, &parts));
     }
 }

@@ -96,7 +96,8 @@ fn call_of<'a>(mutations: &'a [Mutation], gets: &'a [Key]) -> Call<'a> {
     let mut changes = mutations.iter().filter_map(|it| it.change.as_ref());
     let effect = match changes.clone().any(|it| !matches!(it, Change::Delete(_))) {
         true => Effect::Write,
-        false => changes.next().map_or(Effect::Read, |_| Effect::Delete),
+        false if gets.is_empty() && changes.next().is_some() => Effect::Delete,
+        false => Effect::Read,
     };
     let first = mutations.first().map_or(gets.first(), |it| it.key.as_ref());
     let (key, row) = first.map_or((&[][..], &[][..]), |it| (&it.partition, &it.sort));

@@ -47,7 +47,24 @@ To rebuild every index after any loss would stop all unique inserts in a large c
 
 ## What was checked
 - The simulation `global-indexes` calls the real frontend under faults and splits, while indexes are built and dropped. At its end it compares look-ups, and the count of stored entries, with the rows.
+- An independent check found no wrong row. It found that quotas counted each step of a look-up or an indexed write again, and that a retry after a drop got the entries' results too. Both are mended.
 - [A script](../../../testing/promises/global_indexes.py) does the same on processes, restores four points, and takes one shard back. That left two duplicates, which the build named.
+
+## Figures
+Five nodes with 16 shards, and [the client](../../../clients/rust/examples/look_ups.rs), on 10 or 12 cores of a machine that was busy with other work. Rows have 500 bytes, and are in memory.
+[A script](../../../scripts/benchmarks/global_indexes.py) runs it. CPU is that of all nodes, for each call, in three runs in turn. Trust only the ratios.
+
+| | a get | a unique look-up | ratio |
+| --- | --- | --- | --- |
+| 30,000 a second | 35, 31, 48 µs | 36, 47, 55 µs | 1.0 to 1.5 |
+| a flood, with 8,192 in flight | 4.2, 4.2, 4.2 µs | 16.7, 17.7, 17.1 µs | 4.1 |
+
+**The goal was 3 gets, which a flood misses.** The first row flatters: most of that is what the nodes spend however few calls come, and the client fell behind on look-ups, which made their batches larger.
+In the flood's profile, barriers, the kernel and the allocator have 58%, and SHA-256 0.3%. Each shard's batch of first reads scatters over all shards again, so the second reads get a barrier for every few.
+Commit 2dea0f85 lets those share any barrier of their stream that began after their call came. It is not merged, and has not been measured: it changes when a read is fresh, and no independent check had tried it.
+
+A build on 100,000 rows added 3,800 to 5,700 a second, beside gets and indexed writes, none of which failed. Their medians rose to 18 to 32 ms and 58 to 110 ms, so a build is not gentle on nodes that are short of cores.
+A put that moves nothing costs up to a quarter more than with no index. What a table without an index pays was not measured: it is a few branches in each call, and one timer a second on each node.
 
 ## What is left
 - **Times to live.** Expiry happens in `apply`, which cannot start a transaction. The likeliest design has it note such a row as overdue, and the builder delete it by a planned write. That needs a cursor past the deleted notes,

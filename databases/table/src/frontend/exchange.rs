@@ -186,8 +186,9 @@ impl Exchange {
             };
             let call = Call { table: &look_up.name, is_follow_up: true, ..Effect::Read.on(b"") };
             let _never_refused = self.served().meter().check(&mut owed.ticket, call);
+            let came = look_up.came;
             match look_up.next(&self.frontend, &self.permit, entries) {
-                Next::Get(read) => self.calls.read(owed, read),
+                Next::Get(read) => self.calls.read_again(owed, read, came),
                 Next::Finish(rest) if self.calls.admit_more(&mut owed, PART_BYTES) => {
                     self.await_reply(owed, rest.map(|it| it.map(Response::LookUp)));
                 }
@@ -245,7 +246,9 @@ impl Exchange {
             }
             Request::LookUp(request) => {
                 let checked = self.frontend.tables.check_format();
-                match checked.and_then(|()| LookUp::new(table, request)) {
+                match checked
+                    .and_then(|()| LookUp::new(table, request, self.calls.expect_second_read()))
+                {
                     Ok(look_up) => return self.calls.read(owed, Read::entries(Arc::new(look_up))),
                     Err(failure) => Err(failure),
                 }

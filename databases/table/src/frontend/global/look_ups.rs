@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use prost::Message;
 use stratum_access::{Keys, Permit};
-use stratum_serving::PATIENCE;
+use stratum_serving::{PATIENCE, TurnNumber};
 use stratum_stack::{Dataset, DatasetId};
 use stratum_table_api::pb::{self, Code, Failure, Value};
 use stratum_table_api::shallow::RowsPage;
@@ -34,6 +34,7 @@ pub(crate) struct LookUp {
     /// Only the node that the client called has these.
     pub name: String,
     values: Vec<u8>,
+    pub came: TurnNumber,
 }
 
 /// What a look-up does after a read that did not answer it.
@@ -44,12 +45,16 @@ pub(crate) enum Next {
 
 impl LookUp {
     /// The request must have passed [`checks::request`].
-    pub fn new(table: &Dataset, request: pb::LookUpRequest) -> Result<Self, Failure> {
+    pub fn new(
+        table: &Dataset,
+        request: pb::LookUpRequest,
+        came: TurnNumber,
+    ) -> Result<Self, Failure> {
         let pb::LookUpRequest { table: name, values, page: from, limit } = request;
         let (columns, values) = encode(values);
         let value = ValueId::of(&values);
         let wanted = Wanted { columns, value, from: Bytes::new(), last_hash: 0, limit };
-        let mut look_up = Self { table: table.id, wanted, name, values };
+        let mut look_up = Self { table: table.id, wanted, name, values, came };
         look_up.go_to(table, from);
         let is_sound = (value.hash..=value.last_hash()).contains(&look_up.wanted.first_hash())
             && !(1..size_of::<u64>()).contains(&look_up.wanted.from.len());
@@ -58,7 +63,7 @@ impl LookUp {
 
     /// As another node has it.
     pub fn forwarded(table: DatasetId, wanted: Wanted) -> Self {
-        Self { table, wanted, name: String::new(), values: Vec::new() }
+        Self { table, wanted, name: String::new(), values: Vec::new(), came: TurnNumber::default() }
     }
 
     fn go_to(&mut self, table: &Dataset, from: Bytes) {

@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stratum_stack::{
-    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Feature, Handle,
-    Notes, View,
+    Configurable, Configuration, Database, Dataset, DatasetId, Era, Failure, FailureKind, Feature,
+    Handle, Notes, View,
 };
 use stratum_types::{LogId, wire};
 
@@ -230,15 +230,25 @@ impl<D: Configurable> Served<D> {
         }
         None
     }
+}
 
-    /// This node's replica of a shard, if it leads that. It is for background work that one node should do.
-    pub fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
+impl<D: Database> Served<D> {
+    pub(crate) fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
         self.shared.directory.replica(shard).filter(leads)
     }
+}
 
-    /// All of those.
-    pub fn led_replicas(&self) -> Vec<Handle<D>> {
-        self.shared.directory.replicas().into_iter().filter(leads).collect()
+/// What a frontend has made of the last settings that it met, so that it need not decode them for each call.
+#[derive(Default)]
+pub struct FromSettings<T>(Option<((DatasetId, u64), T)>);
+
+impl<T> FromSettings<T> {
+    /// There is nothing for a dataset whose settings have never been changed.
+    #[inline]
+    pub fn get(&mut self, dataset: &Dataset, make: impl FnOnce(&Dataset) -> T) -> Option<&T> {
+        let key = (dataset.id, Some(dataset.notes.configuration.revision).filter(|&it| it > 0)?);
+        self.0.take_if(|(last, _)| *last != key);
+        Some(&self.0.get_or_insert_with(|| (key, make(dataset))).1)
     }
 }
 

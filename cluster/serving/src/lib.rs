@@ -18,6 +18,7 @@
 //! metering   sampling clients' calls, and holding them to their quotas
 //! datasets   creating and listing them
 //! configure  a dataset's settings on every shard, and dropping it
+//! background which node does a dataset's work that no client asks for
 //! read_all   a whole dataset in pages
 //! fan_out    what those two stand on: a job for every hash of a dataset
 //! watch      a listing and then changes, from a cursor
@@ -27,6 +28,7 @@
 //! ```
 
 mod admission;
+mod background;
 mod backlog;
 mod calls;
 mod configure;
@@ -57,6 +59,7 @@ mod watch;
 
 pub use backlog::{Backlog, Part, SortCalls};
 pub use calls::{Calls, Owed, Replies};
+pub use configure::FromSettings;
 pub use datasets::check_revision;
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
@@ -68,7 +71,7 @@ pub use metering::{
 };
 pub use pinned::Pinned;
 pub use propose::Proposing;
-pub use read::Query;
+pub use read::{Query, last_hash_of_one_read};
 pub use read_all::{
     CURSOR_EXTRA_BYTES_MAX, KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page,
 };

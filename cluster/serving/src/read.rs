@@ -1,9 +1,10 @@
 //! Reads. One begins on its caller's thread, and leaves it if it proves cold or long.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Database, Failure, Fault, Handle, Place, View};
+use stratum_stack::{Database, Dataset, Failure, Fault, Handle, Place, View};
 use stratum_types::wire::Wire;
 
 use crate::executor::{Closure, Source};
@@ -42,6 +43,12 @@ pub trait Query: Wire + Clone + Sync {
     /// It may be begun more than once, on any thread, so it must change nothing. It need not count
     /// its work: one that does too much is stopped, and fails as `OverBudget`.
     fn read(&self, view: &View) -> Result<Self::Answer, Fault>;
+}
+
+/// What a query that wants these hashes may name as its [last](Query::last_hash). The rest take another query,
+/// since a shard that has never split would answer for them too.
+pub fn last_hash_of_one_read(dataset: &Dataset, hashes: RangeInclusive<u64>) -> u64 {
+    dataset.range_of(*hashes.start()).last_hash.min(*hashes.end())
 }
 
 /// A query as a job.

@@ -10,8 +10,8 @@ use futures::{FutureExt, StreamExt};
 use prost::Message;
 use stratum_access::{Keys, Permit};
 use stratum_host::Instant;
-use stratum_serving::{Call, Calls, Effect, Owed, Replies, Served};
-use stratum_stack::{Answer, Attachments, Dataset, DatasetId};
+use stratum_serving::{Call, Calls, Effect, FromSettings, Owed, Replies, Served};
+use stratum_stack::{Answer, Attachments, Dataset};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{Failure, Mutation};
 use stratum_table_api::shallow::reply::Response;
@@ -41,8 +41,7 @@ pub(super) struct Exchange {
     last_name: String,
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
-    /// The global indexes of the last table with settings that was written, with the revision of those.
-    last_indexes: Option<((DatasetId, u64), Vec<GlobalIndex>)>,
+    indexes: FromSettings<Vec<GlobalIndex>>,
     /// Those that take several steps, such as transactions.
     long_calls: FuturesUnordered<BoxFuture<'static, (Owed, Result<Ended, Failure>)>>,
     pub grouping: Grouping,
@@ -68,7 +67,7 @@ impl Exchange {
             last_table: None,
             last_name: String::new(),
             strangers: FuturesUnordered::new(),
-            last_indexes: None,
+            indexes: FromSettings::default(),
             long_calls: FuturesUnordered::new(),
             frontend,
             permit,
@@ -269,13 +268,7 @@ impl Exchange {
     }
 
     fn may_change_global_index(&mut self, table: &Dataset, write: &Command) -> bool {
-        let settings = (table.id, table.notes.configuration.revision);
-        if settings.1 == 0 {
-            return false;
-        }
-        self.last_indexes.take_if(|(last, _)| *last != settings);
-        let look = || (settings, global::indexes_of(table));
-        minds(&self.last_indexes.get_or_insert_with(look).1, write)
+        self.indexes.get(table, global::indexes_of).is_some_and(|indexes| minds(indexes, write))
     }
 
     fn write_indexed(&mut self, mut owed: Owed, write: Command, attachments: Attachments) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use stratum_serving::Transacted;
-use stratum_stack::{Dataset, DatasetId, Failure, FailureKind, HashRange, Place};
+use stratum_stack::{Dataset, DatasetId, Failure, FailureKind, Place};
 use stratum_table_api::json::text_or_bytes;
 
 use super::indexes_of;
@@ -39,7 +39,10 @@ impl Tables {
             }
             let mut tables = self.0.all_known();
             tables.retain(|(_, table)| !indexes_of(table).is_empty());
-            let loss = if tables.is_empty() { 0 } else { self.last_loss_here().await };
+            if tables.is_empty() {
+                continue;
+            }
+            let loss = self.0.read_all_led(last_loss).await.into_iter().max().unwrap_or(0);
             for (name, table) in tables {
                 match self.see_to(&name, &table, loss).await {
                     Ok(has_worked) => has_more |= has_worked,
@@ -49,17 +52,6 @@ impl Tables {
         }
     }
 
-    /// Of all the shards that this node leads, whichever tables they have.
-    async fn last_loss_here(&self) -> u64 {
-        let mut last = 0;
-        for replica in self.0.led_replicas() {
-            if let Ok(view) = replica.read_stale() {
-                last = last.max(self.0.read_view(&replica, view, last_loss).await.unwrap_or(0));
-            }
-        }
-        last
-    }
-
     /// Says whether any build has got further.
     async fn see_to(&self, name: &str, table: &Dataset, loss: u64) -> Result<bool, Failure> {
         let (indexes, id, mut has_worked) = (indexes_of(table), table.id, false);
@@ -67,29 +59,25 @@ impl Tables {
         for index in kept().filter(|index| index.last_loss < loss) {
             self.account_for(loss, name, table, index).await?;
         }
-        for &HashRange { first_hash, shard, .. } in &table.ranges {
-            let Some(replica) = self.0.led_replica(shard) else { continue };
-            let Ok(view) = replica.read_stale() else { continue };
-            let own = self.0.read_view(&replica, view, move |it| Features::read(it, id)).await?;
+        for (place, own) in self.0.read_led(table, move |view| Features::read(view, id)).await {
             for index in kept() {
                 match own.global_index(index.id) {
                     Some(own) if own.is_suspect => {
                         self.begin_anew(name, table, index, loss).await?
                     }
                     Some(own) if own.unfilled.is_some() => {
-                        has_worked |=
-                            self.fill(Place { dataset: id, hash: first_hash }, index).await;
+                        has_worked |= self.fill(place, index).await;
                     }
                     _ => {}
                 }
             }
         }
-        if self.0.led_replica(table.shard_of(0)).is_some() {
+        if self.0.may_take_next_step(table) {
             if indexes.iter().any(|index| index.stage.is_building()) {
                 self.make_built_ones_ready(name).await?;
             }
             let dropping = indexes.iter().find(|index| index.stage == Stage::Dropping);
-            if let Some(index) = dropping.filter(|_| !table.notes.is_unsettled) {
+            if let Some(index) = dropping {
                 self.finish_drop(name, index.id).await?;
             }
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use prost::Message;
 use stratum_access::{Keys, Permit};
-use stratum_serving::PATIENCE;
+use stratum_serving::{PATIENCE, last_hash_of_one_read};
 use stratum_stack::{Dataset, DatasetId};
 use stratum_table_api::pb::{self, Code, Failure, Value};
 use stratum_table_api::shallow::RowsPage;
@@ -63,8 +63,8 @@ impl LookUp {
 
     fn go_to(&mut self, table: &Dataset, from: Bytes) {
         self.wanted.from = from;
-        let last_hash = table.range_of(self.wanted.first_hash()).last_hash;
-        self.wanted.last_hash = last_hash.min(self.wanted.value.last_hash());
+        let hashes = self.wanted.first_hash()..=self.wanted.value.last_hash();
+        self.wanted.last_hash = last_hash_of_one_read(table, hashes);
     }
 
     /// About what it takes in memory.

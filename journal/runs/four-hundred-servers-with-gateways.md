@@ -89,3 +89,53 @@ The tunnel and interrupts took as much again as the servers themselves. The name
 [Leaders now leave crowded machines, and clients leave lost leaders](../decisions/cluster/leaders-leave-crowded-machines.md). Stores and rounds have changed too.
 **Does a zone's loss now stall no shard for 2 s, and fail under 0.1% of the tables' calls? Do the handovers shorten the tail, and come to rest?**
 One machine cannot say, since all of its nodes share their cores, so that no follower ever has more room than its leader.
+
+## The second answer
+**No. Without a zone 0.7% of the tables' calls were still shed, and the worst stall was 4.0 s.** No answer was wrong, no session expired, every row was read back, and all 80 shards' replicas agreed.
+**These machines were slower**: the hypervisor withheld 17% of the servers' time, where it had withheld 9%, and the echo took twice as long. So the two runs do not show what the new build gains or loses in speed.
+With no fault, 0.05% of the tables' calls were shed, and 0.04% of the namespace's timed out. The median shard's p99 was 1.3 times the echo's, and the worst 4.8 times for reads and 13 for writes. **All of the goals are missed in this run.**
+
+The method is the same, but that each referee shuffled its gateways, and reads were never spread by a setting. The program was a plain build, 6c05e40a by SHA-256. It took 23 minutes, and 317 core-hours.
+
+| phase | half | 90% | last | the limit | computing | sending | on disk | withheld | idle | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start: 400 servers healthy, s | 4.4 | 4.5 | 4.8 | 2.0, when `init` was given | 1% | 1 + 6% | 0% | 8% | 84% | All waited for `init`, and then for their log's first seal. |
+| loading: 78 shards filled, s | 150 | 193 | 224 | 39, by the network | 21% | 18 + 15% | 3% | 12% | 31% | Not looked into. Sixteen shards were out of disk for a while. |
+| steady: reads' p50 by shard, ms | 44 | 108 | 260 | 22, 38 and 52 for an echo | 15% | 11 + 24% | 2% | 17% | 31% | Two of the three last were led from one machine, 41% of which was withheld. |
+| the same: reads' p99 | 102 | 494 | 1,276 | 76, 145 and 268 | | | | | | The two last had no follower with room. |
+| the same: writes' p50 | 45 | 105 | 435 | 22, 37 and 51, and a sync of 2 | | | | | | As for reads' p50. |
+| the same: writes' p99 | 98 | 525 | 3,655 | 76, 143 and 272 | | | | | | The same. |
+| 21 servers cut off: writes' longest stall by shard, s | 0.5 | 0.8 | 2.5 | about 0.3 | 15% | 11 + 23% | 2% | 16% | 33% | Not looked into. With no fault it was 0.5, 0.8 and 2.0. |
+| they return: the same | 0.5 | 0.8 | 1.5 | a seal of three round trips | 15% | 11 + 23% | 2% | 18% | 31% | |
+| a zone of 132 is lost: the same | 0.6 | 2.4 | 4.0 | about 0.3 | 13% | 8 + 19% | 1% | 12% | 46% | All seals waited for the MetaStore's election, so no client was back under 0.7 s. A few clients then took far longer than the rest. |
+| it returns: its servers healthy, s | 5.1 | 11 | 27 | 0.6, for the log that a machine had missed | 17% | 14 + 23% | 2% | 17% | 27% | They were fetching the log. |
+| all 400 are killed and started under load: healthy, s | 3.3 | 5.1 | 9.2 | 1.5 | 24% | 14 + 18% | 2% | 13% | 29% | They were catching up. Writes stalled for 6.9, 8.2 and 9.4 s, of which the kill and the start took 3. |
+| reading back: 78 shards, s | 82 | 109 | 148 | 30, by the clients' network | 18% | 9 + 10% | 1% | 10% | 52% | Not looked into. |
+| comparing replicas, s | | | 103 | 6, by the disks | | | | | | Not looked into. |
+
+| | tables done, of 2,025,000 a second | shed; failed | servers' cores | median shard's reads, p50/p99 in ms | namespace done, of 225,000 | failed | its reads; writes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| echo | all | 0; 0 | 19 | 22/76 | | | |
+| just after loading, 20 s | 2,015,000 | 359,095; 13 | 153 | 52/229 | 224,971 | 425 | 42/273; 73/521 |
+| **steady**, 30 s | all but the shed | 27,489; 0 | 163 | 44/102 | 224,911 | 2,443 | 41/1,983; 73/4,227 |
+| 5% cut off, 25 s | 2,023,000 | 8,162; 0 | 162 | 52/130 | 224,989 | 70 | 35/194; 54/396 |
+| they return, 20 s | all | 0; 0 | 160 | 52/148 | 224,985 | 146 | 38/192; 60/352 |
+| a zone lost, 35 s | 2,006,000 | 521,087; 80 | 133 | 58/210 | 220,370 | 161,768 | 46/failed; 81/failed |
+| it returns, 45 s | all but the shed | 174,480; 0 | 178 | 50/197 | 224,944 | 2,140 | 48/1,073; 86/2,671 |
+| steady again, 16 s | all but the shed | 61; 0 | 162 | 47/102 | 224,978 | 220 | 31/211; 49/333 |
+| 1.5 times, 20 s | 3,027,000 of 3,038,000 | 99,956; 0 | 178 | 57/142 | 337,130 of 337,500 | 7,484 | 50/2,843; 119/15,598 |
+| twice, 20 s | 4,022,000 of 4,050,000 | 419,923; 0 | 185 | 83/216 | 349,467 of 450,000 | 2,010,658 | 778/failed; 2,474/failed |
+| once again, 20 s | all but the shed | 406; 0 | 157 | 43/99 | 224,514 | 9,552 | 41/4,506; 71/8,552 |
+| all are killed and started, 30 s | 1,836,000 | 5,508,520; 96,868 | 185 | 87/6,085 | 146,440 | 2,356,571 | 1,622/failed; 2,351/failed |
+
+The whole load is **13,900 calls a second for each server core**. An entry took 14 ms. A leader made 320 entries, 330 read rounds and 13,100 packets a second, and six threads waited for a core on its machine.
+Loops had 59% of the servers' CPU, and syncs and cold reads 19% each. [What each mend did](../decisions/cluster/leaders-leave-crowded-machines.md#on-400-servers) is with its decision.
+
+### What stands in the way
+1. **Without a zone, 78 leaders share 98 machines, and one leader takes four fifths of a machine.** Ten machines then had two. Their shards shed, and had nowhere to go.
+   Two fifths of a leader's machine is the tunnel and what is withheld. Of the rest most is paid by the packet and the round: twice the load takes 1.1 times the cores.
+2. **Sessions at the lost gateways fail until their clients notice.** That was 2% of the namespace's calls in those 35 s, in both runs, and the shuffle did not change it. Clients that use their own zone's gateways would have been lost with them.
+3. **The namespace waited for apply, and its gateways stay with a slow replica.** In the steady phase one replica had 47% of its machine withheld, and held its writes back for 65% of the time.
+   Its eight gateways stayed, while two replicas had none. At twice the load all three held theirs back for 46 to 92%, where in the first run one did. We cannot tell whether that is the machines or the build.
+4. **Three stores on a disk of 24 GB are too many for a bulk load.** Followers took 48 snapshots, and replicas stopped for want of room 16 times. All went on by themselves.
+   The hottest key's shard again split after the restart, and was out of disk for a while.

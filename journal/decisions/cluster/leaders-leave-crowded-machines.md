@@ -38,6 +38,31 @@ For each of those shards, the quickest of 32 clients wrote again after about 0.6
 Now the second replica of a shard whose first is silent is outside the budget. Routes already name one in another zone second. At worst that doubles a client's connections, and a mere refusal earns nothing.
 The Python client has no such budget, and is unchanged.
 
+## On 400 servers
+One run had neither change, and [one had both](../../runs/four-hundred-servers-with-gateways.md#the-second-answer), on slower machines. So the times are no fair comparison, and the counts are a rough one.
+
+| | 753d9c29 | 3b4fd97f |
+| --- | --- | --- |
+| the 22 shards whose leaders were lost: writes' stall at the quickest client, s | 0.6 | 1.0 |
+| at the median client; the third quartile; the slowest | 1.7; 2.1; 2.5 | 1.3; 1.3; 2.0 |
+| of those shards' clients, the share that stalled for over 2 s | 34% | 5% |
+| machines with two leaders, 45 s after the zone's return | 12 | 1 |
+| withheld from the machines of one leader; of none | 9%; 9% | 12%; 22% |
+| machines with two or three leaders after the bulk load | 1 | **16** |
+| calls shed without the zone | 499,000 | 521,000 |
+
+**The stand-in does what it should**: the median client is 0.3 s behind the quickest, and was 1.0. **The handovers part the pairs and find the better machines, but no shorter tail was shown.**
+Without a zone there is too little room to go to. Nor did they come wholly to rest, since what is withheld keeps changing: there were 98 among 79 shards in the five minutes of faults and overload.
+
+**They did harm in the bulk load, which we had not foreseen.** Every replica is then as busy as its leader, and seems roomy only while its own shards pause or once they are full. 123 handovers spoiled the even founding,
+and it took 78 more to undo most of that once reads began. Now only a shard with more reads than writes moves. That rule has not run at this size.
+
+## Not built
+- **A route in a refusal.** A lost leader refuses nothing, and any live replica serves the call.
+- **Admission of returning nodes by the controller.** In the first run 132 returned under load, and no call of a table failed or was shed.
+- **Nodes that share a disk still each count all of its room.** A claim would have to be a file, so that other processes see it, and shrink as its snapshot grows.
+- **A budget of retries for Python.** It was in neither run.
+
 ## Each start opened every node's watermarks
 In a profile of a zone's return among 400 nodes on one machine, a third of the returning nodes' CPU went to opening files. Past 256 files, each of a node's six watermarks swept all 2,400.
 Now only a new file sweeps, and only at each multiple of 256. In their first two seconds, 134 returning nodes used 8.0 core-seconds before, and 3.9 after, in one run each on a busy machine.

@@ -43,7 +43,7 @@ A hop cost the median read up to 0.2 ms on an idle machine and 1 ms on a crowded
 and an echo from the other comes within 1 ms. Under `kestrel.json` every replica serves tables, and all stay. The three numbers are reasoned, and not tuned.
 
 The first rule ignored bytes. Three gateways with 3,500 reads a second of 100 KB went to one replica, and the p99 rose from 12 ms to 860. A replica paces one client's large answers to 500 MB a second,
-which is the likely cause. So a gateway with 16 MB a second now stays, and bytes count toward what a replica takes.
+which is the likely cause. So a gateway with 16 MB a second now stays, and bytes count toward what a replica takes. The p99 was then 11 ms.
 
 ## What the one route costs elsewhere
 Three nodes on five cores of a crowded machine, twelve sessions, one run each. Cores; the median read and write in ms.
@@ -61,7 +61,7 @@ Three nodes on five cores of a crowded machine, twelve sessions, one run each. C
 Large values are copied three more times. All of a node's small reads now pass through two tasks. So one node's highest rate of pipelined reads fell from 1,300,000 to 950,000 a second, and one connection's from 820,000 to 400,000.
 
 **The stream had no turns for clients.** A replica takes its calls in order, and each connection could have 1,024 there. Beside a client that pipelined reads on 20 connections, another's read took 20 ms, and beside 300 it took 335.
-Served directly it took under 1 ms. Gateways had always been so, and no test had looked. A client's connections [now share a window](../../../databases/namespace/src/frontend/gateway/windows.rs).
+Served directly it took under 1 ms. Gateways had always been so, and no test had looked. A client's connections [now share a window](../../../databases/namespace/src/frontend/gateway/windows.rs), and the other's read takes 2.5 and 2.9 ms. The flood on 300 connections fell from 890,000 calls a second to 600,000.
 
 Sharing has another price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.
 

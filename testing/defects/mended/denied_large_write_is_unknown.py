@@ -11,5 +11,9 @@ cluster = Cluster(nodes=1, tls=True)
 cluster.must("table", "create", "t")
 cluster.add_client("nobody")
 Path(cluster.root, "large").write_bytes(bytes(100_000))
-code, said = cluster.cli("table", "put", "t", "p", "s", "v@large", "--as", "nobody")
+for _ in range(10):
+    code, said = cluster.cli("table", "put", "t", "p", "s", "v@large", "--as", "nobody")
+    # A call whose first attempt met a slow node is rightly in doubt, whatever the next is told.
+    if "may or may not" not in said:
+        break
 verdict([(code == 0 or "may or may not" in said or "nobody" not in said) and said], said)

@@ -15,15 +15,16 @@ func TestAClientWithoutRightsOrWithoutTLSIsRefused(t *testing.T) {
 	table := newTable(t)
 	expectError(t, errorOf(connect(t, "stranger").Table(table.name).Get(t.Context(), "p", "")), ErrDenied)
 	large := Columns{"v": strings.Repeat("x", 100_000)}
-	put := func() error {
-		return errorOf(connect(t, "stranger").Table(table.name).Put(t.Context(), "p", "", large))
+	stranger := connect(t, "stranger").Table(table.name)
+	for try := 1; ; try++ {
+		began := time.Now()
+		err := errorOf(stranger.Put(t.Context(), "p", "", large))
+		// A call whose first attempt met a slow node is rightly in doubt, whatever the next is told.
+		if try == 10 || !errors.Is(err, ErrOutcomeUnknown) || time.Since(began) < quietMax {
+			expectError(t, err, ErrDenied)
+			break
+		}
 	}
-	// A call whose first attempt met a slow node is rightly in doubt, whatever the next is told.
-	denied := put()
-	for try := 0; try < 10 && errors.Is(denied, ErrOutcomeUnknown); try++ {
-		denied = put()
-	}
-	expectError(t, denied, ErrDenied)
 	plain := must(New(Config{Nodes: strings.Split(os.Getenv("STRATUM_NODES"), ","), Timeout: time.Second}))
 	defer plain.Close()
 	expectError(t, errorOf(plain.ListTables(t.Context())), ErrRefused)

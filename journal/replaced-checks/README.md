@@ -61,4 +61,4 @@ Tests that were themselves wrong, and why each replacement is as strict.
 - [Checks that looked for a relay, where there is now a gateway](relays-that-became-gateways.md)
 - [A second reading of checks that changed after 59003223](checks-since-59003223.md)
 - [Checks that need a join to fail after its admission](joins-that-fail-late.md)
-- [Two scenes that raced](two-scenes-that-raced.md)
+- [Scenes that raced](two-scenes-that-raced.md)

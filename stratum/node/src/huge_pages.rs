@@ -106,6 +106,6 @@ mod tests {
             mapping("c000-d000 rw-p 00000000 00:00 0         [stack]", 8192, 0),
         ];
         assert_eq!(with_many_small_pages(&mappings.concat()), [0x1000..0x2000, 0xa000..0xb000]);
-        assert_eq!(with_many_small_pages(&mappings[2..].concat()), []);
+        assert!(with_many_small_pages(&mappings[2..].concat()).is_empty());
     }
 }

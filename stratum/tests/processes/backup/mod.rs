@@ -208,17 +208,17 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
     run("backup stop");
     cluster.node(cluster.ids()[0]).signal(rustix::process::Signal::KILL);
     assert!(comes_true(|| !cluster.file.nodes[0].is_running()));
-    // The kill may have come between a batch of points and the head that names it. Nobody could miss such a batch.
-    let written = |path: &Path| fs::metadata(path).unwrap().modified().unwrap();
-    let head_written = written(&folder.join("points-head"));
-    for path in ["points", "maps"].into_iter().flat_map(|it| files_in(&folder.join(it)).into_keys())
-    {
-        if written(&path) > head_written {
-            fs::remove_file(path).unwrap();
-        }
-    }
     assert!(run(&format!("backup list {place}")).starts_with("Restorable from"));
     assert!(run(&format!("backup verify {place}")).contains("is sound"));
+
+    // The kill may have come between a batch of points and the head that names it. Nobody could miss such a batch.
+    let written = |path: &Path| fs::metadata(path).unwrap().modified().unwrap();
+    for kind in ["points", "maps"] {
+        let mut unnamed = files_in(&folder.join(kind));
+        unnamed.retain(|path, _| written(path) > written(&folder.join("points-head")));
+        assert!(unnamed.len() <= 1, "{:?}", unnamed.keys());
+        unnamed.keys().for_each(|path| fs::remove_file(path).unwrap());
+    }
 
     let restoring = format!("restore {place} --nodes 1 --dir {}", new.display());
     let refuses = |line: &str, why: &str| {

@@ -90,12 +90,12 @@ impl StackSystem {
         // New shards would not have the number of replicas that is expected below.
         self.stage.stop_splits();
         cluster.expect_health("after the faults").await;
+        self.expect_whole("drains end", &alive, None).await;
         let are_answered = async || match self.stage.open_split_orders() {
             0 => Ok(()),
             count => Err(format!("{count} are open")),
         };
         cluster.expect_success("orders to split are answered", are_answered).await;
-        self.expect_whole("drains end", &alive, None).await;
         let replicas = *sim.pick(&[3, GROUP, GROUP]);
         cluster.expect_success("an operator is obeyed", async || self.reset(replicas).await).await;
         let expect_whole =

@@ -119,7 +119,7 @@ impl Bench {
         let (end, ticks, rows) =
             (Instant::now() + Duration::from_secs_f64(self.seconds), self.ticks(), self.rows);
         let mut callers = JoinSet::new();
-        for table in tables.iter().cycle().take(FLOODERS * CALLERS).cloned() {
+        for table in tables.iter().cycle().take(FLOODERS * CALLERS) {
             callers.spawn(async move {
                 let mut done = 0u32;
                 while Instant::now() < end {

@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stratum_stack::{
-    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Feature, Handle,
-    Notes, View,
+    Configurable, Configuration, Database, Dataset, DatasetId, Era, Failure, FailureKind, Feature,
+    Handle, Notes, View,
 };
 use stratum_types::{LogId, wire};
 
@@ -22,6 +22,7 @@ use crate::datasets::{check_revision, no_such_dataset};
 use crate::fan_out::{Covered, OnSlice};
 use crate::floors::Discard;
 use crate::job::Job;
+use crate::transactions::leads;
 
 /// Calls that change nothing renew a revision only so often, or no real change could name it in time.
 const RENEWAL_GAP_MS: u64 = 1000;
@@ -229,11 +230,25 @@ impl<D: Configurable> Served<D> {
         }
         None
     }
+}
 
-    /// This node's replica of a shard, if it leads that. It is for background work that one node should do.
-    pub fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
-        let leads = |it: &Handle<D>| it.replica().members().leader == it.replica().node();
+impl<D: Database> Served<D> {
+    pub(crate) fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
         self.shared.directory.replica(shard).filter(leads)
+    }
+}
+
+/// What a frontend has made of the last settings that it met, so that it need not decode them for each call.
+#[derive(Default)]
+pub struct FromSettings<T>(Option<((DatasetId, u64), T)>);
+
+impl<T> FromSettings<T> {
+    /// There is nothing for a dataset whose settings have never been changed.
+    #[inline]
+    pub fn get(&mut self, dataset: &Dataset, make: impl FnOnce(&Dataset) -> T) -> Option<&T> {
+        let key = (dataset.id, Some(dataset.notes.configuration.revision).filter(|&it| it > 0)?);
+        self.0.take_if(|(last, _)| *last != key);
+        Some(&self.0.get_or_insert_with(|| (key, make(dataset))).1)
     }
 }
 

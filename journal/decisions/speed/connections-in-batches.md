@@ -30,7 +30,7 @@ The largest cause that could be removed was not the connections. It was that fiv
 | One task polls all the connections that a turn has woken | 2.5% of a gateway: 25.6 against 26.2 µs a call | deleted. It is `base/frontend/src/batches.rs` in 280a83bf |
 | **A replica whose hub has no subscriber applies lazily** | not measured alone | chosen. Any event roused the player, so no replica of a namespace had ever been lazy |
 | **No poll of the drain, and no look at the client's name, at each wake-up** | with the batches, 2% of a gateway; so nothing that could be told from noise | kept, as it is no more code |
-| **A busy gateway's pings wait up to 10 ms for each other** | see below | chosen |
+| **A busy gateway's pings wait up to 10 ms for each other** | none that shows with 9,000 idle sessions. It is meant for [a crowd](../../runs/sessions-at-e7ad1221.md), where it has not been measured | chosen |
 | One allocation for all of a connection's state, with no task | not built | the most that it could save is the 8 µs that connections take outside the kernel, and the batches' |
 
 **The wrong guess** was the batches. The profile gave 6 µs a call to the scheduler and to the futures that wrap a connection. But most of that is the first touch of the connection's memory, which whoever polls it pays.
@@ -58,7 +58,10 @@ Three nodes on five cores of a crowded machine, twelve sessions, one run each. C
 | 300 calls of 900 KB | 0.52; 1.6 | 0.76; 2.5 |
 | 9,000 idle sessions | 0.28 | 0.27 |
 
-Large values are copied three more times. All of a node's small reads now pass through two tasks, so one node's highest rate of pipelined reads is probably lower. That was not measured.
+Large values are copied three more times. All of a node's small reads now pass through two tasks. So one node's highest rate of pipelined reads fell from 1,300,000 to 950,000 a second, and one connection's from 820,000 to 400,000.
+
+**The stream had no turns for clients.** A replica takes its calls in order, and each connection could have 1,024 there. Beside a client that pipelined reads on 20 connections, another's read took 20 ms, and beside 300 it took 335.
+Served directly it took under 1 ms. Gateways had always been so, and no test had looked. A client's connections [now share a window](../../../databases/namespace/src/frontend/gateway/windows.rs).
 
 Sharing has another price: when the shared replica dies, the clients of other nodes whose writes it had applied and not answered lose their connections. That was 10 calls at 100,000 a second.
 

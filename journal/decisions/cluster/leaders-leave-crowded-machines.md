@@ -66,3 +66,27 @@ and it took 78 more to undo most of that once reads began. Now only a shard with
 ## Each start opened every node's watermarks
 In a profile of a zone's return among 400 nodes on one machine, a third of the returning nodes' CPU went to opening files. Past 256 files, each of a node's six watermarks swept all 2,400.
 Now only a new file sweeps, and only at each multiple of 256. In their first two seconds, 134 returning nodes used 8.0 core-seconds before, and 3.9 after, in one run each on a busy machine.
+
+## Large clusters on eight cores
+These are plain builds, on eight cores of a machine that was full of other work. `scripts/benchmark fleet 400 freeze:1000 shards=80` freezes a zone and starts it again, and the goal is 2 s.
+
+| | the longest stall of each run, s |
+| --- | --- |
+| 59003223, [in another sitting](placement-and-restarts-at-full-size.md#a-zones-return-on-eight-cores-is-not-mended) | 0.6, 1.5, 15.2 |
+| 753d9c29 | 0.6, 12.5, 0.9, 14.8, 1.3 |
+| an incremental build with the sweep mended, which counted messages, while other clusters shared those cores | one did not end in 100 s; 26.7 |
+| 3b4fd97f | 1.1, 0.7, 1.1 |
+
+So 753d9c29 escapes the collapse about as often as 59003223 did, and we see no regression. The first of its runs had a steady step before it.
+**The last three runs meet the goal, but the builds did not take turns, and the collapse is still there when cores are short.** In it, pings and their answers are half of all messages, and no other kind is over a sixth.
+The referee avoids a node that was slow until one fixed row can be read through it, and meanwhile calls any other. So we infer that only spare cores keep it away.
+
+**A thousand nodes do not fit on eight cores**, which was the aim. Their floors are for 32 idle ones. With 3b4fd97f:
+
+| | |
+| --- | --- |
+| `kestrel-small`, 10,000 calls a second | all done on 5.9 and 5.5 cores, with a p99 of 27 and 48 ms for reads, against 5 |
+| `failover`, 20,000 a second | did 5,500 a second, and stalled for 37 s |
+| a table on 200 shards, 10,000 a second, and a leader's death | filled the cores, and was not healthy before we ended it |
+
+Four further runs were ended at their time limits of 80 or 90 s, with no result.

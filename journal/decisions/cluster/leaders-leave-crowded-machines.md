@@ -57,6 +57,8 @@ Without a zone there is too little room to go to. Nor did they come wholly to re
 **They did harm in the bulk load, which we had not foreseen.** Every replica is then as busy as its leader, and seems roomy only while its own shards pause or once they are full. 123 handovers spoiled the even founding,
 and it took 78 more to undo most of that once reads began. Now only a shard with more reads than writes moves. That rule has not run at this size.
 
+`scripts/benchmark crowded` and `lost_zone` would show each change alone. They have run only on a full machine, where their figures were noise.
+
 ## Not built
 - **A route in a refusal.** A lost leader refuses nothing, and any live replica serves the call.
 - **Admission of returning nodes by the controller.** In the first run 132 returned under load, and no call of a table failed or was shed.
@@ -89,4 +91,4 @@ The referee avoids a node that was slow until one fixed row can be read through 
 | `failover`, 20,000 a second | did 5,500 a second, and stalled for 37 s |
 | a table on 200 shards, 10,000 a second, and a leader's death | filled the cores, and was not healthy before we ended it |
 
-Four further runs were ended at their time limits of 80 or 90 s, with no result.
+Four further runs had no result after 80 s or more, and were ended.

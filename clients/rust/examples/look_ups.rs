@@ -119,7 +119,8 @@ impl Bench {
         let (end, ticks, rows) =
             (Instant::now() + Duration::from_secs_f64(self.seconds), self.ticks(), self.rows);
         let mut callers = JoinSet::new();
-        for table in tables.iter().cycle().take(FLOODERS * CALLERS) {
+        for caller in 0..FLOODERS * CALLERS {
+            let table = tables[caller % tables.len()].clone();
             callers.spawn(async move {
                 let mut done = 0u32;
                 while Instant::now() < end {

@@ -38,6 +38,17 @@ struct UnderWay {
     alarm: Option<BoxFuture<'static, ()>>,
 }
 
+/// A waiting call refers to the queue that it is in, so the queue is emptied when the task ends.
+struct Coordinator<D: Database>(Served<D>);
+
+impl<D: Database> Drop for Coordinator<D> {
+    fn drop(&mut self) {
+        let waiting = &self.0.shared.transactions.intake.waiting;
+        let abandoned = std::mem::replace(&mut *waiting.lock(), FairQueue::new(SPARED));
+        drop(abandoned);
+    }
+}
+
 impl<D: Database> Default for Intake<D> {
     fn default() -> Self {
         Self { waiting: Mutex::new(FairQueue::new(SPARED)), task: AtomicWaker::new() }
@@ -72,14 +83,14 @@ impl<D: Database> Intake<D> {
 }
 
 impl<D: Database> Served<D> {
-    pub(super) async fn keep_coordinating(self) {
-        let mut under_way = UnderWay::default();
+    pub(super) fn keep_coordinating(self) -> impl Future<Output = ()> {
+        let (coordinator, mut under_way) = (Coordinator(self), UnderWay::default());
         // A turn has limits of its own. Under tokio's, most calls would be polled in vain.
-        tokio::task::unconstrained(poll_fn(|context| {
-            self.coordinate_a_turn(&mut under_way, context);
+        tokio::task::unconstrained(poll_fn(move |context| {
+            let Coordinator(served) = &coordinator;
+            served.coordinate_a_turn(&mut under_way, context);
             Poll::Pending
         }))
-        .await
     }
 
     /// Those that hold partitions go first.

@@ -77,7 +77,7 @@ impl Host {
             writes.unfinished.push(began);
             writes.last_began = began;
         });
-        self.unblock(move || {
+        let (work, result) = crate::host::with_result(move || {
             let (outcome, now) = (write(), host.now());
             host.disk_health.writes.send_modify(|writes| {
                 let Writes { unfinished, slow_until, crawls_until, .. } = writes;
@@ -91,7 +91,9 @@ impl Host {
                 }
             });
             outcome
-        })
+        });
+        self.machine.spawn_sync(work);
+        result
     }
 
     pub fn disk_pace(&self) -> DiskPace {

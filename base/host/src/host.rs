@@ -29,6 +29,9 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    fn spawn_sync(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Runs `work` where it holds up no task and no other work, even if it never returns.
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Host::isolate_if_slow`].
@@ -190,13 +193,13 @@ impl Host {
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
-        self.machine.spawn(Box::pin(self.enter(task)))
+        self.machine.spawn(crate::lab::timed(std::any::type_name_of_val(&task), Box::pin(self.enter(task))))
     }
 
     /// For a task that sends what others have queued. If it is a control task, it runs when no other
     /// is ready, so that it takes all that one event has caused.
     pub fn spawn_trailing(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
-        self.machine.spawn_trailing(Box::pin(self.enter(task)))
+        self.machine.spawn_trailing(crate::lab::timed(std::any::type_name_of_val(&task), Box::pin(self.enter(task))))
     }
 
     /// Runs `work` as a task of this host, from now until it ends or the result is dropped.
@@ -283,7 +286,7 @@ impl Host {
     }
 }
 
-fn with_result<T: Send + 'static>(
+pub(crate) fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();

@@ -1,5 +1,6 @@
 //! The host of a real process: tokio, TCP and a folder.
 
+mod accepted;
 mod cores;
 mod disk;
 mod idle;

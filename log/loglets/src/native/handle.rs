@@ -156,7 +156,7 @@ impl Loglet for Handle {
     fn reserve_round(&self, last_append: Instant, overlaps: bool) -> Instant {
         match &self.way_in {
             WayIn::Sequencer(inbox) => inbox.cadence.lock().reserve(last_append, overlaps),
-            WayIn::Forwarder(_) => last_append,
+            WayIn::Forwarder(_) => last_append + stratum_host::micros!("follower_gap", 0),
         }
     }
 

@@ -43,7 +43,7 @@ impl Laziness {
     pub fn note_caught_up(&self, commands: usize, took: Duration, now: Instant) {
         let mut state = self.state.lock();
         let since_last = now - std::mem::replace(&mut state.last_batch_ended, now);
-        if commands >= BUSY_COMMANDS && now >= state.eager_until {
+        if commands >= stratum_host::knob!("lazy", BUSY_COMMANDS as i64) as usize && now >= state.eager_until {
             let times = BACKLOG_MAX.div_duration_f64(took.max(Duration::from_micros(1)));
             state.rests_until = now + since_last.min(REST_MAX).mul_f64(times).min(REST_MAX);
         }

@@ -57,14 +57,15 @@ impl ReadPace {
 
     /// `has_overlapped` says that a read waits for the next round already.
     pub fn end_round(&mut self, took: Duration, has_overlapped: bool) {
+        stratum_host::stat!("r2.round_trip", took, 1);
         self.round_trip = took.min(self.round_trip + ROUND_TRIP_DRIFT.max(self.round_trip / 64));
         self.has_overlapped |= has_overlapped;
     }
 
     fn gap(&self) -> Duration {
         // A gap gathers `gap / spacing` reads, which wait half of it each.
-        let squared = 2.0 * WAITS_WORTH_A_ROUND.as_secs_f64() * self.spacing.as_secs_f64();
-        let limit = DELAY_MAX.saturating_sub(self.round_trip).min(GAP_MAX);
+        let squared = 2.0 * stratum_host::micros!("rworth", WAITS_WORTH_A_ROUND.as_micros() as i64).as_secs_f64() * self.spacing.as_secs_f64();
+        let limit = stratum_host::micros!("rdelay", 2000).saturating_sub(self.round_trip).min(stratum_host::micros!("rgap", 1500));
         Duration::from_secs_f64(squared.sqrt()).min(limit)
     }
 }

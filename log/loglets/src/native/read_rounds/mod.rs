@@ -148,6 +148,7 @@ impl ReadRounds {
             let step = self.rounds.lock().step(now, is_down);
             for (server, loglets) in step.questions {
                 host.mark("native.questions_sent");
+                stratum_host::stat!("r.questions");
                 peers.send(server, &Questions { round: step.round, loglets });
             }
             (0..step.hedges).for_each(|_| host.mark("native.tail_hedged"));

@@ -16,11 +16,16 @@ const PATIENCE_MIN: Duration = Duration::from_millis(1);
 const SLOWER_BY_MAX: Duration = Duration::from_micros(500);
 /// A server that is passed by is still asked once in so many rounds, in case it has become quick.
 const ROUNDS_TO_RETIME: u64 = 256;
+/// Rounds that are this close serve many reads each, and answers that take this long have waited for
+/// the server's next turn. The sequencer then asks a spare server, and takes the quicker answers.
+const BUSY_GAP_MAX: Duration = Duration::from_micros(1250);
+const BUSY_ROUND_TRIP_MIN: Duration = Duration::from_micros(400);
 
 #[derive(Default)]
 pub(super) struct RoundTrips {
     servers: BTreeMap<NodeId, RoundTrip>,
     last_round: RoundNumber,
+    last_began: Instant,
 }
 
 /// Estimated as TCP does (RFC 6298). A server that was never asked counts as quick.
@@ -54,7 +59,7 @@ impl RoundTrips {
     pub fn note_question(&mut self, server: NodeId, round: RoundNumber, now: Instant) {
         let it = self.servers.entry(server).or_default();
         it.unanswered.get_or_insert((round, now));
-        (it.last_asked, self.last_round) = (Some(round), round);
+        (it.last_asked, self.last_round, self.last_began) = (Some(round), round, now);
     }
 
     pub fn note_answer(&mut self, server: NodeId, round: RoundNumber, now: Instant) {
@@ -81,7 +86,10 @@ impl RoundTrips {
         let Some(least) = means.get(needed.saturating_sub(1)).map(|it| it.mean) else {
             return nodes.iter().map(|node| of(node).patience()).max().unwrap_or_default();
         };
-        let (mut lacking, mut patience) = (needed, Duration::ZERO);
+        let is_busy = now - self.last_began <= BUSY_GAP_MAX && least >= BUSY_ROUND_TRIP_MIN;
+        // Any other node waits for the sequencer, whoever else is quick.
+        let spares = usize::from(stratum_host::knob!("spare", 0) > 0 && is_busy && !nodes.contains(&sequencer));
+        let (mut lacking, mut patience) = (needed + spares, Duration::ZERO);
         nodes.retain(|node| {
             let it = of(node);
             let is_quick = !it.is_late(now) && it.mean <= least * 3 / 2 + SLOWER_BY_MAX;

@@ -38,7 +38,7 @@ impl Loops {
     /// Must come before any work that could hold its loop. That is noticed within twice the blind time.
     pub(super) fn set_alarm(&self, state: &mut State, now: Instant) {
         let is_far = state.alarm_due.is_some_and(|due| due - now >= BLIND_TIME_MAX);
-        if !is_far && state.reactor != Reactor::Waiting {
+        if crate::knob!("alarm", 1) == 1 && !is_far && state.reactor != Reactor::Waiting {
             state.alarm_due = Some(now + 2 * BLIND_TIME_MAX);
             self.alarm.set(2 * BLIND_TIME_MAX);
         }

@@ -34,4 +34,4 @@ The training also leaves out the referee's closing comparison of replicas. With 
 | 753d9c29, plain | 3.14, 3.46, 3.20 |
 | 753d9c29, with that optimization and no profile | 2.89, 3.16, 2.89 |
 
-[The benchmarks](../../../docs/benchmarks.md#the-main-figure) have both builds on an idle machine.
+[On an idle machine](../../runs/floors-at-afa70e52.md) the whole guided build took a fifth less CPU than the plain one: 5.6 cores against 7.1 on the main job, and 3.9 against 5.0 on `many-clients.json`.

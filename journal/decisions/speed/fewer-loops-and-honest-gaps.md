@@ -42,7 +42,7 @@ Each row adds to the one above.
 | after | 9.77 | 2.9/6.4 | 11.88 | 3.2/6.2 | 6.9/15.1 | 0.1 |
 
 The rule for loops is ec261224's, at 80% and not 85%. It had been left out because it was suspected of costing a sixth of the peak. That came from `seek`, whose steps begin from rest, and from before the rule's last change for surges.
-At a steady rate it does the opposite: the old rule counted a wait for a core as work, so each loop that joined brought on the next.
+At a steady rate, in phases of 2 s, it does the opposite: the old rule counted a wait for a core as work, so each loop that joined brought on the next. Surges were not timed again, and [the last runs](../../runs/floors-at-afa70e52.md#every-run) leave a doubt about starved machines.
 
 **The standby thread's alarm** was set and cleared at each wake-up of a quiet node. Without any alarm `one-shard.json` took 0.82 cores against 0.95. It is now cleared only after a long wait. That form was not timed by itself.
 

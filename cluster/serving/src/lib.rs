@@ -58,7 +58,7 @@ mod warming;
 mod watch;
 
 pub use backlog::{Backlog, Part, SortCalls};
-pub use calls::{Calls, Owed, Replies};
+pub use calls::{Calls, Owed, Replies, TurnNumber};
 pub use configure::FromSettings;
 pub use datasets::check_revision;
 pub use directory::{Directory, Frontends, Hosts};

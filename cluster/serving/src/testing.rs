@@ -24,21 +24,35 @@ pub fn serve_among<D: Database>(
     hosts: Vec<NodeId>,
     budget: Budget,
 ) -> Served<D> {
-    let directory = HomeOnly { replica, hosts };
+    let directory = Fixed { replicas: Vec::from_iter(replica), dataset: None, hosts };
     Served::start(threads.clone(), peers, Arc::new(directory), budget)
 }
 
-struct HomeOnly<D: Database> {
-    replica: Option<Handle<D>>,
+/// Serves one dataset, which goes by any name and is spread over the shards of these replicas.
+pub fn serve_spread<D: Database>(
+    peers: &Peers,
+    id: DatasetId,
+    replicas: Vec<Handle<D>>,
+    hosts: Vec<NodeId>,
+) -> Served<D> {
+    let shards = Vec::from_iter(replicas.iter().map(|it| it.replica().shard()));
+    let directory = Fixed { replicas, dataset: Some(Arc::new(Dataset::spread(id, &shards))), hosts };
+    Served::start(peers.host().clone(), peers, Arc::new(directory), Budget::default())
+}
+
+struct Fixed<D: Database> {
+    /// The first is the home shard's.
+    replicas: Vec<Handle<D>>,
+    dataset: Option<Arc<Dataset>>,
     hosts: Vec<NodeId>,
 }
 
 fn no_map<T>() -> Result<T, Failure> {
-    Err(FailureKind::Invalid.because("this test has no cluster, and so no datasets"))
+    Err(FailureKind::Invalid.because("this test has no cluster, so its datasets cannot change"))
 }
 
 #[async_trait]
-impl<D: Database> Directory<D> for HomeOnly<D> {
+impl<D: Database> Directory<D> for Fixed<D> {
     async fn revision(&self, _: &str) -> Result<u64, Failure> {
         no_map()
     }
@@ -48,11 +62,11 @@ impl<D: Database> Directory<D> for HomeOnly<D> {
     }
 
     fn find(&self, _: &str) -> Option<Arc<Dataset>> {
-        None
+        self.dataset.clone()
     }
 
     fn list(&self) -> Vec<(String, Arc<Dataset>)> {
-        Vec::new()
+        Vec::from_iter(self.dataset.clone().map(|it| ("only".into(), it)))
     }
 
     async fn annotate(&self, _: &str, _: DatasetId, _: &Notes, _: &Notes) -> Result<bool, Failure> {
@@ -68,16 +82,20 @@ impl<D: Database> Directory<D> for HomeOnly<D> {
     }
 
     async fn check_health(&self) -> Result<(), Failure> {
-        let Some(replica) = &self.replica else { return Ok(()) };
+        let Some(replica) = self.replicas.first() else { return Ok(()) };
         replica.read().await.map(drop)
     }
 
-    fn replica(&self, _: LogId) -> Option<Handle<D>> {
-        self.replica.clone()
+    fn replica(&self, shard: LogId) -> Option<Handle<D>> {
+        self.replicas.iter().find(|it| it.replica().shard() == shard).cloned()
+    }
+
+    fn replicas(&self) -> Vec<Handle<D>> {
+        self.replicas.clone()
     }
 
     fn home_shard(&self) -> Option<LogId> {
-        Some(self.replica.as_ref().map_or(LogId(1), |it| it.replica().shard()))
+        Some(self.replicas.first().map_or(LogId(1), |it| it.replica().shard()))
     }
 
     fn hosts(&self, _: LogId) -> Hosts {

@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use stratum_types::Position;
 
 use crate::{DatasetId, Failure, FailureKind, Ownership, Place, View};
@@ -14,9 +14,12 @@ use crate::{DatasetId, Failure, FailureKind, Ownership, Place, View};
 pub struct Holds {
     /// Each with the entry that took it. A split leaves the other half's here for a moment.
     places: OrdMap<Place, Position>,
-    /// How many decisions each dataset keeps for other shards to ask about.
-    records: OrdMap<DatasetId, usize>,
+    /// The decisions that are kept for other shards to ask about.
+    records: OrdSet<RecordKey>,
 }
+
+/// The dataset of a transaction's first part, and the two halves of its attempt's ID.
+pub type RecordKey = (DatasetId, Position, u64);
 
 impl Holds {
     pub fn take(&mut self, place: Place, position: Position) {
@@ -28,14 +31,12 @@ impl Holds {
         self.places.remove(&place);
     }
 
-    pub fn add_record(&mut self, dataset: DatasetId) {
-        *self.records.entry(dataset).or_default() += 1;
+    pub fn add_record(&mut self, record: RecordKey) {
+        self.records.insert(record);
     }
 
-    pub fn remove_record(&mut self, dataset: DatasetId) {
-        if let Some(count @ 2..) = self.records.remove(&dataset) {
-            self.records.insert(dataset, count - 1);
-        }
+    pub fn remove_record(&mut self, record: RecordKey) {
+        self.records.remove(&record);
     }
 
     /// Most views have none, and calls then pay only for seeing that.
@@ -62,8 +63,9 @@ impl Holds {
 
     /// New settings could change a held part's verdict, and a drop would take decisions along too.
     pub(crate) fn delay_change_of(&self, dataset: DatasetId, is_drop: bool) -> bool {
+        let first_record = || self.records.get_next(&(dataset, Position::default(), 0));
         self.within(dataset, 0..=u64::MAX).next().is_some()
-            || (is_drop && self.records.contains_key(&dataset))
+            || (is_drop && first_record().is_some_and(|it| it.0 == dataset))
     }
 }
 
@@ -81,6 +83,10 @@ impl View {
     /// been answered by then. One that took the place later cannot have been.
     pub fn is_held_before(&self, place: Place, barrier: Position) -> bool {
         self.held_since(place).is_some_and(|since| since < barrier)
+    }
+
+    pub fn has_record(&self, record: RecordKey) -> bool {
+        self.holds.as_ref().is_some_and(|holds| holds.records.contains(&record))
     }
 
     pub fn held_within(&self, dataset: DatasetId, hashes: RangeInclusive<u64>) -> Vec<Place> {

@@ -58,7 +58,7 @@ pub use feature::Feature;
 pub use feed::{Feed, Played};
 pub use handle::{Handle, Proposing};
 pub use held_view::HeldView;
-pub use holds::Holds;
+pub use holds::{Holds, RecordKey};
 pub use job_rows::JobRows;
 pub use keyspace::{Keyspace, Partition, RowKey};
 pub use layer::{Applied, Layer};

@@ -9,6 +9,7 @@
 
 mod debts;
 mod elsewhere;
+mod later_reads;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use stratum_types::{LogId, Position};
 pub use self::debts::Owed;
 use self::debts::{Debts, Payer};
 use self::elsewhere::{Path, ReadsElsewhere, Waiting};
+use self::later_reads::LaterReads;
+pub use self::later_reads::TurnNumber;
 use self::writes::{InFlight, Writes};
 use crate::executor::{Back, Executor, Outlet, Read, Source};
 use crate::forward::Detour;
@@ -60,6 +63,9 @@ pub struct Calls<Q: Query> {
     served: Served<Q::Database>,
     debts: Debts,
     turn: Option<Turn<Q>>,
+    turn_number: TurnNumber,
+    /// From the first call that may read twice on.
+    later_reads: Option<Box<LaterReads<Q>>>,
     /// About how many have lately shared a barrier.
     usual_reads: usize,
     waits: FutureSet<Resumed<Q>>,
@@ -90,7 +96,7 @@ struct Local<Q: Query> {
 
 /// What a wait ended with.
 enum Resumed<Q: Query> {
-    Barrier(Handle<Q::Database>, Vec<Read<Q>>, Result<Position, Failure>),
+    Barrier(Handle<Q::Database>, TurnNumber, Vec<Read<Q>>, Result<Position, Failure>),
     Aside(Back<Q::Database, Q>),
     Read(Read<Q>, Result<Q::Answer, Failure>),
     Written(Owed, Result<Answer<Q::Database>, Failure>),
@@ -104,6 +110,8 @@ impl<D: Database> Served<D> {
             debts: Debts::charging(&self.account),
             writes: Writes::default(),
             turn: None,
+            turn_number: TurnNumber::default(),
+            later_reads: None,
             usual_reads: 1,
             waits: FutureSet::default(),
             reads_elsewhere: ReadsElsewhere::default(),
@@ -156,6 +164,24 @@ impl<Q: Query> Calls<Q> {
                 local.reads.push(read);
             }
             Err(path) => self.reads_elsewhere.push(Waiting { read, path, arrived }),
+        }
+    }
+
+    /// For a call that has come, and may need to [read again](Self::read_again) when it has an answer.
+    pub fn expect_second_read(&mut self) -> TurnNumber {
+        self.later_reads.get_or_insert_default();
+        self.turn_number
+    }
+
+    /// It is linearizable within its call, but may show an earlier state than the first read did.
+    pub fn read_again(&mut self, owed: Owed, query: Q, came: TurnNumber) {
+        let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
+        let (arrived, place, read) = (turn.began, query.place(), Read { owed, work: query });
+        match (turn.route(&self.served, place), self.later_reads.get_or_insert_default()) {
+            (Ok(Local { replica, reads }), later) => {
+                reads.extend(later.join(replica.replica().shard(), came, read));
+            }
+            (Err(path), _) => self.reads_elsewhere.push(Waiting { read, path, arrived }),
         }
     }
 
@@ -223,24 +249,31 @@ impl<Q: Query> Calls<Q> {
         let Some(Turn { deadline, calls, destinations, .. }) = self.turn.take() else { return };
         self.served.shared.counters.calls.inc_by(calls);
         for destination in destinations.into_values() {
-            match destination {
-                Destination::Here(Local { replica, reads }) if !reads.is_empty() => {
-                    self.usual_reads = (2 * reads.len() - 1).min(USUAL_READS_MAX);
-                    self.pass_barrier(replica, reads, deadline);
-                }
-                _ => {}
+            let Destination::Here(Local { replica, reads }) = destination else { continue };
+            if let Some(later) = &mut self.later_reads
+                && let Some((from, ready)) = later.take_ready(replica.replica().shard())
+            {
+                self.execute(replica.clone(), from, ready);
+            }
+            if !reads.is_empty() {
+                self.usual_reads = (2 * reads.len() - 1).min(USUAL_READS_MAX);
+                self.pass_barrier(replica, reads, deadline);
             }
         }
+        self.turn_number.0 += 1;
     }
 
     fn pass_barrier(&mut self, replica: Handle<Q::Database>, reads: Vec<Read<Q>>, by: Instant) {
         if let Some(view) = replica.try_read() {
             return self.execute(replica, view.position(), reads);
         }
-        let served = self.served.clone();
+        let (served, turn) = (self.served.clone(), self.turn_number);
+        if let Some(later) = &mut self.later_reads {
+            later.begin(replica.replica().shard(), turn);
+        }
         self.waits.push(async move {
             let view = served.until(by, replica.read()).await.unwrap_or_else(|| Err(late()));
-            Resumed::Barrier(replica, reads, view.map(|view| view.position()))
+            Resumed::Barrier(replica, turn, reads, view.map(|view| view.position()))
         });
     }
 
@@ -252,9 +285,18 @@ impl<Q: Query> Calls<Q> {
     fn resume(&mut self, resumed: Resumed<Q>, replies: &mut impl Replies<Query = Q>) {
         let payer = &mut Payer { debts: &mut self.debts, replies };
         match resumed {
-            Resumed::Barrier(replica, reads, Ok(from)) => self.execute(replica, from, reads),
-            Resumed::Barrier(_, reads, Err(failure)) => {
-                reads.into_iter().for_each(|read| payer.fail(read.owed, &failure));
+            Resumed::Barrier(replica, turn, mut reads, passed) => {
+                if let Some(later) = &mut self.later_reads {
+                    reads.append(&mut later.end(
+                        replica.replica().shard(),
+                        turn,
+                        passed.as_ref().ok().copied(),
+                    ));
+                }
+                match passed {
+                    Ok(from) => self.execute(replica, from, reads),
+                    Err(why) => reads.into_iter().for_each(|read| payer.fail(read.owed, &why)),
+                }
             }
             Resumed::Aside(back) => self.executor.resume(back, payer, self.served.host()),
             Resumed::Read(read, answer) => {

@@ -41,7 +41,7 @@ impl<D: Database, W: Work> Aside<D, W> {
 
     pub(super) fn long(group: &Group<D, W>, view: View, read: Read<W>) -> Self {
         let held = match &group.source {
-            Source::From(_) => group.replica.hold(view),
+            Source::From(_) | Source::PastIntent(_) => group.replica.hold(view),
             Source::Exactly(held) => held.clone(),
         };
         Self::Long(group.replica.clone(), held, read)
@@ -72,11 +72,16 @@ impl<D: Database, W: Work> Aside<D, W> {
                 let answer = by(&served, deadline, reading).await;
                 Back::Long(read, answer)
             })),
-            Self::Held(group, place) => Either::Right(Either::Right(Box::pin(async move {
+            Self::Held(mut group, place) => Either::Right(Either::Right(Box::pin(async move {
                 let Source::From(barrier) = group.source else {
                     unreachable!("no other read is held")
                 };
-                let released = served.until_released(&group.replica, place, barrier).await;
+                let released = match group.reads[0].work.reads_up_to() {
+                    Some(_) => served.until_released(&group.replica, place, barrier).await,
+                    None => served.until_readable(&group.replica, place, barrier).await.map(|from| {
+                        group.source = from.map_or(Source::From(barrier), Source::PastIntent);
+                    }),
+                };
                 Back::Released(group, released)
             }))),
         }

@@ -14,6 +14,8 @@ use super::{Aside, Outlet, Read, Work};
 pub(crate) enum Source {
     /// Any view from this position on.
     From(Position),
+    /// The same, for a read of one place that need not wait for the intent there.
+    PastIntent(Position),
     Exactly(HeldView),
 }
 
@@ -37,7 +39,7 @@ pub(crate) struct Group<D: Database, W> {
 impl Source {
     pub(super) fn view<D: Database>(&self, replica: &Handle<D>) -> Result<View, Failure> {
         match self {
-            Self::From(position) => replica.read_again(*position),
+            Self::From(position) | Self::PastIntent(position) => replica.read_again(*position),
             Self::Exactly(held) => held.view(),
         }
     }

@@ -5,7 +5,7 @@
 //! large  those that said or proved so; they are tried here too, but after the small ones
 //! cold   their rows are brought into memory on another thread, and they come back as large ones
 //! long   run on another thread, one at a time
-//! held   wait for a transaction to end, and come back as small ones
+//! held   wait for a transaction to end or to prove undecided, and come back as small ones
 //! ```
 
 mod alone;

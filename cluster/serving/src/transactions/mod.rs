@@ -6,7 +6,8 @@
 //! window       how many of those may be under way
 //! coordinator  one call's attempts
 //! steps        the jobs that those give other shards
-//! waiting      what a write or a read does when it meets an intent
+//! waiting      what a write does when it meets an intent
+//! reads        what a read does
 //! queues       whose turn it is when an intent has ended
 //! heat         which part should be the first
 //! resolver     ends what a coordinator has left
@@ -17,6 +18,7 @@ mod few;
 mod heat;
 mod intake;
 mod queues;
+mod reads;
 mod resolver;
 mod steps;
 mod waiting;
@@ -40,10 +42,16 @@ use self::coordinator::{Parts, Transact};
 use self::heat::Heat;
 use self::intake::Intake;
 use self::queues::Queues;
+use self::reads::HasRecord;
 use self::steps::{Finish, Prepare, Resolve};
 use self::waiting::HeldWrite;
 use crate::job::{Job, Target};
 use crate::{Kind, Served};
+
+pub(crate) static KNOBS: std::sync::LazyLock<[u64; 6]> = std::sync::LazyLock::new(|| {
+    let k = |n: &str, d: u64| std::env::var(n).map_or(d, |it| it.parse().unwrap());
+    [k("K_LOOK", 0), k("K_PATIENCE", 0), k("K_AHEAD", 32), k("K_ASK", 1), k("K_EARLY", 0), k("K_PP", 0)]
+});
 
 pub const PARTS_MAX: usize = 100;
 
@@ -105,6 +113,7 @@ impl<D: Database> Served<D> {
         self.accept::<Prepare<D>>();
         self.accept::<Finish>();
         self.accept::<Resolve>();
+        self.accept::<HasRecord>();
         self.accept::<HeldWrite<D>>();
         if !self.shared.transactions.is_started.swap(true, Relaxed) {
             self.host().spawn(self.for_node().keep_resolving()).detach();

@@ -17,11 +17,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::few::Few;
 use super::queues::Rank;
-use super::waiting::Turn;
+use super::waiting::{Holding, Turn};
 use crate::Served;
 use crate::job::Job;
 use crate::limits::SMALL_BYTES_MAX;
 
+/// About two commits, which is one hold.
+const PREPARE_PATIENCE: Duration = Duration::from_millis(12);
 const COORDINATOR_CHECK: Duration = Duration::from_millis(25);
 
 #[derive(Serialize, Deserialize)]
@@ -95,8 +97,10 @@ impl<D: Database> Job<D> for Prepare<D> {
         let send = || {
             send_inside(served, replica.propose(command).with_all(attachments), &header, command)
         };
-        let (rank, holding) = (Rank::Prepare(attempt.age), (!is_alone).then_some(attempt.age));
-        let mut turn = Turn::new(place, rank, holding, served.wait_deadline());
+        let send = || { served.host().mark("transaction.prepare_sent"); send() };
+        let (age, patient_until) = (attempt.age, served.host().now() + PREPARE_PATIENCE);
+        let holding = (!is_alone).then_some(Holding { age, patient_until, places: &[] });
+        let mut turn = Turn::new(place, Rank::Prepare(age), holding, served.wait_deadline());
         let prepared = decode(served.in_turn(replica, &mut turn, send).await)?;
         Ok(Voted { prepared, has_waited: turn.has_waited })
     }

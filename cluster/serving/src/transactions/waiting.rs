@@ -1,13 +1,13 @@
-//! What a write, a Prepare, a Decide or a read does when it meets an intent.
+//! What a write, a Prepare or a Decide does when it meets an intent.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_layers::transactions::{Age, Transactions};
 use stratum_stack::{
-    Answer, Database, DatasetId, Failure, FailureKind, Handle, Place, Position, View,
+    Answer, Database, Failure, FailureKind, Handle, Place, View,
 };
 
 use super::layer_of;
@@ -22,19 +22,27 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const PREPARES_AHEAD_MAX: usize = 32;
 
 /// Something that is to be sent to a place once that is free.
-pub(super) struct Turn {
+pub(super) struct Turn<'a> {
     place: Place,
     rank: Rank,
-    /// An attempt that holds other places waits only for a younger one, and otherwise fails as `Aborted`.
-    holding: Option<Age>,
+    holding: Option<Holding<'a>>,
     deadline: Instant,
     pub has_waited: bool,
     /// It was sent in its turn, and met an intent all the same. So the log's order is not that of sending.
     was_overtaken: bool,
 }
 
-impl Turn {
-    pub fn new(place: Place, rank: Rank, holding: Option<Age>, deadline: Instant) -> Self {
+/// An attempt that holds other places. So that none deadlocks, it gives way to an older holder, and fails as
+/// `Aborted`. But a partition with a queue always has an older holder, so it first waits for a while.
+pub(super) struct Holding<'a> {
+    pub age: Age,
+    pub patient_until: Instant,
+    /// Those that it is known to hold. A holder that decides at one of them waits for it, so patience is of no use.
+    pub places: &'a [Place],
+}
+
+impl<'a> Turn<'a> {
+    pub fn new(place: Place, rank: Rank, holding: Option<Holding<'a>>, deadline: Instant) -> Self {
         Self { place, rank, holding, deadline, has_waited: false, was_overtaken: false }
     }
 
@@ -44,14 +52,16 @@ impl Turn {
         layer: &Transactions,
         ticket: &Ticket,
         view: &View,
+        is_patient: bool,
     ) -> Option<Result<(), Failure>> {
         let is_ending = |intent| !self.was_overtaken && ticket.follows_finish_of(intent);
         if view.held_since(self.place).is_none_or(is_ending) {
             return Some(Ok(()));
         }
-        let (age, holder) = (self.holding?, layer.holder_of(self.place)?);
+        let (own, holder) = (self.holding.as_ref()?, layer.holder_of(self.place, view)?);
+        let gives_way = holder.age < own.age && (!is_patient || own.places.contains(&holder.decider));
         let why = "an older transaction holds a partition";
-        (holder < age).then(|| Err(FailureKind::Aborted.because(why)))
+        gives_way.then(|| Err(FailureKind::Aborted.because(why)))
     }
 }
 
@@ -106,7 +116,7 @@ impl<D: Database> Served<D> {
     pub(super) async fn in_turn<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         replica: &Handle<D>,
-        turn: &mut Turn,
+        turn: &mut Turn<'_>,
         send: impl Fn() -> F,
     ) -> Result<T, Failure> {
         let (queues, mut kept) = (&self.shared.transactions.queues, None);
@@ -132,7 +142,7 @@ impl<D: Database> Served<D> {
     async fn until_turn(
         &self,
         replica: &Handle<D>,
-        turn: &Turn,
+        turn: &Turn<'_>,
         ticket: &mut Ticket<'_>,
     ) -> Result<(), Failure> {
         if ticket.has_prepares_ahead(PREPARES_AHEAD_MAX) {
@@ -145,10 +155,13 @@ impl<D: Database> Served<D> {
         let waiting = async {
             loop {
                 let mut changed = std::pin::pin!(ticket.changed());
+                let patience = turn.holding.as_ref().map(|it| it.patient_until).filter(|&end| host.now() < end);
+                let look = |view: &View| turn.look(&layer, ticket, view, patience.is_some());
                 tokio::select! {
                     biased;
-                    found = layer.until(turn.place, |view| turn.look(&layer, ticket, view)) => found??,
+                    found = layer.until(turn.place, look) => found??,
                     () = &mut changed => continue,
+                    Some(()) = OptionFuture::from(patience.map(|end| host.sleep_until(end))) => continue,
                 }
                 if ticket.take_turn(host.now()) {
                     return Ok(());
@@ -158,46 +171,13 @@ impl<D: Database> Served<D> {
         };
         self.until(turn.deadline, waiting).await.unwrap_or_else(|| Err(still_held()))
     }
-
-    /// For a read that passed its barrier there. It minds no later intent.
-    pub(crate) async fn until_released(
-        &self,
-        replica: &Handle<D>,
-        place: Place,
-        barrier: Position,
-    ) -> Result<(), Failure> {
-        self.host().mark("transaction.read_waited");
-        let layer = layer_of(replica)?;
-        let released =
-            layer.until(place, |view| (!view.is_held_before(place, barrier)).then_some(()));
-        self.until(self.wait_deadline(), released).await.unwrap_or_else(|| Err(still_held()))
-    }
-
-    /// Like [`Handle::read`], with every transaction in these hashes that was answered before this call.
-    pub(crate) async fn read_past_holds(
-        &self,
-        replica: &Handle<D>,
-        dataset: DatasetId,
-        hashes: RangeInclusive<u64>,
-    ) -> Result<View, Failure> {
-        let view = replica.read().await?;
-        let (held, barrier) = (view.held_within(dataset, hashes), view.position());
-        if held.is_empty() {
-            return Ok(view);
-        }
-        drop(view);
-        for place in held {
-            Box::pin(self.until_released(replica, place, barrier)).await?;
-        }
-        replica.read_again(barrier)
-    }
 }
 
 fn place_of<D: Database>(write: &Write<D>) -> Place {
     D::SHARDING.place_of(&write.command).expect("only a place can be held")
 }
 
-fn still_held() -> Failure {
+pub(super) fn still_held() -> Failure {
     FailureKind::Unavailable.because(
         "a transaction still holds the partition, since it is very busy or another shard is down; try again",
     )

@@ -22,11 +22,15 @@ use super::global::writes::minds;
 use super::metering::{self, Admission, Grouping};
 use super::outbox::Outbox;
 use super::plain_get::PlainGet;
+use super::plain_look_up::PlainLookUp;
 use super::reads::Read;
 use super::{Frontend, checks, find, global, rights, transactions, translate, writes};
 use crate::state::global::GlobalIndex;
 use crate::{Command, Table};
 
+static UNSHARED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_UNSHARED").is_ok());
+static UNLENT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_UNLENT").is_ok());
+static UNPLAIN: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_UNPLAIN").is_ok());
 const MUTATION_BYTES: usize = 512;
 /// A transaction's part has a future, a job and a copy at its coordinator.
 const PART_BYTES: usize = 4 << 10;
@@ -39,6 +43,8 @@ pub(super) struct Exchange {
     /// The table of this turn's last call, which is usually that of the next.
     last_table: Option<Arc<Dataset>>,
     last_name: String,
+    /// This turn's last that was decoded. Another like it would pass the same checks.
+    last_look_up: Option<Arc<LookUp>>,
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
     indexes: FromSettings<Vec<GlobalIndex>>,
@@ -66,6 +72,7 @@ impl Exchange {
             grouping: Grouping::Separate,
             last_table: None,
             last_name: String::new(),
+            last_look_up: None,
             strangers: FuturesUnordered::new(),
             indexes: FromSettings::default(),
             long_calls: FuturesUnordered::new(),
@@ -116,18 +123,37 @@ impl Exchange {
         if !may_read || checks::key_parts(partition, sort).is_err() {
             return false;
         }
-        let Some(mut owed) = self.calls.admit(tag, bytes, false) else {
-            self.outbox.shed(tag);
-            return true;
+        let call = Call { row: sort, bytes, ..Effect::Read.on(partition) };
+        self.admit_read(tag, bytes, call, || Read::get(table, partition, sort));
+        true
+    }
+
+    /// The same, for a look-up that is like the last.
+    pub fn admit_plain_look_up(&mut self, call: &PlainLookUp, bytes: usize) -> bool {
+        if self.last_look_up.is_none() || *UNPLAIN || self.known(call.table).is_none() {
+            return false;
+        }
+        let came = self.calls.expect_second_read();
+        let known = self.last_look_up.as_ref().zip(self.last_table.as_ref());
+        let Some(look_up) = known.and_then(|(last, table)| last.alike(table, call, came)) else {
+            return false;
         };
-        let call = Call { table: &self.last_name, row: sort, bytes, ..Effect::Read.on(partition) };
+        let (held, counted) = (bytes + COLUMN_BYTES, Call { bytes, ..Effect::Read.on(b"") });
+        self.admit_read(call.tag, held, counted, || Read::entries(Arc::new(look_up)));
+        true
+    }
+
+    /// For one of the last table that has passed its checks, and takes `held` bytes of memory.
+    #[inline]
+    fn admit_read(&mut self, tag: u64, held: usize, call: Call, read: impl FnOnce() -> Read) {
+        let Some(mut owed) = self.calls.admit(tag, held, false) else {
+            return self.outbox.shed(tag);
+        };
+        let call = Call { table: &self.last_name, ..call };
         match self.served().meter().check(&mut owed.ticket, call) {
-            Ok(()) => {
-                self.calls.read(owed.arrived_at(self.arrived), Read::get(table, partition, sort))
-            }
+            Ok(()) => self.calls.read(owed.arrived_at(self.arrived), read()),
             Err(over) => self.outbox.refuse(self.calls.withdraw(owed), metering::refusal(over)),
         }
-        true
     }
 
     /// For a call that has not been admitted.
@@ -154,7 +180,7 @@ impl Exchange {
     /// Does a turn's work, and says whether that was all that can be done now. If so, the task is
     /// woken when there is more.
     pub fn advance(&mut self, context: &mut Context) -> bool {
-        self.last_table = None;
+        (self.last_table, self.last_look_up) = (None, None);
         while let Poll::Ready(Some((owed, request, bytes, table))) =
             self.strangers.poll_next_unpin(context)
         {
@@ -185,8 +211,10 @@ impl Exchange {
             };
             let call = Call { table: &look_up.name, is_follow_up: true, ..Effect::Read.on(b"") };
             let _never_refused = self.served().meter().check(&mut owed.ticket, call);
+            let came = look_up.came;
             match look_up.next(&self.frontend, &self.permit, entries) {
-                Next::Get(read) => self.calls.read(owed, read),
+                Next::Get(read) if *UNSHARED => self.calls.read(owed, read),
+                Next::Get(read) => self.calls.read_again(owed, read, came),
                 Next::Finish(rest) if self.calls.admit_more(&mut owed, PART_BYTES) => {
                     self.await_reply(owed, rest.map(|it| it.map(Response::LookUp)));
                 }
@@ -244,8 +272,13 @@ impl Exchange {
             }
             Request::LookUp(request) => {
                 let checked = self.frontend.tables.check_format();
-                match checked.and_then(|()| LookUp::new(table, request)) {
-                    Ok(look_up) => return self.calls.read(owed, Read::entries(Arc::new(look_up))),
+                let came = self.calls.expect_second_read();
+                let indexes = self.indexes.get(table, global::indexes_of).filter(|_| !*UNLENT).map_or(&[][..], |it| it);
+                match checked.and_then(|()| LookUp::new((table, indexes), request, came)) {
+                    Ok(look_up) => {
+                        let look_up = self.last_look_up.insert(Arc::new(look_up)).clone();
+                        return self.calls.read(owed, Read::entries(look_up));
+                    }
                     Err(failure) => Err(failure),
                 }
             }

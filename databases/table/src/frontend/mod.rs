@@ -16,6 +16,7 @@ mod metering;
 mod outbox;
 mod pipeline;
 mod plain_get;
+mod plain_look_up;
 mod reads;
 mod rights;
 mod server;

@@ -12,6 +12,7 @@ use super::global::look_ups::LookUp;
 use super::reads::{Found, Read};
 use super::{Frontend, translate, writes};
 use crate::Table;
+use crate::state::features::LastFeatures;
 use crate::state::global::entries::Entries;
 
 /// It is short and encoded once, since a node may have to send millions a second.
@@ -30,6 +31,8 @@ pub(super) struct Outbox {
     shed: u64,
     /// Those that need another read, with their tags and what the last one found.
     pub look_ups: Vec<(u64, Arc<LookUp>, Option<Entries>)>,
+    /// From the first look-up on.
+    pub features: Option<Box<LastFeatures>>,
 }
 
 impl Outbox {
@@ -41,6 +44,7 @@ impl Outbox {
             failures: 0,
             shed: 0,
             look_ups: Vec::new(),
+            features: None,
         }
     }
 

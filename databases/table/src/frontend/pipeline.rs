@@ -19,6 +19,7 @@ use tonic::{Status, Streaming};
 use super::exchange::Exchange;
 use super::kinds::kind_of;
 use super::plain_get::PlainGet;
+use super::plain_look_up::PlainLookUp;
 use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
@@ -143,9 +144,7 @@ impl Pipeline {
                     exchange.shed(TagOnly::decode(call)?.tag);
                 } else {
                     (served, bytes) = (served + 1, bytes + call.len());
-                    if !PlainGet::parse(call)
-                        .is_some_and(|it| exchange.admit_plain(&it, call.len()))
-                    {
+                    if !admit_in_place(exchange, call) {
                         *wide_write = admit(exchange, message.calls.slice_ref(call))?;
                     }
                 }
@@ -168,6 +167,16 @@ fn sort_calls(mut message: &[u8], note: &mut dyn FnMut(Kind, usize)) {
         note(kind_of(call), call.len());
     }
     Kind::ALL.into_iter().for_each(|kind| note(kind, message.len()));
+}
+
+/// Says whether the call was of a kind that needs no decoding.
+#[inline]
+fn admit_in_place(exchange: &mut Exchange, call: &[u8]) -> bool {
+    match PlainGet::parse(call) {
+        Some(get) => exchange.admit_plain(&get, call.len()),
+        None => PlainLookUp::parse(call)
+            .is_some_and(|look_up| exchange.admit_plain_look_up(&look_up, call.len())),
+    }
 }
 
 /// Gives back a write that must wait its turn to be decoded. Fails only if the call has not even a

@@ -106,15 +106,19 @@ impl Read {
         let Self { key, .. } = self;
         match found {
             Found::Row(row) => self.reply_with_row(tag, row.as_ref().map(|row| &row.0[..]), outbox),
-            Found::Entries(entries) => match (self.more.as_deref(), *entries) {
-                (Some(More::Entries(look_up)), entries) if !entries.are_none() => {
-                    outbox.look_ups.push((tag, look_up.clone(), Some(entries)));
-                }
-                _ => reply_with_one(REPLY_LOOK_UP, tag, key, None, outbox),
-            },
+            Found::Entries(entries) => self.go_on_from(tag, *entries, outbox),
             Found::Page(page) => {
                 reply_to_scan(tag, key.place().dataset, key.partition(), &page, outbox)
             }
+        }
+    }
+
+    fn go_on_from(&self, tag: u64, entries: Entries, outbox: &mut Outbox) {
+        match self.more.as_deref() {
+            Some(More::Entries(look_up)) if !entries.are_none() => {
+                outbox.look_ups.push((tag, look_up.clone(), Some(entries)));
+            }
+            _ => reply_with_one(REPLY_LOOK_UP, tag, &self.key, None, outbox),
         }
     }
 
@@ -128,6 +132,11 @@ impl Read {
                     self.reply_with_row(tag, row, outbox);
                 }
             });
+        } else if let Some(More::Entries(look_up)) = self.more.as_deref()
+            && let Some(claim) = look_up.lent_claim(view, outbox.features.get_or_insert_default())
+        {
+            self.go_on_from(tag, claim, outbox);
+            has_replied = true;
         }
         has_replied
     }
@@ -197,7 +206,11 @@ impl Query for Read {
     }
 
     fn likely_key(&self) -> Option<impl AsRef<[u8]>> {
-        self.is_of_one_row().then(|| self.key.as_bytes())
+        match self.more.as_deref() {
+            Some(More::Scan(_)) => None,
+            Some(More::Entries(look_up)) => look_up.claim_key(),
+            None | Some(More::Holder(_)) => Some(self.key.as_bytes()),
+        }
     }
 
     fn read(&self, view: &View) -> Result<Found, Fault> {

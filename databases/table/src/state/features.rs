@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Fault, Feature, Read, Txn};
+use stratum_stack::{DatasetId, Fault, Feature, Read, Txn, View};
+use stratum_types::wire;
 
 use super::apply::{ROW_ALLOWANCE, Step};
 use super::chores::Chores;
@@ -57,6 +58,29 @@ impl Features {
 
     pub fn has_feed(&self) -> bool {
         self.feed_retention_ms > 0
+    }
+}
+
+/// Spares a run of reads the decoding of the same features again.
+#[derive(Default)]
+pub(crate) struct LastFeatures {
+    encoded: Vec<u8>,
+    decoded: Features,
+}
+
+impl LastFeatures {
+    /// There are none unless the view [lends](View::lend) them.
+    pub fn lent_by(&mut self, view: &View, table: DatasetId) -> Option<&Features> {
+        let mut are_current = false;
+        view.lend(&Space::Features.of(table), |lent| {
+            let Some(encoded) = lent else { return };
+            if encoded != self.encoded {
+                let Ok(decoded) = wire::decode(encoded) else { return };
+                *self = Self { encoded: encoded.to_vec(), decoded };
+            }
+            are_current = true;
+        });
+        are_current.then_some(&self.decoded)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Era, Failure, FailureKind, Place, Position, Tag, WallTime, split_note};
+use stratum_stack::{Era, Failure, FailureKind, Place, Position, RecordKey, Tag, WallTime, split_note};
 use stratum_types::wire;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -110,6 +110,12 @@ pub enum Verdict {
     Committed(Vec<Bytes>),
     /// It goes with that part's answer.
     Rejected { part: u32 },
+}
+
+impl Attempt {
+    pub fn record_key(&self) -> RecordKey {
+        (self.decider.dataset, self.id.since, self.id.random)
+    }
 }
 
 impl Ending {

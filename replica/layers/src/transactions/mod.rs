@@ -73,9 +73,11 @@ impl Transactions {
         self.rows.lock().era
     }
 
-    /// Only a hint, since it may be ahead of any view.
-    pub fn holder_of(&self, place: Place) -> Option<Age> {
-        self.rows.lock().intents.get(&place).map(|intent| intent.row.attempt.age)
+    /// The attempt that holds a place in a view. There is none if its intent has ended since.
+    pub fn holder_of(&self, place: Place, view: &View) -> Option<Attempt> {
+        let (since, rows) = (view.held_since(place)?, self.rows.lock());
+        let intent = &rows.intents.get(&place)?.row;
+        (intent.vote.position == since).then_some(intent.attempt)
     }
 
     /// How long this replica has known the oldest intent of those in its own places.

@@ -111,7 +111,7 @@ impl Rows {
     pub fn holds(&self) -> Holds {
         let mut holds = Holds::default();
         self.intents.values().for_each(|it| holds.take(it.row.vote.place, it.row.vote.position));
-        self.records.values().for_each(|it| holds.add_record(it.row.attempt.decider.dataset));
+        self.records.values().for_each(|it| holds.add_record(it.row.attempt.record_key()));
         holds
     }
 
@@ -148,11 +148,11 @@ impl Rows {
     }
 
     pub fn add_record(&mut self, txn: &mut LayerTxn, row: Record, noted: Instant) {
-        let Attempt { id, decider, .. } = row.attempt;
+        let id = row.attempt.id;
         self.remove_record(txn, id);
         let slot = self.record_slots.take();
         txn.put_value(&key(RECORD, slot), &row);
-        txn.edit_holds(|holds| holds.add_record(decider.dataset));
+        txn.edit_holds(|holds| holds.add_record(row.attempt.record_key()));
         self.records.insert(id, Kept { row, noted, slot });
     }
 
@@ -160,7 +160,7 @@ impl Rows {
         if let Some(Kept { row, slot, .. }) = self.records.remove(&attempt) {
             txn.delete(&key(RECORD, slot));
             self.record_slots.give_back(slot);
-            txn.edit_holds(|holds| holds.remove_record(row.attempt.decider.dataset));
+            txn.edit_holds(|holds| holds.remove_record(row.attempt.record_key()));
         }
     }
 

@@ -10,18 +10,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use prost::Message;
+use smallvec::SmallVec;
 use stratum_access::{Keys, Permit};
-use stratum_serving::{PATIENCE, last_hash_of_one_read};
-use stratum_stack::{Dataset, DatasetId};
+use stratum_serving::{PATIENCE, TurnNumber, last_hash_of_one_read};
+use stratum_stack::{Dataset, DatasetId, View};
 use stratum_table_api::pb::{self, Code, Failure, Value};
 use stratum_table_api::shallow::RowsPage;
 
 use crate::frontend::metering::Grouping;
+use crate::frontend::plain_look_up::PlainLookUp;
 use crate::frontend::reads::{Found, Read};
 use crate::frontend::{Frontend, batch_get, checks, rights, translate};
 use crate::state::cells::Cells;
-use crate::state::global::entries::{Entries, ValueId, Wanted, join};
-use crate::state::keys::Address;
+use crate::state::features::LastFeatures;
+use crate::state::global::entries::{Entries, ValueId, Wanted, are_joined_as, join};
+use crate::state::global::{GlobalIndex, GlobalIndexId};
+use crate::state::keys::{Address, Key};
 use crate::state::page_rows;
 
 /// After a unique value's row has changed twice between the two reads.
@@ -32,8 +36,11 @@ pub(crate) struct LookUp {
     pub table: DatasetId,
     pub wanted: Wanted,
     /// Only the node that the client called has these.
-    pub name: String,
-    values: Vec<u8>,
+    pub name: Arc<str>,
+    values: SmallVec<[u8; 48]>,
+    pub came: TurnNumber,
+    /// The unique index that this node's map has on these columns, and the value's key in that.
+    claim: Option<(GlobalIndexId, Key)>,
 }
 
 /// What a look-up does after a read that did not answer it.
@@ -44,21 +51,44 @@ pub(crate) enum Next {
 
 impl LookUp {
     /// The request must have passed [`checks::request`].
-    pub fn new(table: &Dataset, request: pb::LookUpRequest) -> Result<Self, Failure> {
+    pub fn new(
+        (table, indexes): (&Dataset, &[GlobalIndex]),
+        request: pb::LookUpRequest,
+        came: TurnNumber,
+    ) -> Result<Self, Failure> {
         let pb::LookUpRequest { table: name, values, page: from, limit } = request;
         let (columns, values) = encode(values);
         let value = ValueId::of(&values);
-        let wanted = Wanted { columns, value, from: Bytes::new(), last_hash: 0, limit };
-        let mut look_up = Self { table: table.id, wanted, name, values };
+        let unique = indexes.iter().find(|it| it.is_unique && it.columns == columns && from.is_empty());
+        let claim = unique.map(|index| (index.id, value.claim_key(table.id, index.id)));
+        let wanted = Wanted { columns: columns.into(), value, from: Bytes::new(), last_hash: 0, limit };
+        let (name, values) = (name.into(), values.into());
+        let mut look_up = Self { table: table.id, wanted, name, values, came, claim };
         look_up.go_to(table, from);
         let is_sound = (value.hash..=value.last_hash()).contains(&look_up.wanted.first_hash())
             && !(1..size_of::<u64>()).contains(&look_up.wanted.from.len());
         if is_sound { Ok(look_up) } else { Err(checks::not_a_page()) }
     }
 
+    /// For another call, if it is for the same table and column.
+    pub fn alike(&self, table: &Dataset, call: &PlainLookUp, came: TurnNumber) -> Option<Self> {
+        let [column] = &self.wanted.columns[..] else { return None };
+        if (table.id, call.column) != (self.table, column.as_bytes()) {
+            return None;
+        }
+        let (value, columns) = (ValueId::of(call.value), self.wanted.columns.clone());
+        let wanted = Wanted { columns, value, from: Bytes::new(), last_hash: 0, limit: call.limit };
+        let claim = self.claim.as_ref().map(|&(index, _)| (index, value.claim_key(table.id, index)));
+        let (name, values) = (self.name.clone(), SmallVec::from_slice(call.value));
+        let mut alike = Self { table: table.id, wanted, name, values, came, claim };
+        alike.go_to(table, Bytes::new());
+        Some(alike)
+    }
+
     /// As another node has it.
     pub fn forwarded(table: DatasetId, wanted: Wanted) -> Self {
-        Self { table, wanted, name: String::new(), values: Vec::new() }
+        let (name, values, came, claim) = Default::default();
+        Self { table, wanted, name, values, came, claim }
     }
 
     fn go_to(&mut self, table: &Dataset, from: Bytes) {
@@ -72,10 +102,24 @@ impl LookUp {
         size_of::<Self>() + self.values.len() + self.wanted.from.len()
     }
 
+    pub fn claim_key(&self) -> Option<&[u8]> {
+        self.claim.as_ref().map(|(_, key)| &key[..])
+    }
+
+    /// What [`Wanted::read`] would give, if the view lends that and has the index as the map does.
+    pub fn lent_claim(&self, view: &View, features: &mut LastFeatures) -> Option<Entries> {
+        let ((id, key), mut claim) = (self.claim.as_ref()?, None);
+        let index = self.wanted.index_among(features.lent_by(view, self.table)?)?;
+        if index.definition.id == *id && index.is_ready() {
+            view.lend(key, |it| claim = Some(Entries::Unique(it.map(Bytes::copy_from_slice))));
+        }
+        claim
+    }
+
     /// For a stored row, or a `Row` message.
     pub fn matches(&self, row: &[u8]) -> bool {
         let columns = self.wanted.columns.iter().map(String::as_str);
-        join(Cells::of(row).pick_encoded(columns)).is_some_and(|values| values == self.values)
+        are_joined_as(Cells::of(row).pick_encoded(columns), &self.values)
     }
 
     /// It has no `entries` if the row of its one entry has changed.
@@ -183,7 +227,7 @@ impl LookUp {
         let (places, mut keys): (Vec<_>, Vec<_>) =
             addresses.iter().enumerate().filter_map(key).unzip();
         keys.truncate(limit);
-        let request = pb::BatchGetRequest { table: self.name.clone(), keys };
+        let request = pb::BatchGetRequest { table: self.name.to_string(), keys };
         let results = batch_get::answer(frontend.clone(), permit.clone(), request, Grouping::LetIn)
             .await?
             .results;

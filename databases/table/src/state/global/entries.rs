@@ -3,6 +3,8 @@
 //! A unique index has one key for a value, its *claim*, which holds the row's address. Any other has a key for
 //! each row. Those are spread over [`VALUE_HASHES`] places, so that transactions do not wait for each other.
 
+use std::sync::Arc;
+
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,7 +12,7 @@ use stratum_serving::Query;
 use stratum_stack::{DatasetId, Direction, FailureKind, Fault, Place, Read, Txn, View};
 use stratum_table_api::{VALUE_HASHES, partition_hash, value_hash};
 
-use super::{GlobalIndexId, Stage};
+use super::{GlobalIndexId, ShardIndex, Stage};
 use crate::Table;
 use crate::state::features::Features;
 use crate::state::keys::{self, Key, PREFIX_BYTES, Space};
@@ -52,7 +54,7 @@ impl ValueId {
         [&self.hash_for(address).to_be_bytes()[..], &self.digest, address].concat()
     }
 
-    fn claim_key(self, table: DatasetId, index: GlobalIndexId) -> Key {
+    pub(crate) fn claim_key(self, table: DatasetId, index: GlobalIndexId) -> Key {
         Space::Entries.key(table, &[&index.to_be_bytes(), &self.hash.to_be_bytes(), &self.digest])
     }
 }
@@ -61,17 +63,26 @@ impl ValueId {
 pub(crate) fn join(values: impl Iterator<Item = Option<impl AsRef<[u8]>>>) -> Option<Vec<u8>> {
     let mut joined = Vec::new();
     for value in values {
-        let value = value?;
-        let bits = value.as_ref().strip_prefix(&[REAL]).and_then(|it| it.try_into().ok());
-        match bits.map(f64::from_le_bytes) {
-            Some(real) if real == 0.0 || real.is_nan() => {
-                joined.push(REAL);
-                joined.extend(if real == 0.0 { 0 } else { u64::MAX }.to_le_bytes());
-            }
-            _ => joined.extend_from_slice(value.as_ref()),
-        }
+        joined.extend_from_slice(canonical(value?.as_ref()));
     }
     Some(joined)
+}
+
+/// Whether [`join`] would give that.
+pub(crate) fn are_joined_as<'a>(
+    mut values: impl Iterator<Item = Option<&'a [u8]>>,
+    joined: &[u8],
+) -> bool {
+    values.try_fold(joined, |rest, value| rest.strip_prefix(canonical(value?))) == Some(&[])
+}
+
+fn canonical(value: &[u8]) -> &[u8] {
+    let bits = value.strip_prefix(&[REAL]).and_then(|it| it.try_into().ok());
+    match bits.map(f64::from_le_bytes) {
+        Some(0.0) => &[REAL, 0, 0, 0, 0, 0, 0, 0, 0],
+        Some(real) if real.is_nan() => &[REAL, !0, !0, !0, !0, !0, !0, !0, !0],
+        _ => value,
+    }
 }
 
 pub(super) fn prefix(table: DatasetId, index: GlobalIndexId) -> Key {
@@ -193,7 +204,7 @@ impl Claim {
 /// Some of one value's entries, in the index on these columns.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Wanted {
-    pub columns: Vec<String>,
+    pub columns: Arc<[String]>,
     pub value: ValueId,
     /// The position to begin at, which has one of the value's hashes. Empty for the first.
     pub from: Bytes,
@@ -229,10 +240,13 @@ impl Wanted {
         self.from.first_chunk().map_or(self.value.hash, |hash| u64::from_be_bytes(*hash))
     }
 
+    pub fn index_among<'a>(&self, features: &'a Features) -> Option<&'a ShardIndex> {
+        features.global.iter().find(|it| it.definition.columns == *self.columns)
+    }
+
     pub fn read(&self, view: &View, table: DatasetId) -> Result<Entries, Fault> {
         let features = Features::read(view, table)?;
-        let found = features.global.iter().find(|it| it.definition.columns == self.columns);
-        let index = match found {
+        let index = match self.index_among(&features) {
             None => return Ok(Entries::NoIndex),
             Some(index) if index.definition.stage == Stage::Dropping => {
                 return Ok(Entries::NoIndex);

@@ -36,7 +36,8 @@ pub fn serve_spread<D: Database>(
     hosts: Vec<NodeId>,
 ) -> Served<D> {
     let shards = Vec::from_iter(replicas.iter().map(|it| it.replica().shard()));
-    let directory = Fixed { replicas, dataset: Some(Arc::new(Dataset::spread(id, &shards))), hosts };
+    let directory =
+        Fixed { replicas, dataset: Some(Arc::new(Dataset::spread(id, &shards))), hosts };
     Served::start(peers.host().clone(), peers, Arc::new(directory), Budget::default())
 }
 

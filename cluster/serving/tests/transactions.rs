@@ -1,9 +1,9 @@
 //! Transactions at busy partitions, and the reads that meet them. Time is simulated, so every count repeats.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use stratum_host::Task;
 use stratum_host::sim::Sim;
@@ -182,33 +182,35 @@ fn a_replica_that_has_missed_a_finish_takes_no_forgotten_transaction_for_undecid
     });
 }
 
-/// Transactions of two counters each, at Zipf 1 over ten million.
+#[test]
+fn two_that_decide_where_the_other_holds_do_not_wait_out_their_patience() {
+    Cluster::run(1, async |Cluster { sim, nodes, _players, .. }| {
+        let (began, transact) = (sim.elapsed(), |first, other| nodes[0].transact(first).and(other));
+        let crossed = [transact(DECIDER, HELD), transact(HELD, DECIDER)];
+        try_join_all(crossed.map(IntoFuture::into_future)).await.unwrap();
+        assert_eq!(sim.marked("transaction.began_again"), 1);
+        assert!(sim.elapsed() - began < 3 * COMMIT, "{:?}", sim.elapsed() - began);
+    });
+}
+
+/// Transactions whose counters are drawn at Zipf 1 from ten million, and are sent as the clients send them.
 struct Load {
     served: Served<Counters>,
-    may_reorder: bool,
-    /// As in the clients, only so many wait to try again.
     backing_off: Semaphore,
-    done: AtomicU64,
-    times: parking_lot::Mutex<Vec<Duration>>,
 }
 
 impl Load {
     async fn transact(self: Arc<Self>, mut parts: Vec<u64>) {
-        let began = self.served.host().now();
-        let (host, mut may_reorder) = (self.served.host(), self.may_reorder);
+        let (host, mut may_reorder) = (self.served.host(), true);
         let (mut room, mut pause) = (None, 64 * MILLISECOND);
         loop {
-            let transacting = parts[1..].iter().fold(self.served.transact(parts[0]), |it, &part| it.and(part));
-            match transacting.may_reorder(may_reorder).await {
+            let first = self.served.transact(parts[0]).may_reorder(may_reorder);
+            match parts[1..].iter().fold(first, |all, &part| all.and(part)).await {
                 Ok(Transacted::Reorder { part }) => {
                     parts.swap(0, part);
                     may_reorder = false;
                 }
-                Ok(_) => {
-                    self.done.fetch_add(1, Relaxed);
- self.times.lock().push(host.now() - began);
-                    return;
-                }
+                Ok(_) => return,
                 Err(why) => {
                     assert!(matches!(why.kind, FailureKind::Overloaded | FailureKind::Unavailable));
                     room = room.or_else(|| self.backing_off.try_acquire().ok());
@@ -219,46 +221,45 @@ impl Load {
             }
         }
     }
+
+    /// Gives the shares of those that were offered that were done, that began again, and that decided in vain.
+    fn offer_for_two_seconds(rate: usize, part_count: usize) -> [f64; 3] {
+        Cluster::run(1, async |Cluster { sim, logs, nodes, _players }| {
+            let load =
+                Arc::new(Self { served: nodes[0].clone(), backing_off: Semaphore::new(2048) });
+            let rank = || (0.6 * 2e7_f64.powf(sim.random() as f64 / u64::MAX as f64)).round();
+            let mut calls = Vec::new();
+            for millis in 0..2000 {
+                for log in logs.iter().filter(|_| millis % COMMIT.as_millis() == 0) {
+                    log.land_appends(LEADER);
+                    log.delay_appends(LEADER);
+                }
+                for _ in 0..rate / 1000 {
+                    let mut parts = Vec::new();
+                    while parts.len() < part_count {
+                        let part = xxhash_rust::xxh3::xxh3_64(&rank().to_le_bytes());
+                        parts.extend(Some(part).filter(|it| !parts.contains(it)));
+                    }
+                    calls.push(nodes[0].host().spawn(load.clone().transact(parts)));
+                }
+                sim.sleep(MILLISECOND).await;
+            }
+            let marks =
+                ["transaction.decided", "transaction.began_again", "transaction.decide_held"];
+            marks.map(|mark| sim.marked(mark) as f64 / calls.len() as f64)
+        })
+    }
 }
 
-/// Gives how many were done in the second second.
-async fn offer(cluster: &Cluster, rate: u64, count: usize, may_reorder: bool) -> u64 {
-    let Cluster { sim, logs, nodes, .. } = cluster;
-    let (served, backing_off) = (nodes[0].clone(), Semaphore::new(2048));
-    let load = Arc::new(Load { served, may_reorder, backing_off, done: AtomicU64::new(0), times: Default::default() });
-    let rank = || (0.6 * 2e7_f64.powf(sim.random() as f64 / u64::MAX as f64)).round() as u64;
-    let mut calls = Vec::new();
-    for millis in 0..2000 {
-        if millis == 1000 {
-            load.done.store(0, Relaxed);
-        }
-        if millis % COMMIT.as_millis() == 0 {
-            logs.iter().for_each(|log| log.land_appends(LEADER));
-            logs.iter().for_each(|log| log.delay_appends(LEADER));
-        }
-        for _ in 0..rate / 1000 {
-            let mut parts = Vec::new();
-            while parts.len() < count {
-                let part = xxhash_rust::xxh3::xxh3_64(&rank().to_le_bytes());
-                parts.extend(Some(part).filter(|it| !parts.contains(it)));
-            }
-            calls.push(nodes[0].host().spawn(load.clone().transact(parts)));
-        }
-        sim.sleep(MILLISECOND).await;
-    }
-    let mut times = load.times.lock().clone(); times.sort(); print!("p50 {:?} p99 {:?} ", times[times.len()/2], times[times.len()*99/100]);
-    load.done.load(Relaxed)
+/// At this rate the busiest partitions are always held.
+#[test]
+fn an_overload_with_skew_does_almost_nothing_in_vain() {
+    let shares @ [done, began_again, in_vain] = Load::offer_for_two_seconds(30_000, 2);
+    assert!(done > 0.95 && began_again < 0.01 && in_vain < 0.04, "{shares:?}");
 }
 
 #[test]
-fn explore() {
-    for load in std::env::var("LOADS").unwrap().split(',') {
-        let (rate, may_reorder) = (load[2..].trim_end_matches('x').parse().unwrap(), !load.ends_with('x'));
-        Cluster::run(1, async |cluster| {
-            let done = offer(&cluster, rate, load[..1].parse().unwrap(), may_reorder).await;
-            let marks = cluster.sim.marks();
-            let marks = marks.iter().filter_map(|(k, v)| Some(format!("{} {v}", k.strip_prefix("transaction.")?)));
-            println!("{load}: {done} {:?}", Vec::from_iter(marks));
-        });
-    }
+fn most_transactions_of_three_parts_that_meet_an_older_one_outwait_it() {
+    let shares @ [done, began_again, _] = Load::offer_for_two_seconds(3000, 3);
+    assert!(done > 0.95 && began_again < 0.04, "{shares:?}");
 }

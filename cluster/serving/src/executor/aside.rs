@@ -78,9 +78,11 @@ impl<D: Database, W: Work> Aside<D, W> {
                 };
                 let released = match group.reads[0].work.reads_up_to() {
                     Some(_) => served.until_released(&group.replica, place, barrier).await,
-                    None => served.until_readable(&group.replica, place, barrier).await.map(|from| {
-                        group.source = from.map_or(Source::From(barrier), Source::PastIntent);
-                    }),
+                    None => {
+                        served.until_readable(&group.replica, place, barrier).await.map(|from| {
+                            group.source = from.map_or(Source::From(barrier), Source::PastIntent);
+                        })
+                    }
                 };
                 Back::Released(group, released)
             }))),

@@ -63,8 +63,6 @@ pub(super) struct Call<D: Database> {
     told: Option<oneshot::Sender<Result<Transacted<D>, Failure>>>,
     /// For another transaction.
     has_waited: bool,
-    /// The parts at which its attempts have given way to others.
-    contested: Vec<usize>,
 }
 
 /// An attempt under way. While it lasts, this node resolves none of its intents.
@@ -97,7 +95,6 @@ impl<D: Database> Job<D> for Transact<D> {
             arrived: served.host().now(),
             told: Some(told),
             has_waited: false,
-            contested: Vec::new(),
         })?;
         answer.await.map_err(|_| unconfirmed())?
     }
@@ -162,7 +159,7 @@ impl<D: Database> Call<D> {
         let (decider, began) = (self.parts.places[0], self.served.host().now());
         let mut coordinating = Coordinating::begin(&self.served, &self.replica, decider, age)?;
         let attempt = coordinating.attempt;
-        let tally = coordinating.prepare(&self.parts, &mut self.contested, deadline).await;
+        let tally = coordinating.prepare(&self.parts, deadline).await;
         self.has_waited |= coordinating.has_waited;
         let Tally::Accepted { votes, .. } = &tally else {
             coordinating.abort();
@@ -179,10 +176,9 @@ impl<D: Database> Call<D> {
         };
         let (votes, header) = (votes.clone(), Header::Decide { attempt, tally });
         self.served.host().mark("transaction.prepared");
-        let holds = &self.parts.places[1..];
-        let patience = (5 * (self.served.host().now() - began)).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        let patient_until = self.served.host().now() + patience;
-        let holding = (!holds.is_empty()).then_some(Holding { age, patient_until, places: holds });
+        let (now, places) = (self.served.host().now(), &self.parts.places[1..]);
+        let patient_until = now + (5 * (now - began)).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        let holding = (!places.is_empty()).then_some(Holding { age, patient_until, places });
         let mut turn = Turn::new(decider, Rank::Write, holding, deadline);
         let outcome = self.decide_in_turn(&header, &mut turn).await;
         self.has_waited |= turn.has_waited;
@@ -206,7 +202,9 @@ impl<D: Database> Call<D> {
     async fn decide_in_turn(&self, header: &Header, turn: &mut Turn<'_>) -> Outcome {
         if self.replica.read_stale()?.held_since(self.parts.places[0]).is_none() {
             match self.decide(header).await {
-                Err(Failure { kind: Held, .. }) => {}
+                Err(Failure { kind: Held, .. }) => {
+                    self.served.host().mark("transaction.decide_held")
+                }
                 outcome => return outcome,
             }
         }
@@ -215,7 +213,6 @@ impl<D: Database> Call<D> {
     }
 
     fn decide(&self, header: &Header) -> impl Future<Output = Outcome> + use<D> {
-        self.served.host().mark("transaction.decide_sent");
         let Parts { first: Write { command, attachments }, others, digest, .. } = &*self.parts;
         let mut proposing = self.replica.propose(command).with_all(attachments);
         if let Some(digest) = *digest {
@@ -249,24 +246,24 @@ impl<D: Database> Coordinating<D> {
         Ok(Self { served: served.clone(), attempt, preparing, taken, has_waited })
     }
 
-    /// It ends at the first part that is not accepted. A `contested` part goes before the others, so that the
-    /// attempt can wait in that partition's queue while it holds nothing.
-    async fn prepare(
-        &mut self,
-        parts: &Parts<D>,
-        contested: &mut Vec<usize>,
-        deadline: Instant,
-    ) -> Tally {
-        let count = parts.others.len();
-        let lone = contested.last().copied().filter(|_| contested.len() as u64 >= super::KNOBS[4]);
-        let leading = lone.unwrap_or(1);
-        let mut unsent = (1..=count).filter(|&part| part != leading);
-        let is_alone = count == 1 || lone.is_some();
-        if count > 0 {
-            self.send_prepare(parts, leading, is_alone, deadline);
-        }
-        if !is_alone {
-            unsent.by_ref().for_each(|part| self.send_prepare(parts, part, false, deadline));
+    /// It ends at the first part that is not accepted.
+    async fn prepare(&mut self, parts: &Parts<D>, deadline: Instant) -> Tally {
+        let (count, now) = (parts.others.len(), self.served.host().now());
+        for (part, command) in (1..).zip(&parts.others) {
+            let (served, place) = (self.served.within(deadline.max(now) - now), parts.places[part]);
+            let is_guarded = place.dataset == parts.places[0].dataset;
+            let mut attachments =
+                if is_guarded { parts.guards.clone() } else { Attachments::default() };
+            attachments.set_sender(parts.first.attachments.sender());
+            let prepare = Prepare::<D> {
+                attempt: self.attempt,
+                command: command.clone(),
+                attachments,
+                is_alone: count == 1,
+            };
+            self.preparing.push(async move {
+                (part, place, served.perform_at_leader(place, &prepare).await)
+            });
         }
         let (mut accepted, mut bytes) = (Vec::<(usize, Vote, Bytes)>::with_capacity(count), 0);
         while let Some((part, prepared)) = self.next_prepared().await {
@@ -282,12 +279,8 @@ impl<D: Database> Coordinating<D> {
                     let why = format!("the shard of part {part} did not answer in time; try again");
                     return Tally::Failed(Unavailable.because(why));
                 }
-                Err(why) => {
-                    contested.push(part);
-                    return Tally::Failed(why);
-                }
+                Err(why) => return Tally::Failed(why),
             }
-            unsent.by_ref().for_each(|part| self.send_prepare(parts, part, false, deadline));
             if bytes > ANSWERS_BYTES_MAX {
                 let why = format!("the parts return over {ANSWERS_BYTES_MAX} bytes; ask for less");
                 return Tally::Failed(OverBudget.because(why));
@@ -296,19 +289,6 @@ impl<D: Database> Coordinating<D> {
         accepted.sort_by_key(|(part, ..)| *part);
         let (votes, answers) = accepted.into_iter().map(|(_, vote, answer)| (vote, answer)).unzip();
         Tally::Accepted { votes, answers }
-    }
-
-    fn send_prepare(&mut self, parts: &Parts<D>, part: usize, is_alone: bool, deadline: Instant) {
-        let now = self.served.host().now();
-        let (served, place) = (self.served.within(deadline.max(now) - now), parts.places[part]);
-        let is_guarded = place.dataset == parts.places[0].dataset;
-        let mut attachments =
-            if is_guarded { parts.guards.clone() } else { Attachments::default() };
-        attachments.set_sender(parts.first.attachments.sender());
-        let command = parts.others[part - 1].clone();
-        let prepare = Prepare::<D> { attempt: self.attempt, command, attachments, is_alone };
-        self.preparing
-            .push(async move { (part, place, served.perform_at_leader(place, &prepare).await) });
     }
 
     async fn next_prepared(&mut self) -> Option<(usize, Result<Prepared, Failure>)> {

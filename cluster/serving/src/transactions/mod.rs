@@ -48,11 +48,6 @@ use self::waiting::HeldWrite;
 use crate::job::{Job, Target};
 use crate::{Kind, Served};
 
-pub(crate) static KNOBS: std::sync::LazyLock<[u64; 6]> = std::sync::LazyLock::new(|| {
-    let k = |n: &str, d: u64| std::env::var(n).map_or(d, |it| it.parse().unwrap());
-    [k("K_LOOK", 0), k("K_PATIENCE", 0), k("K_AHEAD", 32), k("K_ASK", 1), k("K_EARLY", 0), k("K_PP", 0)]
-});
-
 pub const PARTS_MAX: usize = 100;
 
 /// How a transaction ended. Only the first has changed anything.

@@ -57,7 +57,6 @@ impl<D: Database> Served<D> {
         place: Place,
         barrier: Position,
     ) -> Option<Position> {
-        (super::KNOBS[3] == 1).then_some(())?;
         let view = replica.read_again(barrier).ok().filter(|it| it.is_held_before(place, barrier));
         let attempt = layer_of(replica).ok()?.holder_of(place, &view?)?;
         if self.perform(Some(attempt.decider), &HasRecord(attempt)).await.ok()? {

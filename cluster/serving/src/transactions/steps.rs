@@ -97,7 +97,6 @@ impl<D: Database> Job<D> for Prepare<D> {
         let send = || {
             send_inside(served, replica.propose(command).with_all(attachments), &header, command)
         };
-        let send = || { served.host().mark("transaction.prepare_sent"); send() };
         let (age, patient_until) = (attempt.age, served.host().now() + PREPARE_PATIENCE);
         let holding = (!is_alone).then_some(Holding { age, patient_until, places: &[] });
         let mut turn = Turn::new(place, Rank::Prepare(age), holding, served.wait_deadline());

@@ -6,9 +6,7 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_layers::transactions::{Age, Transactions};
-use stratum_stack::{
-    Answer, Database, Failure, FailureKind, Handle, Place, View,
-};
+use stratum_stack::{Answer, Database, Failure, FailureKind, Handle, Place, View};
 
 use super::layer_of;
 use super::queues::{Rank, Ticket};
@@ -59,7 +57,8 @@ impl<'a> Turn<'a> {
             return Some(Ok(()));
         }
         let (own, holder) = (self.holding.as_ref()?, layer.holder_of(self.place, view)?);
-        let gives_way = holder.age < own.age && (!is_patient || own.places.contains(&holder.decider));
+        let gives_way =
+            holder.age < own.age && (!is_patient || own.places.contains(&holder.decider));
         let why = "an older transaction holds a partition";
         gives_way.then(|| Err(FailureKind::Aborted.because(why)))
     }
@@ -155,7 +154,11 @@ impl<D: Database> Served<D> {
         let waiting = async {
             loop {
                 let mut changed = std::pin::pin!(ticket.changed());
-                let patience = turn.holding.as_ref().map(|it| it.patient_until).filter(|&end| host.now() < end);
+                let patience = turn
+                    .holding
+                    .as_ref()
+                    .map(|it| it.patient_until)
+                    .filter(|&end| host.now() < end);
                 let look = |view: &View| turn.look(&layer, ticket, view, patience.is_some());
                 tokio::select! {
                     biased;

@@ -28,9 +28,6 @@ use super::{Frontend, checks, find, global, rights, transactions, translate, wri
 use crate::state::global::GlobalIndex;
 use crate::{Command, Table};
 
-static UNSHARED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_UNSHARED").is_ok());
-static UNLENT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_UNLENT").is_ok());
-static UNPLAIN: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_UNPLAIN").is_ok());
 const MUTATION_BYTES: usize = 512;
 /// A transaction's part has a future, a job and a copy at its coordinator.
 const PART_BYTES: usize = 4 << 10;
@@ -130,7 +127,7 @@ impl Exchange {
 
     /// The same, for a look-up that is like the last.
     pub fn admit_plain_look_up(&mut self, call: &PlainLookUp, bytes: usize) -> bool {
-        if self.last_look_up.is_none() || *UNPLAIN || self.known(call.table).is_none() {
+        if self.last_look_up.is_none() || self.known(call.table).is_none() {
             return false;
         }
         let came = self.calls.expect_second_read();
@@ -213,7 +210,6 @@ impl Exchange {
             let _never_refused = self.served().meter().check(&mut owed.ticket, call);
             let came = look_up.came;
             match look_up.next(&self.frontend, &self.permit, entries) {
-                Next::Get(read) if *UNSHARED => self.calls.read(owed, read),
                 Next::Get(read) => self.calls.read_again(owed, read, came),
                 Next::Finish(rest) if self.calls.admit_more(&mut owed, PART_BYTES) => {
                     self.await_reply(owed, rest.map(|it| it.map(Response::LookUp)));
@@ -273,7 +269,7 @@ impl Exchange {
             Request::LookUp(request) => {
                 let checked = self.frontend.tables.check_format();
                 let came = self.calls.expect_second_read();
-                let indexes = self.indexes.get(table, global::indexes_of).filter(|_| !*UNLENT).map_or(&[][..], |it| it);
+                let indexes = self.indexes.get(table, global::indexes_of).map_or(&[][..], |it| it);
                 match checked.and_then(|()| LookUp::new((table, indexes), request, came)) {
                     Ok(look_up) => {
                         let look_up = self.last_look_up.insert(Arc::new(look_up)).clone();

@@ -62,10 +62,13 @@ mod tests {
     #[test]
     fn whatever_it_reads_prost_reads_alike() {
         let sim = stratum_host::sim::Sim::new(0);
-        for kind in [Kind::Text("\u{12}\u{1}é".into()), Kind::Blob("".into()), Kind::Integer(-300)] {
+        for kind in [Kind::Text("\u{12}\u{1}é".into()), Kind::Blob("".into()), Kind::Integer(-300)]
+        {
             let values = [("c".into(), pb::Value { kind: Some(kind) })].into();
-            let look_up = pb::LookUpRequest { table: "t".into(), values, limit: 1, page: "".into() };
-            let sound = pb::Call { tag: 3, request: Some(Request::LookUp(look_up)) }.encode_to_vec();
+            let look_up =
+                pb::LookUpRequest { table: "t".into(), values, limit: 1, page: "".into() };
+            let sound =
+                pb::Call { tag: 3, request: Some(Request::LookUp(look_up)) }.encode_to_vec();
             assert_eq!(PlainLookUp::parse(&sound).unwrap().column, b"c");
             for _ in 0..100_000 {
                 let mut garbled = sound.repeat(1 + sim.below(2) as usize);
@@ -79,7 +82,8 @@ mod tests {
                 }
                 let call = pb::Call::decode(&garbled[..]).unwrap();
                 let Some(Request::LookUp(it)) = call.request else { panic!("{garbled:?}") };
-                let values = it.values.iter().map(|(name, it)| (name.as_bytes(), it.encode_to_vec()));
+                let values =
+                    it.values.iter().map(|(name, it)| (name.as_bytes(), it.encode_to_vec()));
                 assert_eq!(Vec::from_iter(values), [(read.column, read.value.to_vec())]);
                 assert_eq!((call.tag, it.table.as_bytes()), (read.tag, read.table));
                 assert!(it.limit == read.limit && it.page.is_empty(), "{garbled:?}");

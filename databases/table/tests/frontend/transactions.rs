@@ -132,7 +132,10 @@ async fn a_stuck_decider_holds_only_its_partitions_and_they_follow_it_once_it_go
     let unknown = pipeline.call(Request::Transact(counting())).await;
     assert_eq!(code(&unknown), Some(Code::OutcomeUnknown));
 
+    // A get goes on while the decider's shard can say that it has decided nothing.
     let held = partition_on(1);
+    assert_eq!(code(&pipeline.call(Request::Get(get(&held, "t"))).await), None);
+    cluster.logs[0].hold_barriers(true);
     pipeline.send([
         (1, Request::Get(get(&held, "t"))),
         (2, Request::Write(write([put(&held, "t", blob(1))]))),
@@ -146,6 +149,7 @@ async fn a_stuck_decider_holds_only_its_partitions_and_they_follow_it_once_it_go
         others.find(|it| stratum_table_api::partition_hash(it.as_bytes()) >> 63 == 1).unwrap();
     assert_eq!(code(&pipeline.call(Request::Write(write([put(&free, "t", blob(1))]))).await), None);
 
+    cluster.logs[0].hold_barriers(false);
     cluster.logs[0].land_appends(NodeId(1));
     let table = cluster.client(&[2]).table(TABLE);
     // The first waits for the decision.

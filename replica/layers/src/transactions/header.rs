@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Era, Failure, FailureKind, Place, Position, RecordKey, Tag, WallTime, split_note};
+use stratum_stack::{
+    Era, Failure, FailureKind, Place, Position, RecordKey, Tag, WallTime, split_note,
+};
 use stratum_types::wire;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -59,9 +59,11 @@ impl LookUp {
         let pb::LookUpRequest { table: name, values, page: from, limit } = request;
         let (columns, values) = encode(values);
         let value = ValueId::of(&values);
-        let unique = indexes.iter().find(|it| it.is_unique && it.columns == columns && from.is_empty());
+        let unique =
+            indexes.iter().find(|it| it.is_unique && it.columns == columns && from.is_empty());
         let claim = unique.map(|index| (index.id, value.claim_key(table.id, index.id)));
-        let wanted = Wanted { columns: columns.into(), value, from: Bytes::new(), last_hash: 0, limit };
+        let wanted =
+            Wanted { columns: columns.into(), value, from: Bytes::new(), last_hash: 0, limit };
         let (name, values) = (name.into(), values.into());
         let mut look_up = Self { table: table.id, wanted, name, values, came, claim };
         look_up.go_to(table, from);
@@ -78,7 +80,8 @@ impl LookUp {
         }
         let (value, columns) = (ValueId::of(call.value), self.wanted.columns.clone());
         let wanted = Wanted { columns, value, from: Bytes::new(), last_hash: 0, limit: call.limit };
-        let claim = self.claim.as_ref().map(|&(index, _)| (index, value.claim_key(table.id, index)));
+        let claim =
+            self.claim.as_ref().map(|&(index, _)| (index, value.claim_key(table.id, index)));
         let (name, values) = (self.name.clone(), SmallVec::from_slice(call.value));
         let mut alike = Self { table: table.id, wanted, name, values, came, claim };
         alike.go_to(table, Bytes::new());

@@ -159,6 +159,8 @@ features! {
         BackupsSealLogins,
         /// A node without a replica ends ZooKeeper's and etcd's protocols itself, and has one stream to a replica.
         Gateways,
+        /// On full disks, a lease's keys are deleted in small steps.
+        LeaseEndsArePaced,
         /// A write to a table may have conditions on the values of columns.
         ValueConditions,
         /// Commands for several partitions may take effect together, by the transactions layer.

@@ -16,6 +16,8 @@ use crate::refusal::Checked;
 const KEYS_LISTED_MAX: usize = 4096;
 /// Leaves most of a step for deleting them, however long they are.
 const BYTES_LISTED_MAX: usize = 1 << 20;
+/// A key is written four times as it is deleted, and full disks have the steps wait for their compactions.
+const BYTES_LISTED_ON_FULL_DISKS_MAX: usize = 64 << 10;
 
 impl Edit<'_> {
     pub(super) fn grant(
@@ -67,7 +69,10 @@ impl Edit<'_> {
     /// further steps. From format 4 on those are hidden meanwhile, and have the same revision.
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
-        let mut bytes_left = if self.txn.has(Feature::EndingStepsAreBounded) {
+        let is_paced = self.txn.is_disk_full() && self.txn.has(Feature::LeaseEndsArePaced);
+        let mut bytes_left = if is_paced {
+            BYTES_LISTED_ON_FULL_DISKS_MAX
+        } else if self.txn.has(Feature::EndingStepsAreBounded) {
             BYTES_LISTED_MAX
         } else {
             usize::MAX

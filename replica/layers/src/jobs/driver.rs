@@ -9,7 +9,7 @@ use stratum_host::Instant;
 use stratum_stack::{Fault, JobRows, Read, Tag, View, after_prefix};
 use stratum_types::wire;
 
-use super::{Jobs, Record, Step};
+use super::{Jobs, Record, Step, StepCost};
 
 /// So jobs take a third of the player's time at most.
 const REST_PER_WORK: u32 = 2;
@@ -19,6 +19,8 @@ const LEADER_CHECK: Duration = Duration::from_millis(200);
 const IDLE_STEP_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than a job waits for its turn.
 const OFFER_KEPT: Duration = Duration::from_secs(60);
+/// A step that adds less, as one that only deletes and saves its cursor does, is not held back by short disks.
+const ADDED_BYTES_FREE: usize = 48 << 10;
 
 /// This node's own, and no part of the replicated state. Keys are those of jobs' rows.
 #[derive(Default)]
@@ -28,7 +30,9 @@ struct Turns {
     last_jobs: BTreeMap<Bytes, Bytes>,
     /// The first row of each job's last step, and when that may be offered again.
     offered: BTreeMap<Bytes, (Bytes, Instant)>,
-    /// Until then the disks have no room for a step that names rows.
+    /// The jobs whose last step has added rows, and when.
+    adding: BTreeMap<Bytes, Instant>,
+    /// Until then the disks have no room for a step that names rows, or for one of those jobs.
     short_until: Instant,
 }
 
@@ -75,13 +79,20 @@ impl Jobs {
         if self.context.propose(&step).await.is_err() {
             return host.sleep(LEADER_CHECK).await;
         }
-        if let Some(first) = step.rows.cursor() {
-            let pause = self.context.quota().pause_after(wire::size(&step), host.now());
-            turns.short_until = host.now() + pause;
-            turns.offered.insert(step.job, (first.clone(), host.now() + IDLE_STEP_PAUSE));
+        let (StepCost { took, added_bytes }, now) = (*self.last_step.lock(), host.now());
+        let is_adding = added_bytes > ADDED_BYTES_FREE;
+        if is_adding || step.rows.cursor().is_some() {
+            let pause = self.context.quota().pause_after(wire::size(&step) + added_bytes, now);
+            turns.short_until = turns.short_until.max(now + pause);
         }
-        let rest = *self.last_step_took.lock() * REST_PER_WORK;
-        host.sleep(rest.clamp(REST_MIN, IDLE_STEP_PAUSE)).await;
+        match is_adding {
+            true => turns.adding.insert(step.job.clone(), now),
+            false => turns.adding.remove(&step.job),
+        };
+        if let Some(first) = step.rows.cursor() {
+            turns.offered.insert(step.job, (first.clone(), now + IDLE_STEP_PAUSE));
+        }
+        host.sleep((took * REST_PER_WORK).clamp(REST_MIN, IDLE_STEP_PAUSE)).await;
     }
 
     /// On a follower, every job counts as paused. *Slow.*
@@ -112,6 +123,7 @@ impl Jobs {
 impl Turns {
     fn next(&mut self, view: &View, now: Instant) -> Result<Option<(Bytes, Record)>, Fault> {
         self.offered.retain(|_, (_, until)| now < *until + OFFER_KEPT);
+        self.adding.retain(|_, since| now < *since + OFFER_KEPT);
         let mut databases = databases_with_jobs(view)?;
         let served = databases.partition_point(|database| *database <= self.last_database);
         databases.rotate_left(served);
@@ -136,14 +148,17 @@ impl Turns {
         for row in later.chain(view.skim(database, Some(&after_last))) {
             let (job, value) = row?;
             let record: Record = wire::decode(&value)?;
-            if record.range.as_ref().is_none_or(|(cursor, _)| !self.is_paused(&job, cursor, now)) {
+            if !self.is_paused(&job, &record, now) {
                 return Ok(Some((job, record)));
             }
         }
         Ok(None)
     }
 
-    fn is_paused(&self, job: &Bytes, cursor: &Bytes, now: Instant) -> bool {
+    fn is_paused(&self, job: &Bytes, record: &Record, now: Instant) -> bool {
+        let Some((cursor, _)) = &record.range else {
+            return now < self.short_until && self.adding.contains_key(job);
+        };
         now < self.short_until
             || self.offered.get(job).is_some_and(|(first, until)| first == cursor && now < *until)
     }

@@ -77,19 +77,26 @@ pub struct Step {
     rows: JobRows,
 }
 
+#[derive(Clone, Copy, Default)]
+struct StepCost {
+    took: Duration,
+    /// Of the rows that it has put.
+    added_bytes: usize,
+}
+
 pub struct Jobs {
     context: Context<Self>,
     /// Whether the apply batch has added a job. The driver is woken once it can see that.
     has_new_job: AtomicBool,
     job_shown: Notify,
     /// This node's own, and no part of the replicated state.
-    last_step_took: Mutex<Duration>,
+    last_step: Mutex<StepCost>,
 }
 
 impl Jobs {
     pub fn new(context: Context<Self>) -> Self {
-        let (has_new_job, job_shown, last_step_took) = Default::default();
-        Self { context, has_new_job, job_shown, last_step_took }
+        let (has_new_job, job_shown, last_step) = Default::default();
+        Self { context, has_new_job, job_shown, last_step }
     }
 }
 
@@ -111,9 +118,11 @@ impl Layer for Jobs {
             self.context.host().mark("jobs.step_void");
             return rest.apply(txn);
         };
-        let began = self.context.host().now();
+        let (began, before) = (self.context.host().now(), txn.mark());
         let outcome = rest.revive(&record.step).apply_to_rows(txn, &mut rows)?;
-        *self.last_step_took.lock() = self.context.host().now() - began;
+        let added = txn.writes_since(before).filter_map(|(key, it)| Some(key.len() + it?.len()));
+        *self.last_step.lock() =
+            StepCost { took: self.context.host().now() - began, added_bytes: added.sum() };
         if outcome.as_ref().is_err_and(|why| why.kind == FailureKind::Held) {
             return rest.apply(txn);
         }

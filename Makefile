@@ -32,7 +32,7 @@ program: compilers
 	$(INCREMENTAL) cargo build $(WORKSPACE) --bin stratum --test wire
 
 # The simulator and what is built on it take longer to compile and to run than all the rest.
-SLOW_CRATES := stratum-sim stratum-lab registry work-queue outside-layers faulty-database
+SLOW_CRATES := stratum-sim stratum-lab bank registry work-queue outside-layers faulty-database
 check: quick-lint
 	$(INCREMENTAL) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
 	$(INCREMENTAL) $(BUILD_TESTS) $(SLOW_CRATES:%=--exclude %) --lib --test wire --test replay | scripts/test

@@ -1,7 +1,6 @@
 //! The queues on real processes.
 
 use std::collections::BTreeMap;
-use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
@@ -201,17 +200,8 @@ fn the_tutorials_commands_print_what_it_shows() {
     let cluster = ScratchCluster::start(PROGRAM, 5, &[]).unwrap();
     let databases = || Some(cluster.status().ok()?.shards.pop()?.databases.join(" "));
     assert!(comes_true(|| databases().is_some_and(|it| it == "table namespace kv work-queue")));
-    let tutorial = include_str!("../../../docs/write-a-database.md");
-    let blocks = tutorial.split("```console\n").skip(1);
-    let mut transcript = String::from_iter(blocks.map(|it| it.split_once("```").unwrap().0));
-    for (index, id) in cluster.ids().into_iter().enumerate() {
-        let address = cluster.frontend_address(id);
-        transcript = transcript.replace(&format!("localhost:70{index}9"), &address);
+    for id in cluster.ids() {
         eventually(|| cluster.frontend(id).get_text("/queues/chores")).unwrap();
     }
-    let (commands, shown): (Vec<_>, Vec<_>) =
-        transcript.lines().partition(|it| it.starts_with("$ "));
-    let script = Vec::from_iter(commands.iter().map(|command| &command[2..])).join("\n");
-    let output = Command::new("bash").args(["-ec", &script]).env("no_proxy", "*").output().unwrap();
-    assert_eq!(Vec::from_iter(String::from_utf8_lossy(&output.stdout).lines()), shown);
+    cluster.check_transcript(include_str!("../../../docs/database-guide.md")).unwrap();
 }

@@ -83,7 +83,8 @@ fn the_examples_are_as_short_as_the_documents_say() {
 #[test]
 fn the_tutorials_quote_code_that_is_built_and_tested() {
     let squeezed = |text: &str| Vec::from_iter(text.split_whitespace()).join(" ");
-    for tutorial in ["docs/write-a-database.md", "docs/write-a-layer.md"].map(read) {
+    let tutorials = ["docs/write-a-database.md", "docs/database-guide.md", "docs/write-a-layer.md"];
+    for tutorial in tutorials.map(read) {
         for block in
             ["```rust\n// ", "```toml\n# "].iter().flat_map(|it| tutorial.split(it).skip(1))
         {

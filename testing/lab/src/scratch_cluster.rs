@@ -114,6 +114,25 @@ impl ScratchCluster {
         AdminClient::new(vec![self.frontend_address(id)], &self.dialer())
     }
 
+    /// Runs the `console` blocks of a page as one script, and fails unless that prints what they show.
+    /// They call the frontends at the default ports, from `localhost:7009` up.
+    pub fn check_transcript(&self, page: &str) -> anyhow::Result<()> {
+        let blocks = page.split("```console\n").skip(1).flat_map(|it| it.split("```").next());
+        let mut transcript = String::from_iter(blocks);
+        for (index, id) in self.ids().into_iter().enumerate() {
+            let address = self.frontend_address(id);
+            transcript = transcript.replace(&format!("localhost:70{index}9"), &address);
+        }
+        let (commands, shown): (Vec<_>, Vec<_>) =
+            transcript.lines().partition(|it| it.starts_with("$ "));
+        ensure!(!shown.is_empty(), "the page shows no output");
+        let script = Vec::from_iter(commands.iter().map(|command| &command[2..])).join("\n");
+        let output = Command::new("bash").args(["-ec", &script]).env("no_proxy", "*").output()?;
+        let printed = String::from_utf8_lossy(&output.stdout);
+        ensure!(Vec::from_iter(printed.lines()) == shown, "the commands printed:\n{printed}");
+        Ok(())
+    }
+
     /// Splits each shard that has a part of this database's datasets, and returns once all of the
     /// new shards serve.
     pub fn split_shards_of(&self, database: &str) -> anyhow::Result<()> {

@@ -1,7 +1,10 @@
 # The journal
 
-Why Stratum is as it is. Entries are kept as they were written, so an old one may describe a mechanism that a later
-one replaced. [The documents](../README.md) describe today's product. Each folder has an index, which must list a new entry.
+Why Stratum is as it is. Entries are kept as they were written, and one that a later one replaced says so in its first line.
+[The documents](../README.md) describe today's product. Each directory has an index, which must list a new entry.
+
+Entries name builds by their commits, and [the changelog](../CHANGELOG.md) says which of those are releases. *The customer* is Kestrel, whose *brief* has the promises and the load,
+and whose *list* is of reported bugs, each with a script. Reviewers and testers are models.
 
 ## Decisions
 

@@ -182,7 +182,7 @@ Both are in [going back, and names used twice](../decisions/databases/going-back
 - **A small command that did much work silenced its whole node**, because the player chose its thread by the size of
   entries alone. Databases and layers now say which commands are heavy, and the entry's ticket carries that to every replica.
 
-## Found by outside checks, in the second round
+## Found by outside checks, later
 *2027-01-01.* Twenty-eight ways to corrupt a cluster, mislead its operator or take it down. Each entry named here has the causes.
 
 | what happened | entry |

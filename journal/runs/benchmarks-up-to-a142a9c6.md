@@ -47,7 +47,7 @@ The new build's was the worse, and the host withheld 7 CPU-seconds in it. Three 
 | e51ed8b | **274,000**, 381,000, 415,000 | 38,600, 44,300, 47,900 | 6.2, 3.2, 3.4 | 28.0, 13.8, 15.2 | 34, 11, 15 |
 | 78b2e16 | 387,000, **212,000**, 381,000 | 45,000, 32,900, 43,500 | 3.2, 3.9, 3.4 | 13.7, 16.9, 14.9 | 21, 18, 17 |
 
-**Near the round's end there is a cost: a tenth more CPU.** Both were taken once more, in turn, at 1ffecd7b. What changed after that is not on this load's path. At 200,000 ops/s the median was 6.9 cores against 6.2.
+**Near the release there is a cost: a tenth more CPU.** Both were taken once more, in turn, at 1ffecd7b. What changed after that is not on this load's path. At 200,000 ops/s the median was 6.9 cores against 6.2.
 The likely cause is that [cold scans now leave their thread](../bugs/databases/table-read-hung.md#cost), which was not measured alone. The highest rates have the same median, and are too uneven to say more:
 the host withheld 28, 44 and 36 CPU-seconds from the old build's runs, and 349, 150 and 8 from the new one's.
 

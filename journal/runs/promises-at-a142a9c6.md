@@ -1,6 +1,6 @@
 # The list of promises
 
-What the customer's brief and these documents promised at e51ed8b, the start of the last round, and each promise's latest check.
+What the customer's brief and these documents promised at e51ed8b, the first release, and each promise's latest check.
 The list is frozen: a document that is weakened later does not remove a row, and a broken promise is a bug even where a document admits it.
 ‡ marks a promise that a document narrows. [The known issues](../../docs/known-issues.md) describe what is broken.
 

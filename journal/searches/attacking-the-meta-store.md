@@ -1,6 +1,6 @@
 # Random scenes against the MetaStore and the log
 
-A reviewer who had written none of this round's changes to them ran these late in the round. The scenes were temporary, and are not in the repository.
+A reviewer who had written none of the latest changes to them ran these shortly before a release. The scenes were temporary, and are not in the repository.
 
 ## In the simulation
 The usual faults pass within seconds, and seldom line up. These stayed in place, and were aimed: members were sealed out, the sides were swapped in mid-change, and a disk that went back was left with those who knew least.

@@ -26,7 +26,7 @@ list: time by the clock on the frontends, and counts at the store in apply, wher
 A third tester searched again after the frontends moved to the serving path. [Most of those findings were mended](costs-on-the-serving-path.md),
 and [a congestion window](bytes-in-flight.md) cured the floods of 60 KB writes and of a bare log's largest entries.
 
-The rest were measured again in the last round, and scaled up. That was **on a loaded machine** (a load average of 60 to 130), with three nodes, TLS,
+The rest were measured again later, and scaled up. That was **on a loaded machine** (a load average of 60 to 130), with three nodes, TLS,
 18 cores and a build that was less optimized. The scripts were new, so the figures do not compare with the earlier ones. Each is one run, and the
 bystander is served if any node takes its write. One input could end a node, and [is mended](../bugs/overload/evicted-calls-piled-up.md). None held the
 bystander up for 2 s.
@@ -47,7 +47,7 @@ Most of these are still well over a client's budget of 160 MB, for reasons that 
 
 ## Measured again, and a new search
 
-In the second session a reviewer with no hand in the fixes measured these again, with three nodes and TLS. The nodes and the client had eight cores that nothing else
+Later a reviewer with no hand in the fixes measured these again, with three nodes and TLS. The nodes and the client had eight cores that nothing else
 used. **The disk was shared with eight builds**, so the machine was not wholly quiet. Each is one run, and the bystander writes ten times a second.
 
 | the client | a node grew by | the bystander waited |
@@ -75,7 +75,7 @@ The referee's `many-clients.json` passed its promises, on a machine too busy for
 
 ## The last search
 
-Late in the round a reviewer scaled up what is in no budget or share. One node had TLS, four cores that it shared with the client, and its data in memory.
+Shortly before the release a reviewer scaled up what is in no budget or share. One node had TLS, four cores that it shared with the client, and its data in memory.
 The bystander wrote ten times a second to each database. Each is one run, unless its own file has more.
 
 | the client | the node's peak | the bystander waited |

@@ -12,7 +12,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [The old build could neither join a new node nor start on its config](settings-refused-by-old-build.md)
 - [A move that was stuck for an hour shunned sound spares](stuck-move-shuns-spares.md)
 - [A move made a replica fetch its snapshot twice](move-wastes-a-snapshot.md)
-- [An upgrade from e51ed8b cannot be taken back (open)](upgrade-cannot-be-taken-back.md)
+- [An upgrade from e51ed8b cannot be taken back](upgrade-cannot-be-taken-back.md) (replaced)
 - [The cluster's format fell when an old node returned](format-fell.md)
 - [`access remove` hid that it had not deleted the user](removal-hid-its-failure.md)
 - [A shard was repaired onto a node that cannot read it](repair-onto-an-old-build.md)
@@ -29,7 +29,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A relay that was cut off kept its clients until they had lost their locks](cut-off-relay-kept-its-clients.md)
 - [In a graceful stop, writes took effect and got no answer](graceful-stop-dropped-answers.md)
 - [A relay that woke from a pause threw clients off their new connections](woken-relay-took-sessions.md)
-- [`log switch --only-on` was sometimes refused just after the log was made](switch-refused-on-a-new-log.md)
 - [A move that was taken back left its order valid](order-outlived-its-move.md)
 - [`shard replicas` waited for ever on a confined shard](replicas-of-a-confined-shard.md)
 - [Status warned for ever of a bare log on one node](local-bare-log-warned-for-ever.md)
@@ -44,7 +43,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A repeated `instance drop` hid a node that had not heard](repeated-drop-hid-a-node.md)
 - [A restarted relay found nobody to borrow a map from](restarted-relay-found-no-lender.md)
 - [A node that restarts while the MetaStore is down forwards no table calls](restarted-relay-serves-no-tables.md)
-- [A shard was given to a node whose build lacked its database](shard-given-to-a-build-without-its-database.md)
 - [A stopping relay cut idle etcd clients off with no GOAWAY](stopping-relay-cut-idle-clients.md)
 - [A stopping relay passed on writes just before it hung up](stopping-relay-dropped-quiet-clients-answers.md)
 - [Status called a cluster healthy whose import had been cut short](unfinished-import-looked-healthy.md)

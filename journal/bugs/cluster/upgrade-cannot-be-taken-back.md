@@ -1,4 +1,6 @@
-# An upgrade from e51ed8b cannot be taken back (open)
+Replaced by [holding an upgrade open](../../decisions/cluster/holding-an-upgrade-open.md). What is called open below was so at the time: [the known issues](../../../docs/known-issues.md) have what is open today.
+
+# An upgrade from e51ed8b cannot be taken back
 
 ## How it shows
 `testing/defects/upgrade_taken_back`, and `testing/promises/run downgrade`. e51ed8b promised that you can go back until new features are used (O14).

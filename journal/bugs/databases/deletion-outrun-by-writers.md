@@ -47,4 +47,4 @@ It still takes a step for each long key, and must still pass every key that was 
 `it_ends_soon_though_it_has_thousands_more_long_keys_than_a_step_reads` is expected to fail.
 
 - A frontend could propose steps itself, with a key to begin at. But a step does not name its deletion. One that landed late would make a later deletion skip keys, and those would come back.
-- To stop reading at half of a step's work would mend the long keys, and to count the keys that are left would end it with the last old one. Both change what an entry of the log does, and no change of protocol could be begun so late in the round.
+- To stop reading at half of a step's work would mend the long keys, and to count the keys that are left would end it with the last old one. Both change what an entry of the log does, and no change of protocol could be begun so near the release.

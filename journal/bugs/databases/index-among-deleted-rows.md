@@ -27,4 +27,4 @@ These were only reasoned.
 
 ## What would mend it
 A step must end at the same key on every replica, and tombstones differ between them. So the step's end has to come from the log: as a bounded range of hashes, or as
-a key that a proposer has looked up. Either changes what an entry does, and no such change could be begun so late in the round.
+a key that a proposer has looked up. Either changes what an entry does, and no such change could be begun so near the release.

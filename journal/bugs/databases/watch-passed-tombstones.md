@@ -1,7 +1,7 @@
 # A watch passed millions of deleted keys on a thread that others need
 
 ## How it showed
-In the new search of this round's code. A writer of one prefix made and deleted 2.5 million keys, and then watched that prefix from a past revision on 40
+In a search of the new code. A writer of one prefix made and deleted 2.5 million keys, and then watched that prefix from a past revision on 40
 connections. Each watch took 0.26 s of a thread, and on a node with two threads a bystander waited 2.0 s. It grows with the number of keys.
 
 ## Cause

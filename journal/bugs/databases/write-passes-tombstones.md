@@ -1,7 +1,7 @@
 # One small etcd write could hold the home shard for seconds
 
 ## How it showed
-It was a known limit, and the second session's search scaled it up. A writer of one prefix made and deleted 4 million keys. A Txn that counted
+It was a known limit, and a later search scaled it up. A writer of one prefix made and deleted 4 million keys. A Txn that counted
 that range and put a key then took 1.5 to 1.8 s. One with 48,000 live keys before the range, and three such counts, took 3.4 s, and was refused.
 That was on a very busy machine. Twenty seconds later, a flood of those held a bystander for only 0.8 s, probably since the store had compacted.
 The script was `etcd_write_passes_tombstones`, which stops at 250 ms. That took 750,000 keys.

@@ -17,7 +17,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [To give up the core cost the others their proofs](given-up-core-dropped-memberships.md)
 - [A node that joined with a used folder ended a cluster of one](join-ends-cluster-of-one.md)
 - [An old core went on, though a machine had seen the store go on without it](old-core-on-a-running-machine.md)
-- [Former members of the MetaStore brought back the store that they had (partly open)](former-members-elected-an-old-log.md)
+- [Former members of the MetaStore brought back the store that they had](former-members-elected-an-old-log.md) (replaced)
 - [A member of a lost history ended its node, or served that history](member-of-a-lost-history.md)
 - [A rebuilding that was cut short left the MetaStore with two histories](rebuilding-cut-short.md)
 - [A node whose disk crawled never became a member of the MetaStore](crawling-newcomer.md)
@@ -26,7 +26,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [A member heard of no change for an hour, after it started on a large map](member-deaf-on-a-large-map.md)
 - [The last two to come back from an outage were sealed out](sealed-out-after-an-outage.md)
 - [An upgraded node stayed unhealthy while two members were down](upgraded-node-stayed-unhealthy.md)
-- [A reboot waited for a new member whose disk had gone back (open)](reboot-beside-a-new-member.md)
+- [A reboot waited for a new member whose disk had gone back](reboot-beside-a-new-member.md) (replaced)
 - [A voter was added in one step, and one old disk lost a write](voter-added-in-one-step.md)
 - [No leader while a crawling disk completed the majority](vote-on-a-crawling-disk.md)
 - [A store of two asked for `recover` when one disk went back](two-members-asked-for-recover.md)

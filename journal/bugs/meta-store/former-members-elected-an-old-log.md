@@ -1,3 +1,5 @@
+Replaced by [one life for each voter](../../decisions/log/a-voter-is-one-life.md). What is called open below was so at the time: [the known issues](../../../docs/known-issues.md) have what is open today.
+
 # Former members of the MetaStore brought back the store that they had
 
 ## How it showed
@@ -43,7 +45,7 @@ One more call in an election, by a voter whose own log is older than its note.
 Each lost write above needs a former member that still answers to the ID that the old membership has. In bb88ae45 a removed member *leaves*: its node draws a new ID, as it would on an empty disk, and keeps its log.
 No poll or election of an old log then gets an answer from it. It first asks a voter, with the usual probe, whether its removal is committed. It is not healthy until it has left, and it leaves again after each restart.
 
-**It is not in the product.** It has no new message or format. But it changes who answers polls and elections, and what a node does after each removal and restart. That is a change of protocol, and none could be begun so late in the round.
+**It is not in the product.** It has no new message or format. But it changes who answers polls and elections, and what a node does after each removal and restart. That is a change of protocol, and none could be begun so near the release.
 To revert the commit "Take the leaving of removed members out" brings it back, with its tests and documents.
 
 - **What it closed.** All four ways to lose a write, and the dead end: their six tests passed, and so did the model (19,241 states). It did nothing for an older build, or for the wait until a restart.

@@ -1,4 +1,6 @@
-# A reboot waited for a new member whose disk had gone back (open)
+Replaced by [one life for each voter](../../decisions/log/a-voter-is-one-life.md). What is called open below was so at the time: [the known issues](../../../docs/known-issues.md) have what is open today.
+
+# A reboot waited for a new member whose disk had gone back
 
 ## How it showed
 `stratum-sim upkeep --seed 94000837`, the one failure in 2,000 new seeds at be66d66. Two of the MetaStore's members were out, and the controller replaced one with a spare.
@@ -11,7 +13,7 @@ awaits a fourth, as [the guarantees](../../../docs/guarantees.md#5-without-a-maj
 for long. It does not reckon with the replacement.
 
 ## What was tried
-No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up too late in the round for one. The simulation was not changed either.
+No fix. One would change whom a restarted member may believe, which is a change of protocol, and the seed came up too near the release for one. The simulation was not changed either.
 
 ## Test
 `a_reboot_does_not_wait_for_a_new_member_whose_disk_went_back` is expected to fail. It first ran that seed, which any change of timing could have taken elsewhere.

@@ -1,7 +1,7 @@
 # Entries of append streams that had gone were in no budget
 
 ## How it showed
-In the second session's search for issue 24. A client sent an entry of 2 MiB to each of 1,000 bare logs in turn, and reset each stream when it had opened
+In [the search for costly inputs](../../searches/costly-inputs.md). A client sent an entry of 2 MiB to each of 1,000 bare logs in turn, and reset each stream when it had opened
 the next. Its node grew by 2.7 GB in eight seconds, and some of those logs were down afterwards.
 
 ## Cause

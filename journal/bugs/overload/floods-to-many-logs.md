@@ -1,7 +1,7 @@
 # A flood to hundreds of bare logs held everyone up
 
 ## How it showed
-It was a known limit, and the second session's search scaled it up. Entries of 1 or 2 MiB to 200, 600 and 1,000 logs held a bystander for 0.8 to 2.5 s,
+It was a known limit, and a later search scaled it up. Entries of 1 or 2 MiB to 200, 600 and 1,000 logs held a bystander for 0.8 to 2.5 s,
 and for over 2 s in three runs of seven. To 16 logs it was 0.4 s. Some logs were down for a while afterwards. The disk was shared with eight builds.
 
 On starved cores (a load average of 1,400) `floods_to_many_logs` (1 MiB entries to 200 logs) held a bystander for over 10 s, three times of three, and its control for 0.8 s. In a fourth run, of 17 s,

@@ -47,7 +47,7 @@ Two changes were tried, and neither is in the code. The three took turns:
 | also, it is busy until the last of several entries ends, and its waiting sender rests after another node's | 1.2, 3.0, 1.4 | 0.8, 0.9, 0.8 | 9, 11, 10 |
 
 They help, and do not mend it: the script still failed in three runs of six, since entries still overlapped. They would also turn any slow write to
-the store into a rest of up to 1.5 s, during which other costly commands run out of time, and no session was left to test that. Whoever goes on should begin with
+the store into a rest of up to 1.5 s, during which other costly commands run out of time, and that was not tested. Whoever goes on should begin with
 the first change. To end the wait, the nodes must agree on turns across shards, or a long write must be stored in steps.
 
 Later [a writer was paced by the drain](small-rows-outran-the-drain.md). That made no clear difference here: on four cores the script failed in five runs of six, with it and without.
@@ -59,4 +59,4 @@ Later [a writer was paced by the drain](small-rows-outran-the-drain.md). That ma
 A node now stays busy until the last of its long entries is stored, and a rest counts that time and begins then.
 `the_rest_after_a_long_entry_counts_the_time_to_store_it_and_begins_then` failed before. Writes that cannot be sent in time are also [refused unsent](../../decisions/speed/one-fair-queue.md).
 In one run each, on eight busy cores, the bystander waited 1.8 s before and 1.7 s after, a node took 2.5 and 1.3 GB, and 49 and 4 of the flood's writes ended in doubt.
-So the wait is no shorter, and the issue stays open.
+So the wait is no shorter, and the bug stays open.

@@ -1,7 +1,7 @@
 # One writer of a table with many shards filled a node's memory
 
 ## How it showed
-In the second session's search for issue 24. A client made a table of 16 shards, and wrote rows of 100 KB to all of them. The node was over 3 GB
+In [the search for costly inputs](../../searches/costly-inputs.md). A client made a table of 16 shards, and wrote rows of 100 KB to all of them. The node was over 3 GB
 after 2.2 GB of rows. It was a known limit, but a client chooses both the shards and the rate.
 
 ## Cause

@@ -8,7 +8,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [D13: after `recover`, a lock's true holder was fenced out](d13-recover-fences-out-holders.md)
 - [D13: `recover` waited an hour for a replica that had left](d13-recover-waits-for-leaver.md)
 - [`recover` found no MetaStore, on an empty node whose only seed was empty too](recover-on-a-node-that-knew-nobody.md)
-- [A store of an earlier recovery played on after a later one (partly open)](store-of-an-earlier-recovery.md)
+- [A store of an earlier recovery played on after a later one](store-of-an-earlier-recovery.md) (replaced)
 - [A split that began during `recover` left its child down](split-during-recovery.md)
 - [A third recovery went on from a store of the first](third-recovery-chose-the-first.md)
 - [Two recoveries gave out the same IDs](two-recoveries-one-id.md)
@@ -18,7 +18,7 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [`recover` left out the entries of a log whose move no node had saved](recover-loses-a-moved-log.md)
 - [`recover` left out the child of a split that no node had saved](recover-loses-a-split.md)
 - [`recover` left out a child whose elder was lost](recover-loses-a-younger-child.md)
-- [A lost child came back empty, though its parent's store had its rows (partly open)](lost-child-came-back-empty.md)
+- [A lost child came back empty, though its parent's store had its rows](lost-child-came-back-empty.md) (replaced)
 - [`recover` left out trimmed entries that a running node still held](recover-skips-trimmed-entries.md)
 - [A former replica dropped the last copies of entries that its store needed](former-replica-dropped-the-last-entries.md)
 - [`recover` did not end beside an adopted store and an unfinished split](recover-stuck-at-a-fork.md)

@@ -1,3 +1,5 @@
+Replaced by [a `recover` that surveys, plans and applies](../../decisions/cluster/recover-plans-and-applies.md). What is called open below was so at the time: [the known issues](../../../docs/known-issues.md) have what is open today.
+
 # A lost child came back empty, though its parent's store had its rows
 
 ## How it showed

@@ -1,3 +1,5 @@
+Replaced by [marks](../../decisions/log/marks.md). What is called open below was so at the time: [the known issues](../../../docs/known-issues.md) have what is open today.
+
 # A store of an earlier recovery played on after a later one
 
 ## How it showed

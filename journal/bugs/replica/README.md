@@ -60,6 +60,6 @@ Each entry is as it was written. [The known issues](../../../docs/known-issues.m
 - [After a pause of its machine, a lone node ended lives early](lone-node-ended-lives-early.md)
 - [A replica that waited at a fork failed its ZooKeeper and etcd clients](replica-at-a-fork-failed-its-clients.md)
 - [A replica behind a trim took no snapshot while the MetaStore was down](trimmed-replica-waited-for-the-meta-store.md)
-- [In a log that was ahead, another node's count ended rows early (partly open)](another-nodes-count-ended-rows.md)
+- [In a log that was ahead, another node's count ended rows early](another-nodes-count-ended-rows.md) (replaced)
 - [One failed compaction ended back pressure until a restart](failed-compaction-ended-back-pressure.md)
 - [A store stayed locked after a full disk](store-stayed-locked-after-a-full-disk.md)

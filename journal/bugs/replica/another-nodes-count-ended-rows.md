@@ -1,4 +1,6 @@
-# In a log that was ahead, another node's count ended rows early (partly open)
+Replaced by [lifetimes with no poll before a write](../../decisions/replica/lifetimes.md). What is called open below was so at the time: [the known issues](../../../docs/known-issues.md) have what is open today.
+
+# In a log that was ahead, another node's count ended rows early
 
 Found by an independent tester (a model): `lagging_count_ends_rows_early`.
 

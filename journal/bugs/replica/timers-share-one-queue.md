@@ -11,7 +11,7 @@ A shard's timers fire in the order of their times, 256 in an entry, and have no 
 expiry, and the steps of an index, of a large deletion, and of the end of a large session or lease. It takes longer where commits do.
 
 ## Why it is open
-Which timers an entry fires is a rule that all replicas must share, so turns between clients need a new format, and an owner in each timer. No such change could be begun so late in the round.
+Which timers an entry fires is a rule that all replicas must share, so turns between clients need a new format, and an owner in each timer. No such change could be begun so near the release.
 More ticks at once would need none, but would take that time from the shard's writes. Neither was tried. A lower `ttl_nodes_max` shortens the wait.
 
 ## Test

@@ -20,5 +20,5 @@ A new file, which e51ed8b ignores. A node does not start if it cannot read it, a
 Run: a node was killed eight times about when it noted a revocation, and four times found half a draft. Then it started on a blank folder, and on
 one with only `revoked`. It always came back, and refused the key. e51ed8b started beside that file too. Only read: a restore never lists the top of a data folder.
 
-Run again late in the round, on three nodes: a revoked key got nothing from the table, etcd and ZooKeeper ports, on open connections or new ones, nor from HTTP. That held
+Run again before the release, on three nodes: a revoked key got nothing from the table, etcd and ZooKeeper ports, on open connections or new ones, nor from HTTP. That held
 with the list removed, and after a restart.

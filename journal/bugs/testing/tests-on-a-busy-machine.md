@@ -32,7 +32,7 @@ for nearly all of that time. The limit is still 55 s. Only at that slowest rate,
 quarter of the limit, may it take up to 110 s. The seed passes on e51ed8b's system with this check.
 
 ## `kit::sharded::a_wrong_hash_in_key_is_caught`: the kit missed a flaw in nearly idle runs
-This came up in this round. The kit caught a key without its hash only once two keys had eight writes each, which two of the test's four seeds
+This came up too. The kit caught a key without its hash only once two keys had eight writes each, which two of the test's four seeds
 reach or miss by chance. The kit now also catches it when most such keys are written three times, each for one partition. The test is unchanged.
 
 ## Attacked
@@ -47,7 +47,7 @@ By a reviewer who did not write these.
   miss of a call that was due in the last phase, fails it as before. It is *not quite* as strict for a miss of an earlier call: that is forgiven
   for as long as the thread's own time lags. In three runs at a load average of 10 to 30 the lag was 0.29 to 0.31 s, of which 0.25 s is the grace in
   which the surge is still sent, and no call missed in the last 4 s. The lag has no bound, and grows also when the client's own work keeps the thread
-  behind. The two unit tests had dropped two checks of the one that they replaced (which was of this round): of a shed call, and that a miss is
+  behind. The two unit tests had dropped two checks of the one that they replaced (which was itself new): of a shed call, and that a miss is
   counted only once. They have both again.
 
 ## What still fails on a starved machine

@@ -12,24 +12,23 @@
 - [A zone is lost, and returns](a-zone-is-lost.md)
 - [Quick for the dead, patient with the slow](quick-for-the-dead.md)
 - [TLS and rights](tls-and-rights.md)
-- [Backup as rows and log, with the archive as the only record](backup.md)
+- [Backup as rows and log, with the archive as the only record](backup.md) (replaced in part)
 - [Restore points in place of moments](restore-points.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)
 - [Tokens leap to a floor that follows the clock](token-floors.md)
-- [Restoring tables from their shards](restoring-tables-from-their-shards.md)
+- [Restoring tables from their shards](restoring-tables-from-their-shards.md) (replaced)
 - [When an import may resume](resuming-an-import.md)
-- [Serving, by evidence of progress](serving-by-evidence.md)
+- [Serving, by evidence of progress](serving-by-evidence.md) (replaced in part)
 - [Stopping politely, and formats that can change](stopping-politely.md)
 - [The console, and status in words](console.md)
 - [Failing a node that makes no progress](nodes-that-make-no-progress.md)
 - [Healing after a failed write](healing-after-a-failed-write.md)
-- [Going on after too many disks are lost](going-on-after-lost-disks.md)
-- [A release runs only beside the one before it](running-beside-one-release.md)
+- [Going on after too many disks are lost](going-on-after-lost-disks.md) (replaced in part)
+- [A release runs only beside the one before it](running-beside-one-release.md) (replaced in part)
 - [`recover` surveys, plans and applies](recover-plans-and-applies.md)
 - [`recover` gives up only what the operator names](recover-gives-up-only-what-is-named.md)
 - [Importing CSV and plain JSON lines](importing-csv.md)
 - [Histories that diverge are refused, not ranked](histories-that-diverge.md)
-- [`recover` gives up only what the operator has seen](recover-gives-up-only-what-is-named.md)
 - [Holding an upgrade open, and waiting beside an early release](holding-an-upgrade-open.md)
 - [The audit log is lines in each node's own log](audit-log.md)
 - [Finding hot keys from a sample](finding-hot-keys.md)

@@ -1,6 +1,6 @@
-# Backup as rows and log, with the archive as the only record
+Replaced in part by [restore points](restore-points.md). A restore no longer cuts at a time, or refuses the moments around a split.
 
-[Restore points](restore-points.md) have replaced its cutting at a time, and its refusal of the moments around a split.
+# Backup as rows and log, with the archive as the only record
 
 **The problem.** Every database needs a restore to any moment, with no code of its own for it, and no cost while
 backups are off. None of the options below was measured against another; they were settled by argument.

@@ -1,3 +1,5 @@
+Replaced in part by [a `recover` that surveys, plans and applies](recover-plans-and-applies.md). The gap in positions stays.
+
 # Going on after too many disks are lost
 
 All of this was reasoned, and then tested on real processes (`tests/processes/recover.rs`) and, for the

@@ -1,6 +1,6 @@
-# Quotas and `stratum top` were held back once
+Replaced by [quotas](quotas.md). They have landed, and all that is open below is mended.
 
-**Replaced by [quotas](quotas.md#landing-it): they have landed, and all that is open below is mended.**
+# Quotas and `stratum top` were held back once
 
 *2027-01-10.* Commit 5ad4dd0c has them, with the console's Top page and metrics by table. It is in the history, and none of its changes is in the tree.
 `git diff 1ef5fd80 5ad4dd0c` is the whole feature, with its guide and its own journal entries. Only the audit log has landed.

@@ -1,6 +1,6 @@
-# Restoring tables from their shards
+Replaced by [restore points](restore-points.md). It still holds for archives from before format 8.
 
-[Restore points](restore-points.md) have replaced this, but for archives from before format 8.
+# Restoring tables from their shards
 
 2027-01-01
 

@@ -1,6 +1,6 @@
-# A release runs only beside the one before it
+Replaced in part by [a table of features, and a floor at format 7](features-and-one-release.md).
 
-*Replaced in part by [a table of features, and a floor at format 7](features-and-one-release.md).*
+# A release runs only beside the one before it
 
 **The problem.** About twenty places asked whether a peer might still run e51ed8b. Frontends chose an older command, cursors were
 padded by 6 KiB so that the old program would refuse them, a watch kept track of which spans came from its client, and one check of

@@ -1,3 +1,5 @@
+Replaced in part by [one answer to "can this replica serve?"](../replica/one-answer-to-can-it-serve.md). The probes stay, as one of its sensors.
+
 # Serving, by evidence of progress
 
 2027-01-01

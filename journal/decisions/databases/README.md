@@ -9,7 +9,7 @@
 - [Going back, and names used twice](going-back-and-names-used-twice.md)
 - [JSON over HTTP, and the Python client](json-and-python.md)
 - [The namespace in the store](the-namespace-in-the-store.md)
-- [Ordering and watches in the namespace](ordering-and-watches-in-the-namespace.md)
+- [Ordering and watches in the namespace](ordering-and-watches-in-the-namespace.md) (replaced in part)
 - [The key-value store](the-key-value-store.md)
 - [Fencing a whole table](fencing-a-whole-table.md)
 - [Users and passwords](users-and-passwords.md)

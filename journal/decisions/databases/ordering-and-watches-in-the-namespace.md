@@ -1,3 +1,5 @@
+Replaced in part by [parked reads](parked-reads.md).
+
 # Ordering and watches in the namespace
 
 The design was reasoned, and the alternatives were not built. What was measured is at the end.

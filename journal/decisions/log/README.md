@@ -2,12 +2,12 @@
 
 - [The loglet protocol](loglet-protocol.md)
 - [Resolving appends by reading](resolving-appends-by-reading.md)
-- [The restart rule for log servers](restart-rule.md)
+- [The restart rule for log servers](restart-rule.md) (replaced in part)
 - [A position carries its segment](marks.md)
 - [A seal counts the unsure, and `resume` ends its wait](a-seal-counts-the-unsure.md)
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md)
-- [The MetaStore's restart rule](meta-store-restart-rule.md)
+- [The MetaStore's restart rule](meta-store-restart-rule.md) (replaced)
 - [A voter is one life, and refounding takes everybody](a-voter-is-one-life.md)
 - [Restarting beside the dead](restarting-beside-the-dead.md)
 - [Sealing out a node whose disk is bad](sealing-out-bad-disks.md)

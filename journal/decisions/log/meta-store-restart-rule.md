@@ -1,6 +1,6 @@
-# The MetaStore's restart rule
+Replaced by [one life for each voter](a-voter-is-one-life.md). The code that this describes is in a142a9c6.
 
-**Replaced by [one life for each voter](a-voter-is-one-life.md).** The code that this describes is in a142a9c6.
+# The MetaStore's restart rule
 
 `log/meta/src/member/{restart,large_quorum,gate}.rs`. The model is in
 [protocol-models.md](../testing/protocol-models.md).

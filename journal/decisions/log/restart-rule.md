@@ -1,6 +1,6 @@
-# The restart rule for log servers
+Replaced in part by [a seal that counts the unsure](a-seal-counts-the-unsure.md). The count below, and `rollbacks_tolerated`, are gone.
 
-The count below, and `rollbacks_tolerated`, were [replaced](a-seal-counts-the-unsure.md).
+# The restart rule for log servers
 
 Code: `log/loglets/src/native/membership.rs`. Tests: `log/loglets/tests/log/disks.rs`. The MetaStore has a
 rule of its own. The choices here were reasoned, then checked by the model (`../testing/protocol-models.md`).

@@ -6,8 +6,8 @@
 - [One subscription core, and a change log for any database](one-subscription-core.md)
 - [What a crowd of watchers costs](crowds-of-watchers.md)
 - [A test kit that needs no model](test-kit.md)
-- [Fencing](fencing.md)
+- [Fencing](fencing.md) (replaced in part)
 - [Transactions across shards](transactions.md)
 - [A loglet on etcd](etcd-loglet.md)
 - [Named instances](instances.md)
-- [Every node takes ZooKeeper and etcd clients](relays.md)
+- [Every node takes ZooKeeper and etcd clients](relays.md) (replaced)

@@ -1,3 +1,5 @@
+Replaced in part by [fencing a whole table](../databases/fencing-a-whole-table.md). A token no longer holds for one shard alone.
+
 # Fencing
 
 **The problem.** A lock cannot stop a holder that is paused between its last check and its write. `stratum ns lock` handed

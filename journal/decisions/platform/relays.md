@@ -1,3 +1,5 @@
+Replaced by [gateways for ZooKeeper's clients](../databases/gateways.md) and [for etcd's](../databases/etcd-gateways.md). Relays serve only until format 8 is final.
+
 # Every node takes ZooKeeper and etcd clients
 
 ## The problem

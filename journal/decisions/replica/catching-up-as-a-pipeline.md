@@ -1,3 +1,5 @@
+Replaced in part by [catching up without a throttle](catching-up-without-a-throttle.md).
+
 # Catching up as a pipeline
 
 It goes on from [catching up in rounds](catching-up-in-rounds.md). It did not meet its aim, and [a later entry](catching-up-without-a-throttle.md) deletes the throttle.

@@ -1,6 +1,6 @@
-# Catching up in rounds
+Replaced in part by [a pipeline](catching-up-as-a-pipeline.md). That changes when rounds run and end.
 
-[A later entry](catching-up-as-a-pipeline.md) changes when rounds run and end.
+# Catching up in rounds
 
 Code: `replica/services/src/snapshot`, `replica/store/src/rocks/increments.rs` and `replica/stack/src/replica/shortcut.rs`.
 

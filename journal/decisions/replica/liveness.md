@@ -1,3 +1,5 @@
+Replaced in part by [one clock for expiry](one-clock-for-expiry.md). Terms, and renewals that stay out of the log, are as here.
+
 # Liveness
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced in part by [roles and services](roles-and-services.md). Snapshot and trim are no longer layers. [The architecture](../../../docs/architecture.md#the-layers) has the order of today.
+
 # The order of the layers
 
 Bottom up: observe, snapshot, trim, lease, checksum, time, liveness, batching, sessions, fencing, then the

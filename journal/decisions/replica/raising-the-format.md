@@ -1,3 +1,5 @@
+Replaced in part by [running beside one release](../cluster/running-beside-one-release.md) and [a table of features](../cluster/features-and-one-release.md). An entry still raises each shard's format.
+
 # Mending `apply` without changing old entries
 
 Several bugs were in `apply` itself. To mend them in place would make entries that are already in a log replay to another state, and

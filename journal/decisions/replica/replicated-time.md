@@ -1,3 +1,5 @@
+Replaced by [a majority's poll](time-by-a-majoritys-poll.md) and [lifetimes with no poll before a write](lifetimes.md).
+
 # Replicated time
 
 ## The problem

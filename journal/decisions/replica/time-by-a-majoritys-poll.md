@@ -1,3 +1,5 @@
+Replaced in part by [time between two bounds](time-between-two-bounds.md) and [lifetimes with no poll before a write](lifetimes.md). The poll of a majority stays.
+
 # Time by a majority's poll
 
 ## The problem

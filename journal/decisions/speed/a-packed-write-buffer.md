@@ -1,3 +1,5 @@
+Replaced by [one table of rows](one-table-of-rows.md).
+
 # A packed write buffer
 
 *2027-01-01.* Code: `replica/store/src/buffered/{buffer,stripe,chunks}.rs`.

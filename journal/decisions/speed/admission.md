@@ -1,3 +1,5 @@
+Replaced in part by [measured shares of the threads](fair-threads.md). The budgets of memory stay.
+
 # Admission: one memory budget for every frontend
 
 2027-01-01

@@ -1,3 +1,5 @@
+Replaced in part by [one loop](one-loop.md) and [the write round](the-write-round.md).
+
 # Beats, fewer rounds and gentle compaction
 
 ## The problem

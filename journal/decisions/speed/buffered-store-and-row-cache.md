@@ -1,3 +1,5 @@
+Replaced in part by [one table of rows](one-table-of-rows.md). The store still buffers its writes.
+
 # Buffering the store's writes, and caching hot rows
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced in part by [read rounds of the node](read-rounds-of-the-node.md) and [the write round](the-write-round.md).
+
 # Fewer rounds, and one write to a peer in a turn
 
 *2027-01-08.* Code: `base/host/src/pace.rs`, `base/net/src/link.rs`, `log/log/src/virtual_log/barrier.rs`, `replica/stack/src/replica/barriers.rs`.

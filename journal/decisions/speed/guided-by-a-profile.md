@@ -1,3 +1,5 @@
+Replaced by [a profile-guided build](a-profile-guided-build.md).
+
 # Guiding the release build by a profile
 
 *2027-01-08.* **Not yet in use.** 0e239fbb has the training script, the wrapper and a profile of 676 KB.

@@ -1,3 +1,5 @@
+Replaced in part by [leases that are off by default](../replica/leases-off-by-default.md).
+
 # One leaseholder, several, or none
 
 One holder stays. It makes reads cheapest and costs steady writes nothing that we could measure. It

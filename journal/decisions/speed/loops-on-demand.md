@@ -1,3 +1,5 @@
+Replaced in part by [fewer loops](fewer-loops-and-honest-gaps.md). The one run queue stays.
+
 # One run queue, and loops that come when they are needed
 
 *2027-01-08.* Code: `base/host/src/real/loops`. It follows [the first loop](one-loop.md).

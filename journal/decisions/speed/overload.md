@@ -1,3 +1,5 @@
+Replaced in part by [one fair queue](one-fair-queue.md).
+
 # Overload, and large requests among small ones
 
 Unless a figure says "quiet", it is from a shared machine with a load average of 80 to 110, where a

@@ -1,3 +1,5 @@
+Replaced in part by [one loop](one-loop.md). Control work is still kept apart, but has no thread of its own.
+
 # Control apart from clients, and clients on few threads
 
 *2027-01-01.* Code: `base/host/src/control.rs`, `base/host/src/real/workers.rs`.
@@ -16,7 +18,7 @@ The log stays on that thread, since seals and renewals go through it. So it stil
 
 ## What we measured
 The referee's `kestrel.json` for 20 s, five nodes on a quiet 32-core EPYC virtual machine. One run each, but for the first row. Rows from
-different sessions ran on different machines, and the fifth onward also have the serving path. The switches were never committed.
+different trials ran on different machines, and the fifth onward also have the serving path. The switches were never committed.
 
 | 200,000 ops/s | cores | read p99, ms | write p99, ms | wake-ups a second, control and clients |
 | --- | --- | --- | --- | --- |

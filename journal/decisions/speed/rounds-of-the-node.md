@@ -1,6 +1,6 @@
 # A budget of rounds for the whole node
 
-**Tried, and not kept.** It is fd3315a8, on the branch `tried/rounds-of-the-node`.
+**Tried, and not kept.** It is fd3315a8.
 
 ## The problem
 Five shards cost 38% more than one under Kestrel's mix, and the target is 15%. With 12,000 puts a second and nothing else, they cost 63 to 96% more,

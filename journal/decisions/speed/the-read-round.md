@@ -1,3 +1,5 @@
+Replaced in part by [read rounds of the node](read-rounds-of-the-node.md). Its rule stays.
+
 # The read round
 
 **The problem.** [With leases off](../replica/leases-off-by-default.md), `seek` on `kestrel.json` fell from about 310,000 operations a

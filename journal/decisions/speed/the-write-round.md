@@ -71,7 +71,7 @@ Both trials' commits have these. `kestrel.json` at 200,000, with the old read ro
 Counting loops saved 7% of `many-clients.json` (3.14 cores to 2.91). On `one-shard.json` no doorbell or longer nap saved anything (0.90 to 0.95 against 0.86).
 
 **The fourth row meets the goals for both medians, at no cost, and was not kept.** This kernel lacks `sched_vcpu_pack`. The idle machine's has it, and there [woken loops lost](where-a-read-waits.md) although they had won on a shared one.
-Our one session on that machine gave no figures. Two trials outran our script's limit of 230 s, and the three after them failed in the referee's preload. **The cause of that is not known.** The script had cut the
+Our one try on that machine gave no figures. Two trials outran our script's limit of 230 s, and the three after them failed in the referee's preload. **The cause of that is not known.** The script had cut the
 message short, and neither that build nor a trial that was ended so reproduced it here. The next step is to run that commit's `scripts/trials` there, with a longer limit.
 
 ## Against the goals

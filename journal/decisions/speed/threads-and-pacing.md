@@ -1,3 +1,5 @@
+Replaced by [one loop](one-loop.md) and [the write round](the-write-round.md).
+
 # Threads, pacing and follower reads
 
 ## The problem

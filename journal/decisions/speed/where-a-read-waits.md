@@ -10,7 +10,7 @@ in random order. Every answer was checked, but most runs left out the closing `/
 apply threads were runnable and on no core, on average, from `schedstat`.
 
 - **The shared machine** gave the servers ten cores and the referee four, while its other 18 compiled.
-- **The idle machine** gave the servers 19 and the referee 13. Two sessions there showed nothing, since the host withheld 59 to 306 CPU-seconds from each run.
+- **The idle machine** gave the servers 19 and the referee 13. Two trials there showed nothing, since the host withheld 59 to 306 CPU-seconds from each run.
 
 ## The stages today
 Kestrel at 300,000 on the shared machine, at the sequencer. The median read took 3.0 ms. The stages' medians do not add up exactly.

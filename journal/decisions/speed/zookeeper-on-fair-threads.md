@@ -1,3 +1,5 @@
+Replaced in part by [one loop](one-loop.md). ZooKeeper has no threads of its own any more.
+
 # ZooKeeper on fair threads
 
 *2027-01-01.* Code: `databases/namespace/src/frontend`, above all `connection/exchange.rs`. The fan-out has since

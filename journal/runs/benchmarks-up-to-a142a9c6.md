@@ -559,7 +559,7 @@ So the network is the likely cause of both misses, but we have not shown that St
 Five servers set up as in [operations](../../docs/operations.md), with default tuning, and clients on other machines.
 All are AMD EPYC virtual machines whose traffic goes through tunnels, with round trips of 1 to 3 ms. Speeds
 differ between machines and between runs. `$TABLES` and `$ZOOKEEPERS` list the servers' frontends, and
-`faults` is a file of the times at which they were harmed ([chaos](../../docs/chaos.md)).
+`faults` is a file of the times at which they were harmed ([chaos](../../testing/lab/README.md)).
 
 ### Power loss
 

@@ -2,7 +2,7 @@
 """O9: no restore has a write without one that was acknowledged before it began.
 
 No two wall clocks are within an hour of each other. Clients write in turn to a table of several shards, the namespace and a named
-instance, while nodes are killed and frozen, shards split, and tables and instances are made and dropped. Then points are restored,
+instance, while nodes are killed, their disks hang, shards split, and tables and instances are made and dropped. Then points are restored,
 each onto a node of its own. RESTORES says how many (default 12).
 """
 import itertools
@@ -11,12 +11,13 @@ import os
 import random
 import time
 
-from common import SMALL, Cluster, in_background, need, say, verdict, wait_for, wire
+from common import SMALL, Cluster, clusters, in_background, need, say, verdict, wait_for, wire
 from lib.false_clocks import ClockedCluster
 from lib.instance_backups import OTHER_PORT, PORT, keys, put, store_at
 
 HOURS = {"n1": -7, "n2": -2, "n3": 0, "n4": 3, "n5": 9}
-cluster = ClockedCluster(shards=3, tune=SMALL, ahead={name: 3600 * hours for name, hours in HOURS.items()})
+clusters.private_mounts()
+cluster = ClockedCluster(shards=3, tune=SMALL, disk=("ext4", 2000), ahead={name: 3600 * hours for name, hours in HOURS.items()})
 cluster.ok("PUT", "/v1/tables/t")
 cluster.must("instance", "create", "kv", "side", "--port", PORT)
 cluster.must("backup", "start", folder := f"{cluster.root}/backup", "--ship-every", "250ms", "--snapshot-every", "20s")

@@ -52,7 +52,7 @@ To rebuild every index after any loss would stop all unique inserts in a large c
 
 ## Figures
 Five nodes with 16 shards, and [the client](../../../clients/rust/examples/look_ups.rs), on 10 or 12 cores of a machine that was busy with other work. Rows have 500 bytes, and are in memory.
-[A script](../../../scripts/benchmarks/global_indexes.py) runs it. CPU is that of all nodes, for each call, in three runs in turn. Trust only the ratios.
+`scripts/benchmark look_ups` runs it. CPU is that of all nodes, for each call, in three runs in turn. Trust only the ratios.
 
 | | a get | a unique look-up | ratio |
 | --- | --- | --- | --- |

@@ -59,12 +59,26 @@ Five nodes with 16 shards, and [the client](../../../clients/rust/examples/look_
 | 30,000 a second | 35, 31, 48 µs | 36, 47, 55 µs | 1.0 to 1.5 |
 | a flood, with 8,192 in flight | 4.2, 4.2, 4.2 µs | 16.7, 17.7, 17.1 µs | 4.1 |
 
-**The goal was 3 gets, which a flood misses.** The first row flatters: most of that is what the nodes spend however few calls come, and the client fell behind on look-ups, which made their batches larger.
-In the flood's profile, barriers, the kernel and the allocator have 58%, and SHA-256 0.3%. Each shard's batch of first reads scatters over all shards again, so the second reads get a barrier for every few.
-Commit 2dea0f85 lets those share any barrier of their stream that began after their call came. It is not merged, and has not been measured: it changes when a read is fresh, and no independent check had tried it.
+**The goal was 3 gets, which that flood missed.** The first row flatters: most of that is what the nodes spend however few calls come, and the client fell behind on look-ups, which made their batches larger.
 
 A build on 100,000 rows added 3,800 to 5,700 a second, beside gets and indexed writes, none of which failed. Their medians rose to 18 to 32 ms and 58 to 110 ms, so a build is not gentle on nodes that are short of cores.
 A put that moves nothing costs up to a quarter more than with no index. What a table without an index pays was not measured: it is a few branches in each call, and one timer a second on each node.
+
+## Making a look-up cheaper
+I had blamed the second reads' barriers, which scatter over all shards a few at a time. They were the smallest of three causes. No function had over 6% of the profile, and the allocator had 12%.
+These are floods on 20,000 rows and 12 cores of a busy machine, three for each build in turn. 5fce2913 has the switches.
+
+| change | a look-up, µs | in gets |
+| --- | --- | --- |
+| as it was | 16.7, 15.5, 15.1 | 4.1 |
+| the second read shares any barrier of its stream that began after its call came | 14.8, 14.5, 15.7 | 3.7 |
+| the claim is prefetched and read where it lies, and the table's features are decoded only when they change | 13.0, 11.7, 12.8 | 3.0 |
+| the same, on a busier machine | 13.4, 14.0, 14.9 | 3.1 |
+| a look-up of one value that is like the turn's last is neither decoded nor checked again, which saves 7 allocations of 11 | 12.2, 12.2, 12.2 | 2.6 |
+
+With a shared barrier the row may be read from an earlier state than its claim. That is still within the call, and the row counts only if it has the value, so no other row had it then.
+
+**To read the claim with no barrier, as a hint, was not built.** It would save a round trip. But once one shard has heard of a drop every value there is free, and the row's shard may not know, so the hint could give one row of two.
 
 ## What is left
 - **Times to live.** Expiry happens in `apply`, which cannot start a transaction. The likeliest design has it note such a row as overdue, and the builder delete it by a planned write. That needs a cursor past the deleted notes,

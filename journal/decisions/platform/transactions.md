@@ -20,7 +20,7 @@ The cure had to be one layer, for every sharded database, and cost nothing while
 - **A database opts in by `Served::transacting`**, and not by a constant, since it must also accept the jobs.
 - **An attempt names its shard's era, so `recover` need not raise the floor.** A recovery may lose the very entry that raised it.
 - **`since` comes only from a view that owns the decider.** After a split, a parent's positions say nothing of its child's.
-- **A read waits for an intent that is older than its barrier.** The model also checks asking the decider, which is not built.
+- **A read waits for an intent that is older than its barrier,** and [meanwhile asks the decider](#reads-that-ask).
 - **A lone Prepare may wait for an older attempt**, since it holds nothing.
 - **A coordinator has its own task, and a place in a queue lapses.** Otherwise a client that stops reading its replies would hold partitions.
 - **A promised part skips the limits on sizes** that a later, longer version number could pass.
@@ -89,7 +89,7 @@ On a machine whose scheduler alone made commits take 30 ms, the window left 40% 
 **That did not cure an overload with skew**, which I had expected it to. Three Decides were sent for each transaction that was done. A partition with a queue is always held, by one that has waited and is therefore older,
 so by T8 all that it decides gave way and began again, each time holding another partition.
 
-So **T8 has changed: a Decide gives way to an older holder only after as long again as its attempt has taken**, and 100 ms at most. A deadlock still ends by the younger's abort. T1 to T7 allow an abort at any time or none.
+So **T8 was changed: a Decide gave way to an older holder only after as long again as its attempt had taken**, and 100 ms at most. A deadlock still ends by the younger's abort. T1 to T7 allow an abort at any time or none.
 The design's simulation of contention, with a patience of three commits, gave these p99s and aborts for each transaction:
 
 | at Zipf 0.99 | at once | with patience |
@@ -100,10 +100,51 @@ The design's simulation of contention, with a patience of three commits, gave th
 | two parts, 2,000 a second, and **any part first** | 157 ms, 0.62 | **406 ms, 1.47** |
 
 The last is the price: real deadlocks last longer, for callers who name busy partitions in both orders. On ten cores of a crowded machine, offered 16,000 at Zipf 0.99, it did 8,500 and 10,800 a second against 6,000 and 6,400.
-It has not been timed on a quiet one.
+
+## Overload with skew, again
+The shared machine could not tell a closed window from wasted work. So [the real code ran in simulated time](../../../cluster/serving/tests/transactions.rs), with commits of 5 ms, no limit on CPU, and clients that back off.
+**Contention alone caused no collapse**: offered 60,000 a second at Zipf 1, it did 59,000. But it sent half as many Decides again as it needed, and a real cluster pays for those in CPU. Each row is two seconds.
+
+| two parts, 60,000 a second | done | Decides sent | began again |
+| --- | --- | --- | --- |
+| as it was | 111,600 | 168,400 | 25,000 |
+| no Decide is sent to a partition that is seen to be held | 111,000 | 113,000 | **64,800** |
+| and it waits for 25 ms before it gives way | 112,600 | 113,800 | 231 |
+| and for 100 ms | 112,400 | 113,500 | 69 |
+
+The first change alone made things worse, since the wasted commit had been most of the patience. A holder of a busy partition is itself waiting to decide at a busier one, so a hold there lasts four to six commits.
+
+Long patience had been ruled out because real deadlocks then last. But nearly all of those are between two attempts, and an intent names its decider. **So a Decide gives way at once to an older holder that decides at one of its own places**,
+and to any other after five times what its Prepares took, from 25 to 100 ms. With any part first, at 2,000 a second, the p99 fell from 238 ms to 64.
+
+With more parts the waste is in Prepares, which gave way at once. They now wait for 12 ms first.
+
+| | began again: as it was | with Decides' patience | and Prepares' | and the contested part alone first |
+| --- | --- | --- | --- | --- |
+| three parts, 3,000 a second | 540 | 435 | 42 | 39 |
+| four parts, 2,000 | 816 | 934 | 195 | 63 |
+| four parts, 5,000 | 15,600 | 16,100 | 7,500 | 5,100 |
+| its p99, and its rate | 830 ms; 4,930 | 865; 4,820 | 449; 4,820 | 1,119; 4,340 |
+| four parts, 15,000 | 111,600 | 114,200 | 76,300 | 13,700 |
+| its rate | 11,990 | 12,430 | 12,080 | 11,630 |
+
+**The last column was not kept** (5fce2913, `K_EARLY`). A retry there queues for the part that stopped it while it holds nothing, and then prepares the rest. That halves the Prepares in the worst overload, but a busy
+partition is then held for one commit more, so fewer get done at every rate. To do so only from the second or third retry on gave figures in between.
+
+## Reads that ask
+At 5,000 a second and Zipf 0.99, a hold of 12 ms meets about 2.4% of plain reads, by arithmetic. So the p99 was that of the reads that waited, and was the length of a hold.
+
+| option | outcome |
+| --- | --- |
+| to hold rows, and not partitions | Not built. The benchmark reads another row than it transfers, so it would have passed, and readers of a busy balance would have gained nothing. |
+| rounds that are closer | They cost every workload CPU. |
+| to skip the second barrier when no Forget can have passed | Not built. It is a new rule, and saves a round trip of the two. |
+| **to ask the decider, and pass a second barrier** | It was in the model already. The read goes on at the release, if that comes first. |
+
+A view now has the IDs of its shard's records, where it had their count. The layer's own list may be ahead of the view, and may have dropped a record for a split that the view does not show yet.
+Scans of a table and look-ups still only wait, since they may meet many intents.
 
 ## What is left
-- An overload with skew still wastes about half of its Decides. Those that are refused as held could close the window, or wait before they prepare.
-- Plain reads' p99 beside skewed transactions is just over 10 ms. About 1% meet an intent, and wait for up to two commits. Reads that ask the decider are modelled, and not built.
+- Transactions of four or more parts that are offered three times too fast send three Prepares for each that counts.
 - 80,000 a second would take 32 cores for the servers alone. A repeat prepares before its session answers. Read-only transactions go through the log.
-- The command line takes no ID of the caller's own. Transactions across databases, and a Java client.
+- The command line takes no ID of the caller's own. Transactions across databases.

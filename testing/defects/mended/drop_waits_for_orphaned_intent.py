@@ -66,12 +66,13 @@ need(wait_for(lambda: not cluster.unhealthy(), 60), "health does not return")
 say("every node is healthy again")
 
 
-def get():
-    return cluster.http("GET", f"/v1/tables/{kept}/rows/bystander/", node=door)
+def scan():
+    """A get would pass an intent whose transaction is undecided."""
+    return cluster.http("GET", f"/v1/tables/{kept}/rows", node=door)
 
 
-is_free = wait_for(lambda: get()[0] == 200, 30)
+is_free = wait_for(lambda: scan()[0] == 200, 30)
 dropped = cluster.http("DELETE", f"/v1/tables/{doomed}", node=door, timeout=10)
 say(dropped, cluster.findings(door))
-verdict([not is_free and f"30 s later, a partition of another table is still held: {get()}",
+verdict([not is_free and f"30 s later, a partition of another table is still held: {scan()}",
          dropped[0] not in (200, 404) and f"the drop never ends: {dropped}"], "the drop ended, and nothing stays held")

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use stratum_client::{Client, Error, LookUp, Mutation, Table, Transaction, Value};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
+use stratum_table_api::pb::value::Kind;
 use stratum_table_api::pb::{self, Code};
 
 use crate::cluster::{Cluster, NO_REPLICA, TABLE};
@@ -90,6 +91,41 @@ async fn every_kind_of_change_moves_a_claim_and_a_duplicate_changes_nothing() {
     table.delete(("b", "")).await.unwrap();
     for value in [1, 2, 5] {
         table.put((format!("c{value}"), ""), [("v", value)]).await.unwrap();
+    }
+}
+
+/// All but the first of a turn are read where they lie, and their second reads share barriers.
+#[tokio::test]
+async fn look_ups_that_come_together_each_get_their_own_row() {
+    let (cluster, _client, table) = start(&["v"], true).await;
+    build(&cluster, &table, &["w"], false).await.unwrap();
+    for number in 0..8 {
+        table.put((format!("p{number}"), ""), [("v", number), ("w", number + 4)]).await.unwrap();
+    }
+    let asked = |tag: u64| (["v", "w", "x"][tag as usize / 12 % 3], tag as i64 % 12);
+    for node in [1, NO_REPLICA] {
+        let mut pipeline = Pipeline::open(cluster.stub(node).await).await;
+        pipeline.send((0..72).map(|tag| {
+            let (column, value) = asked(tag);
+            let values = [(column.into(), pb::Value { kind: Some(Kind::Integer(value)) })].into();
+            let look_up = pb::LookUpRequest { table: TABLE.into(), values, ..Default::default() };
+            (tag, Request::LookUp(look_up))
+        }));
+        for _ in 0..72 {
+            let (tag, response) = pipeline.next().await;
+            let number = match asked(tag) {
+                ("v", value) => value,
+                ("w", value) => value - 4,
+                _ => {
+                    assert_eq!(code(&response), Some(Code::Invalid));
+                    continue;
+                }
+            };
+            let Response::LookUp(page) = response else { panic!("{response:?}") };
+            let found = page.rows.into_iter().map(|row| row.key.unwrap().partition);
+            let expected = (0..8).contains(&number).then(|| format!("p{number}"));
+            assert_eq!(Vec::from_iter(found), Vec::from_iter(expected), "{:?}", asked(tag));
+        }
     }
 }
 

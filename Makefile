@@ -54,7 +54,7 @@ tools: compilers
 lint: quick-lint slow-lint
 
 # The Python client is type-checked by a test, in stratum/tests/processes/clients, since it must be built first.
-# The Go client's tests run from there too, since they need a cluster.
+# The Go and Java clients' tests run from there too, since they need a cluster.
 quick-lint: tools
 	scripts/generate-docs --check
 	$(LINTERS)/ruff check
@@ -63,6 +63,7 @@ quick-lint: tools
 	! gofmt -l testing clients/go | grep .
 	for module in audit referee compat/etcd; do go vet -C testing/$$module ./... || exit; done
 	go vet -C clients/go ./...
+	mvn --batch-mode --quiet --file clients/java -Dstratum.build=$(CURDIR)/target/java checkstyle:check
 	cargo fmt --all --check
 
 # Only one cargo works at a time, and the tests should not wait for this one.

@@ -8,6 +8,7 @@
 - [Global indexes](global-indexes.md)
 - [Going back, and names used twice](going-back-and-names-used-twice.md)
 - [JSON over HTTP, and the Python client](json-and-python.md)
+- [The Java client](java-client.md)
 - [The namespace in the store](the-namespace-in-the-store.md)
 - [Ordering and watches in the namespace](ordering-and-watches-in-the-namespace.md) (replaced in part)
 - [The key-value store](the-key-value-store.md)

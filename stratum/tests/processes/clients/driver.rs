@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::{go, python, rust};
+use super::{go, java, python, rust};
 
 /// Only something broken takes this long, even on a small and busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -30,6 +30,7 @@ pub enum Language {
     Rust,
     Go,
     Python,
+    Java,
 }
 
 #[derive(Clone)]
@@ -85,6 +86,7 @@ impl Driver {
             Language::Rust => Self::Here(rust::Driver::new(node)),
             Language::Go => Self::spawn(go::driver().arg(node)),
             Language::Python => Self::spawn(python::python().args(["tests/driver.py", node])),
+            Language::Java => Self::spawn(java::driver().arg(node)),
         }
     }
 

@@ -1,8 +1,9 @@
-//! The Rust, Go and Python clients of tables. Each faces the same faults, through a thin driver.
+//! The Rust, Go, Python and Java clients of tables. Each faces the same faults, through a thin driver.
 
 mod driver;
 mod failing_nodes;
 mod go;
+mod java;
 mod python;
 mod rust;
 mod scripted_failures;
@@ -33,6 +34,11 @@ macro_rules! for_every_client {
             #[test]
             fn python() {
                 super::$test(Language::Python);
+            }
+
+            #[test]
+            fn java() {
+                super::$test(Language::Java);
             }
         }
     )+};

@@ -1,0 +1,101 @@
+package stratum;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import stratum.StratumException.Kind;
+
+/** One run of the body of {@link Client#transaction}. It is for one thread. */
+public final class Draft {
+  private static final long PAUSE_MILLIS_MAX = 250;
+
+  private final Client client;
+  private final Map<RowName, Optional<Row>> read = new HashMap<>();
+
+  /** A mutation for each row that was read, which holds if the row is still so. */
+  private final Transaction checks = new Transaction();
+
+  private final Transaction writes = new Transaction();
+
+  private record RowName(String table, Key key) {}
+
+  private Draft(Client client) {
+    this.client = client;
+  }
+
+  /**
+   * Like {@link Table#get}. It does not show this run's own writes. Rows may be from different
+   * instants, but then the run does not count.
+   */
+  public Optional<Row> get(Table table, Key key) {
+    return read.computeIfAbsent(
+        new RowName(table.name, key),
+        name -> {
+          Optional<Row> row = table.get(key);
+          checks.write(table, Mutation.check(key).ifVersion(row.map(Row::version).orElse(0L)));
+          return row;
+        });
+  }
+
+  /** They are sent once the body has returned. */
+  public void write(Table table, Mutation... mutations) {
+    writes.write(table, mutations);
+  }
+
+  static <T> T run(Client client, Function<Draft, T> body) {
+    long deadline = client.deadline();
+    for (long pause = Retry.PAUSE_MIN; ; pause = Math.min(2 * pause, PAUSE_MILLIS_MAX)) {
+      Draft draft = new Draft(client);
+      T result = null;
+      RuntimeException thrown = null;
+      try {
+        result = body.apply(draft);
+      } catch (RuntimeException error) {
+        thrown = error;
+      }
+      if (thrown == null ? draft.commit() : draft.isFromOneInstant()) {
+        if (thrown != null) {
+          throw thrown;
+        }
+        return result;
+      }
+      if (Loop.now() + pause >= deadline) {
+        throw new StratumException(Kind.REFUSED, "the time is up, and the rows kept changing");
+      }
+      client.pause(ThreadLocalRandom.current().nextLong(pause));
+    }
+  }
+
+  /** Says whether the run counts. */
+  private boolean commit() {
+    if (writes.mutationCount() == 0) {
+      return isFromOneInstant();
+    }
+    try {
+      client.transact(checks.followedBy(writes));
+      return true;
+    } catch (ConditionFailedException failed) {
+      // The body's own condition may come from a row that has changed too.
+      if (failed.mutation() >= checks.mutationCount() && areChecksMet()) {
+        throw failed.renumbered(failed.mutation() - checks.mutationCount());
+      }
+      return false;
+    }
+  }
+
+  /** One get is so by itself. */
+  private boolean isFromOneInstant() {
+    return checks.mutationCount() < 2 || areChecksMet();
+  }
+
+  private boolean areChecksMet() {
+    try {
+      client.transact(checks);
+      return true;
+    } catch (ConditionFailedException changed) {
+      return false;
+    }
+  }
+}

@@ -11,12 +11,13 @@ use stratum_kv::Kv;
 use stratum_kv::frontend::{Auth, Frontend, RequestLimits, Settings};
 use stratum_serving::Served;
 use stratum_serving::stream::Payers;
-use stratum_stack::{Handle, Priority};
+use stratum_stack::{Handle, Priority, Replica};
 use stratum_types::LogId;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::{Config, Port};
+use super::etcd_metrics::EtcdMetrics;
 
 pub(super) struct EtcdFrontend(pub Node, pub Config);
 
@@ -37,10 +38,12 @@ impl InstanceFrontend for EtcdFrontend {
         let (host, shard) = (served.host().clone(), kv.replica().shard());
         let settings = self.settings(instance, shard);
         let importing = super::import_reports::keep_reporting(&self.0, instance, kv.clone());
+        let replica = Some(kv.replica().clone());
         let (frontend, _open) = Frontend::open(served, kv, settings);
         count_connections(&entrance, host.metrics().labelled("shard", shard));
         let gateways = frontend.serve_gateways(Payers::at(&entrance));
-        futures::join!(self.serve_port(host, frontend.clone(), entrance), gateways, importing);
+        let port = self.serve_port(host, frontend.clone(), replica, entrance);
+        futures::join!(port, gateways, importing);
     }
 
     async fn serve_as_gateway(
@@ -59,7 +62,7 @@ impl InstanceFrontend for EtcdFrontend {
             let _ = departure.wait_for(|&is_leaving| is_leaving).await;
             own.until_drained(|| open.get() > 0).await;
         };
-        futures::join!(self.serve_port(host, frontend, entrance), seeing_off);
+        futures::join!(self.serve_port(host, frontend, None, entrance), seeing_off);
     }
 }
 
@@ -70,11 +73,22 @@ fn count_connections(entrance: &Entrance, metrics: Metrics) -> Gauge {
 }
 
 impl EtcdFrontend {
-    async fn serve_port(&self, host: Host, frontend: Arc<Frontend>, entrance: Entrance) {
-        let paths =
-            frontend.clone().http_routes().merge(super::http::metrics_route(&self.0, &host));
+    async fn serve_port(
+        &self,
+        host: Host,
+        frontend: Arc<Frontend>,
+        replica: Option<Replica>,
+        entrance: Entrance,
+    ) {
+        let metrics = EtcdMetrics::new(&self.0, &frontend, replica);
+        let paths = frontend.clone().http_routes().merge(metrics.route(&host));
         let (identify, routes) = (frontend.clone().identify(), frontend.routes());
-        serve_grpc_and_http(host, entrance, routes, paths, identify).await;
+        let serving = serve_grpc_and_http(host, entrance, routes, paths, identify);
+        tokio::select! {
+            biased;
+            () = serving => {}
+            () = metrics.keep_counting_leaders() => {}
+        }
     }
 
     fn settings(&self, instance: &Instance, shard: LogId) -> Settings {

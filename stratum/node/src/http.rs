@@ -21,7 +21,7 @@ use super::config::Config;
 use super::findings::{self, Finding};
 use super::shared_pages::shared;
 
-const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+pub(super) const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// All but those that `needs.rs` lists are for the cluster's administrators.
 pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
@@ -39,11 +39,6 @@ pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
         .merge(super::console::routes())
         .merge(administration(&node, config))
         .with_state(node)
-}
-
-/// For another port that serves metrics too.
-pub(super) fn metrics_route(node: &Node, threads: &Host) -> Router {
-    Router::new().route("/metrics", shared(threads, get(metrics))).with_state(node.clone())
 }
 
 fn administration(node: &Node, config: &Config) -> Router<Node> {
@@ -180,10 +175,14 @@ async fn health(State(node): State<Node>) -> Result<&'static str, Refusal> {
 }
 
 async fn metrics(State(node): State<Node>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, PROMETHEUS_TEXT)], metrics_page(&node).await)
+}
+
+pub(super) async fn metrics_page(node: &Node) -> String {
     node.set_gauges();
     let metrics = node.host().metrics().clone();
     let page = node.host().unblock(move || metrics.render() + &super::process_metrics::render());
-    ([(header::CONTENT_TYPE, PROMETHEUS_TEXT)], page.await + &node.usage_metrics().await)
+    page.await + &node.usage_metrics().await
 }
 
 async fn status(State(node): State<Node>) -> Json<Status> {

@@ -7,6 +7,7 @@ mod bare_logs;
 pub mod config;
 mod console;
 mod etcd_frontend;
+mod etcd_metrics;
 mod extension;
 pub mod findings;
 mod free_memory;

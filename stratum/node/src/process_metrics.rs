@@ -15,7 +15,7 @@ pub(super) fn render() -> String {
     let sum = |one: Option<f64>, other: Option<f64>| Some(one? + other?);
     let booted = system.lines().find_map(|line| line.strip_prefix("btime ")?.parse().ok());
     let resident = field(24).map(|pages| pages * page_size() as f64);
-    let files_max = getrlimit(Resource::Nofile).current.map(|it| it as f64);
+    let files_max = files_max().map(|it| it as f64);
     let metrics = [
         ("cpu_seconds_total", "counter", "User and system time", sum(seconds(14), seconds(15))),
         ("resident_memory_bytes", "gauge", "Memory that it holds", resident),
@@ -30,6 +30,15 @@ pub(super) fn render() -> String {
         Some(format!("# HELP {name} {help}.\n# TYPE {name} {kind}\n{name} {}\n", value?))
     });
     lines.collect()
+}
+
+/// How many files the process has open, and how many it may have. *Slow.*
+pub(super) fn files() -> Option<[u64; 2]> {
+    Some([open_files()?, files_max()?])
+}
+
+fn files_max() -> Option<u64> {
+    getrlimit(Resource::Nofile).current
 }
 
 /// Since Linux 6.2 the folder's size is the count, which spares listing every connection.

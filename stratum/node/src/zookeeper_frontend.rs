@@ -79,6 +79,7 @@ impl ZooKeeperFrontend {
             spreads_sessions: config.tuning.zookeeper_spreads_sessions,
             ttl_nodes_max: config.tuning.ttl_nodes_max,
             port: node.own_port_of(instance).unwrap_or(config.port + Port::ZooKeeper as u16),
+            count_files: super::process_metrics::files,
             ..Default::default()
         }
     }

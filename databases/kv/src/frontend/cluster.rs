@@ -49,7 +49,7 @@ impl Question for ReplicaStatus {
             db_size: totals.bytes.cast_signed().max(1),
             db_size_in_use: totals.bytes.cast_signed().max(1),
             leader: replica.check_writable().map_or(0, |()| member_id(replica.members().leader)),
-            raft_index: position.0,
+            raft_index: replica.committed().max(position).0,
             raft_applied_index: position.0,
             raft_term: 1,
         };

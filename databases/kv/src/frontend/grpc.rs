@@ -72,10 +72,21 @@ pub(super) async fn answer(
     frontend: &Arc<Frontend>,
     path: &str,
     connection: &Permit,
+    metadata: Metadata,
+    requests: Source,
+) -> Answer {
+    let call = frontend.traffic.begin(path);
+    let answer = call_method(frontend, path, connection, metadata, requests).await;
+    frontend.traffic.end(call, answer)
+}
+
+async fn call_method(
+    frontend: &Arc<Frontend>,
+    path: &str,
+    connection: &Permit,
     Metadata { wants_leader, token }: Metadata,
     requests: Source,
 ) -> Answer {
-    frontend.calls.inc();
     let login = frontend.login_for(path, connection, token).await;
     let login = login.inspect_err(|_| frontend.served().meter().count_refusal())?;
     let login = login.as_deref();
@@ -273,8 +284,10 @@ impl Call<'_> {
         method: impl Fn(Streaming<In>) -> Streaming<Out>,
     ) -> Answer {
         self.ticket.succeed_untimed();
-        let permit = self.permit.clone();
-        let requests = self.requests.map(move |it| decode(&permit, it.map_err(as_etcd)?));
+        let (permit, received) =
+            (self.permit.clone(), self.frontend.traffic.bytes_received.clone());
+        let requests = self.requests.inspect_ok(move |it| _ = received.inc_by(it.len() as u64));
+        let requests = requests.map(move |it| decode(&permit, it.map_err(as_etcd)?));
         Ok(replies(self.frontend, self.permit, self.login, method(requests.boxed())))
     }
 
@@ -284,6 +297,7 @@ impl Call<'_> {
         let message = message.ok_or_else(|| Status::internal("the call has no request"))?;
         self.requests.close();
         self.request_bytes = message.len();
+        self.frontend.traffic.bytes_received.inc_by(message.len() as u64);
         self.frontend.check_still_admitted(self.path, self.permit, self.login)?;
         let fields = count_fields(&message, nested, FIELDS_MAX).map_err(malformed)?;
         if fields > FIELDS_MAX {
@@ -304,13 +318,15 @@ impl Call<'_> {
     }
 
     fn reply(&mut self, answer: impl Message + 'static, effect: Effect) -> Answer {
+        let bytes = answer.encoded_len();
         if effect == Reads {
-            let bytes = answer.encoded_len() * self.requests.answer_copies();
+            let bytes = bytes * self.requests.answer_copies();
             self.permit.account().check_room_for(bytes).map_err(|_| overloaded())?;
         }
         if self.ticket.counts_answer() {
-            self.ticket.count_answer(answer.encoded_len());
+            self.ticket.count_answer(bytes);
         }
+        self.frontend.traffic.bytes_sent.inc_by(bytes as u64);
         self.ticket.succeed();
         Ok(send_reply(answer))
     }

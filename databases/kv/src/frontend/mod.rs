@@ -34,6 +34,7 @@ mod repair;
 mod rights;
 mod source;
 mod token_clock;
+mod traffic;
 mod upstream;
 mod users;
 mod watch;
@@ -43,7 +44,7 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use stratum_access::Account;
-use stratum_host::{Counter, Host, Task};
+use stratum_host::{Host, Task};
 use stratum_serving::Served;
 use stratum_stack::{Failure, FailureKind, Handle};
 use stratum_types::NodeId;
@@ -55,6 +56,7 @@ pub use self::checks::RequestLimits;
 use self::gateway::Gateway;
 use self::local::Local;
 pub use self::rights::needs;
+pub use self::traffic::{MethodCounts, Traffic};
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
 use crate::history::Revision;
@@ -110,7 +112,7 @@ pub struct Shared {
     watch_pace: watch::Pace,
     token_clock: token_clock::TokenClock,
     renewals: mpsc::UnboundedSender<renewals::Renewal>,
-    calls: Counter,
+    traffic: Traffic,
 }
 
 impl Frontend {
@@ -146,10 +148,9 @@ impl Frontend {
             Route::Gateway(gateway, served) => (served.host().clone(), gateway.hub.clone()),
         };
         let (renewals, arrivals) = mpsc::unbounded_channel();
-        let calls = host.metrics().counter("kv_calls", "Calls to the etcd API");
-        let (watch_pace, token_clock) = Default::default();
+        let (watch_pace, token_clock, traffic) = Default::default();
         let shared =
-            Arc::new(Shared { host, settings, hub, watch_pace, token_clock, renewals, calls });
+            Arc::new(Shared { host, settings, hub, watch_pace, token_clock, renewals, traffic });
         let frontend = Arc::new(Self { shared, route });
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {
@@ -172,6 +173,10 @@ impl Frontend {
             Route::Gateway(gateway, served) => Route::Gateway(gateway.clone(), served.by(&account)),
         };
         Arc::new(Self { shared: self.shared.clone(), route })
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
     }
 
     fn served(&self) -> &Served<Kv> {
@@ -200,9 +205,9 @@ impl Frontend {
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
         match &self.route {
-            Route::Direct(local) => local.propose(command).await,
+            Route::Direct(local) => self.traffic.proposing(local.propose(command)).await,
             Route::Gateway(gateway, served) => {
-                Box::pin(gateway.propose(served.account(), command)).await
+                self.traffic.proposing(Box::pin(gateway.propose(served.account(), command))).await
             }
         }
     }

@@ -27,6 +27,8 @@ pub(super) trait Backend: Serve {
     /// There is none while it cannot serve.
     fn condition(&self) -> impl Future<Output = Option<Condition>> + Send;
 
+    fn data_bytes(&self) -> impl Future<Output = Option<u64>> + Send;
+
     fn keep_alive(&self, session: SessionId, client: &str);
 
     /// Connections wait to be heard: those of one client, or of any.
@@ -94,14 +96,42 @@ impl Standing {
 /// For the four-letter words.
 pub(super) struct Condition {
     pub totals: Totals,
-    pub mode: &'static str,
+    pub role: Role,
 }
 
-pub(super) fn mode_of(replica: &Replica) -> &'static str {
-    let members = replica.members();
-    match members.replicas.len() {
-        1 => "standalone",
-        _ if members.leader == replica.node() => "leader",
-        _ => "follower",
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    Standalone,
+    /// Its followers are the other replicas that answer.
+    Leader {
+        replicas: usize,
+        followers: usize,
+    },
+    Follower {
+        replicas: usize,
+    },
+    /// A gateway on a node that has no replica.
+    Observer,
+}
+
+impl Role {
+    pub fn of(replica: &Replica) -> Self {
+        let members = replica.members();
+        match members.replicas.len() {
+            1 => Self::Standalone,
+            replicas if members.leader == replica.node() => {
+                Self::Leader { replicas, followers: replica.replicas_up() - 1 }
+            }
+            replicas => Self::Follower { replicas },
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Standalone => "standalone",
+            Self::Leader { .. } => "leader",
+            Self::Follower { .. } => "follower",
+            Self::Observer => "observer",
+        }
     }
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::Frontend;
-use super::backend::{Backend, Condition};
+use super::backend::{Backend, Condition, Role};
 use crate::model::SessionId;
 use crate::tree::Totals;
 
@@ -14,7 +14,7 @@ const NOT_SERVING: &str = "This ZooKeeper instance is not currently serving requ
 
 struct Status {
     totals: Totals,
-    mode: &'static str,
+    role: Role,
     watches: usize,
     clients: Vec<(String, SessionId, Duration)>,
 }
@@ -65,17 +65,20 @@ impl<B: Backend> Frontend<B> {
                     word.escape_ascii()
                 )
             }
-            b"mntr" => if_serving(&|status| self.mntr(status)),
+            b"mntr" => match &status {
+                Some(status) => self.mntr(status) + &self.mntr_of_resources(status.role).await,
+                None => NOT_SERVING.into(),
+            },
             _ => return None,
         })
     }
 
     async fn status(&self, with_clients: bool) -> Option<Status> {
-        let Condition { totals, mode } = self.backend.condition().await?;
+        let Condition { totals, role } = self.backend.condition().await?;
         let (_, status) = self.hub.with_clients(|all| {
             let listed = all.iter().take_while(|_| with_clients);
             let clients = listed.map(|it| (it.address.clone(), it.epoch.session, it.timeout));
-            Status { totals, mode, watches: all.watch_count(), clients: clients.collect() }
+            Status { totals, role, watches: all.watch_count(), clients: clients.collect() }
         });
         Some(status)
     }
@@ -98,25 +101,26 @@ impl<B: Backend> Frontend<B> {
         )
     }
 
-    fn summary(&self, Status { totals, mode, .. }: &Status) -> String {
+    fn summary(&self, Status { totals, role, .. }: &Status) -> String {
         let (traffic, (least, mean, most)) = (&self.traffic, self.latency_in_milliseconds());
         format!(
             "Latency min/avg/max: {least}/{mean:.4}/{most}\nReceived: {}\nSent: {}\n\
-             Connections: {}\nOutstanding: {}\nZxid: {:#x}\nMode: {mode}\nNode count: {}\n",
+             Connections: {}\nOutstanding: {}\nZxid: {:#x}\nMode: {}\nNode count: {}\n",
             traffic.received.get(),
             traffic.sent.get(),
             traffic.connections.get(),
             traffic.outstanding.get(),
             totals.zxid.0,
+            role.name(),
             totals.nodes,
         )
     }
 
-    fn mntr(&self, Status { totals, mode, watches, .. }: &Status) -> String {
+    fn mntr(&self, Status { totals, role, watches, .. }: &Status) -> String {
         let (traffic, (least, mean, most)) = (&self.traffic, self.latency_in_milliseconds());
         let lines: [(&str, &dyn std::fmt::Display); _] = [
             ("version", &VERSION),
-            ("server_state", mode),
+            ("server_state", &role.name()),
             ("min_latency", &least),
             ("avg_latency", &mean),
             ("max_latency", &most),
@@ -130,6 +134,31 @@ impl<B: Backend> Frontend<B> {
             ("global_sessions", &totals.sessions),
         ];
         lines.iter().map(|(name, value)| format!("zk_{name}\t{value}\n")).collect()
+    }
+
+    /// What ZooKeeper adds of its process and its ensemble.
+    async fn mntr_of_resources(&self, role: Role) -> String {
+        let counting = self.host().unblock(self.settings.count_files);
+        let (files, data_bytes) = futures::join!(counting, self.backend.data_bytes());
+        let (replicas, followers) = match role {
+            Role::Leader { replicas, followers } => (Some(replicas as u64), Some(followers as u64)),
+            Role::Follower { replicas } => (Some(replicas as u64), None),
+            Role::Standalone | Role::Observer => (None, None),
+        };
+        let lines = [
+            ("uptime", Some((self.host().now() - self.opened).as_millis() as u64)),
+            ("approximate_data_size", data_bytes),
+            ("open_file_descriptor_count", files.map(|[open, _]| open)),
+            ("max_file_descriptor_count", files.map(|[_, most]| most)),
+            ("quorum_size", replicas),
+            ("followers", followers),
+            ("learners", followers),
+            ("synced_followers", followers),
+            // A `sync` is a read barrier at the node that was asked, so none waits at the leader.
+            ("pending_syncs", followers.and(Some(0))),
+        ];
+        let line = |(name, value): (&str, Option<u64>)| Some(format!("zk_{name}\t{}\n", value?));
+        lines.into_iter().filter_map(line).collect()
     }
 
     fn latency_in_milliseconds(&self) -> (u128, f64, u128) {

@@ -8,9 +8,10 @@ use stratum_serving::Pinned;
 use stratum_stack::{Answer, BriefReader, Caller, FailureKind, Format, Handle, View};
 use stratum_types::NodeId;
 
-use super::backend::{Backend, Condition, Freshness, Standing, mode_of};
+use super::backend::{Backend, Condition, Freshness, Role, Standing};
 use super::claimant::Claimant;
 use super::connection::LocalCalls;
+use super::data_size::DataSize;
 use super::hangup::Hangup;
 use super::hub::{Attached, Client, Hub};
 use super::mailbox::Mailbox;
@@ -27,6 +28,7 @@ pub(super) struct Local {
     pub liveness: Arc<Liveness>,
     pub outlines: SharedOutlines,
     pub moves: Moves,
+    pub data_size: DataSize,
 }
 
 impl Backend for Local {
@@ -45,8 +47,12 @@ impl Backend for Local {
     async fn condition(&self) -> Option<Condition> {
         let replica = self.handle.replica();
         replica.check_writable().ok()?;
-        let mode = mode_of(replica);
-        Some(Condition { totals: Totals::load(&self.handle.read_stale().ok()?).ok()?, mode })
+        let role = Role::of(replica);
+        Some(Condition { totals: Totals::load(&self.handle.read_stale().ok()?).ok()?, role })
+    }
+
+    async fn data_bytes(&self) -> Option<u64> {
+        Some(self.data_size.of(&self.handle).await)
     }
 
     fn keep_alive(&self, session: SessionId, client: &str) {

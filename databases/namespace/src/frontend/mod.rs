@@ -10,6 +10,7 @@ mod backend;
 mod browse;
 mod claimant;
 mod connection;
+mod data_size;
 mod four_letter;
 mod gateway;
 mod greeting;
@@ -34,7 +35,7 @@ use std::time::Duration;
 
 use stratum_access::{Entrance, Gate, Resource};
 use stratum_frontend::{HandshakeQueue, serve_tcp};
-use stratum_host::{Host, Metrics};
+use stratum_host::{Host, Instant, Metrics};
 use stratum_serving::Served;
 use stratum_serving::stream::Payers;
 use stratum_stack::{Database, Handle};
@@ -42,6 +43,7 @@ use stratum_types::LogId;
 use tokio::sync::watch;
 
 pub use self::browse::{IsListed, Look, Sight};
+use self::data_size::DataSize;
 use self::gateway::Remote;
 use self::hub::Hub;
 use self::local::Local;
@@ -72,6 +74,8 @@ pub struct Settings {
     pub spreads_sessions: bool,
     /// Only for the word `conf` to tell.
     pub port: u16,
+    /// For `mntr`: how many files the process has open, and how many it may have. It may be slow.
+    pub count_files: fn() -> Option<[u64; 2]>,
 }
 
 impl Default for Settings {
@@ -85,6 +89,7 @@ impl Default for Settings {
             ttl_nodes_max: 1_000_000,
             spreads_sessions: false,
             port: 0,
+            count_files: || None,
         }
     }
 }
@@ -108,6 +113,7 @@ pub async fn serve(
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         outlines: SharedOutlines::default(),
         moves: Moves::default(),
+        data_size: DataSize::default(),
         handle: handle.clone(),
         pinned,
     };
@@ -179,6 +185,7 @@ struct Frontend<B = Local> {
     joining: HandshakeQueue,
     traffic: Traffic,
     settings: Settings,
+    opened: Instant,
 }
 
 impl<B> Frontend<B> {
@@ -191,8 +198,8 @@ impl<B> Frontend<B> {
         settings: Settings,
     ) -> Arc<Self> {
         let (served, gate) = (served.clone(), entrance.gate().cloned());
-        let joining = HandshakeQueue::default();
-        Arc::new(Self { backend, served, gate, hub, joining, traffic, settings })
+        let (joining, opened) = (HandshakeQueue::default(), served.host().now());
+        Arc::new(Self { backend, served, gate, hub, joining, traffic, settings, opened })
     }
 
     fn host(&self) -> &Host {

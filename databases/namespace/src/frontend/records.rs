@@ -88,6 +88,7 @@ pub(super) enum Question {
     Connect { command: Command, is_urgent: bool },
     IsHeld(ConnectionEpoch),
     Totals,
+    DataBytes,
 }
 
 /// It has no answer.

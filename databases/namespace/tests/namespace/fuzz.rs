@@ -89,7 +89,7 @@ fn whatever_clients_send_the_tree_stays_whole_and_the_replicas_agree() {
 async fn check_tree(cluster: &Cluster) {
     let status = say(&cluster.sim.host(), &address(1), b"mntr").await;
     assert!(
-        status.ends_with("watch_count\t0\nzk_ephemerals_count\t0\nzk_global_sessions\t0\n"),
+        status.contains("watch_count\t0\nzk_ephemerals_count\t0\nzk_global_sessions\t0\n"),
         "{status}"
     );
     let mut client = cluster.client(1).await;

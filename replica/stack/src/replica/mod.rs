@@ -178,6 +178,11 @@ impl Replica {
         self.shared.lag.lock().at(self.shared.peers.host().now())
     }
 
+    /// How far this node knows the log to be committed.
+    pub fn committed(&self) -> Position {
+        self.shared.log.committed()
+    }
+
     pub fn shard(&self) -> LogId {
         self.shared.shard
     }

@@ -28,7 +28,12 @@ impl ByteCount {
     /// That of the last whole pass, unless the present one has found more already. So a writer that is
     /// faster than the count cannot hide by keeping a pass from ending.
     pub fn total(&self) -> Option<u64> {
-        Some(self.last_total?.max(self.progress.as_ref().map_or(0, |&(_, bytes)| bytes)))
+        Some(self.last_total?.max(self.so_far()))
+    }
+
+    /// What a pass that is under way has found.
+    pub fn so_far(&self) -> u64 {
+        self.progress.as_ref().map_or(0, |&(_, bytes)| bytes)
     }
 
     /// The total has all that was applied before then.

@@ -4,4 +4,5 @@ mod browser;
 mod console;
 mod deploy;
 mod installing;
+mod monitoring;
 mod nodes;

@@ -28,7 +28,7 @@ pub(super) use self::inbox::Inbox;
 pub(super) use self::windows::Window;
 use self::windows::Windows;
 use super::Frontend;
-use super::backend::{Backend, Condition, Freshness, Standing, mode_of};
+use super::backend::{Backend, Condition, Freshness, Role, Standing};
 use super::claimant::Claimant;
 use super::connection::RemoteCalls;
 use super::hangup::Hangup;
@@ -174,8 +174,13 @@ impl Backend for Remote {
     async fn condition(&self) -> Option<Condition> {
         let asking = self.ask(self.served.account(), Question::Totals);
         let totals = self.served.host().timeout(PATIENCE, asking).await.ok()?.ok()?;
-        let mode = self.uplink.own_replica().map_or("observer", |it| mode_of(it.replica()));
-        Some(Condition { totals, mode })
+        let role = self.uplink.own_replica().map_or(Role::Observer, |it| Role::of(it.replica()));
+        Some(Condition { totals, role })
+    }
+
+    async fn data_bytes(&self) -> Option<u64> {
+        let asking = self.ask(self.served.account(), Question::DataBytes);
+        self.served.host().timeout(PATIENCE, asking).await.ok()?.ok()
     }
 
     fn keep_alive(&self, session: SessionId, client: &str) {

@@ -64,6 +64,9 @@ impl Frontend {
                 let totals = backend.condition().await.map(|it| it.totals);
                 wire::encode(&totals.ok_or(Hangup::Unavailable))
             }
+            Question::DataBytes => {
+                wire::encode(&backend.data_bytes().await.ok_or(Hangup::Unavailable))
+            }
         }
     }
 

@@ -91,7 +91,7 @@ impl Command {
             Self::Status(args) => return args.run(),
             Self::Top(args) => args.run()?,
             Self::Quota(args) => args.run()?,
-            Self::Table(args) => args.run()?,
+            Self::Table(args) => args.run(&extension)?,
             Self::Instance(args) => args.run()?,
             Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,

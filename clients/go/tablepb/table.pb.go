@@ -2468,6 +2468,7 @@ type DescribeTableResponse struct {
 	FeedRetentionMs uint64                 `protobuf:"varint,4,opt,name=feed_retention_ms,json=feedRetentionMs,proto3" json:"feed_retention_ms,omitempty"` // 0: it has no change feed
 	TakesRowEnds    bool                   `protobuf:"varint,5,opt,name=takes_row_ends,json=takesRowEnds,proto3" json:"takes_row_ends,omitempty"`          // every node knows `Put.expires_at_ms`
 	GlobalIndexes   []*GlobalIndex         `protobuf:"bytes,6,rep,name=global_indexes,json=globalIndexes,proto3" json:"global_indexes,omitempty"`
+	Unfinished      string                 `protobuf:"bytes,7,opt,name=unfinished,proto3" json:"unfinished,omitempty"` // what is still filling it, such as a restore; it serves no rows meanwhile
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2542,6 +2543,13 @@ func (x *DescribeTableResponse) GetGlobalIndexes() []*GlobalIndex {
 		return x.GlobalIndexes
 	}
 	return nil
+}
+
+func (x *DescribeTableResponse) GetUnfinished() string {
+	if x != nil {
+		return x.Unfinished
+	}
+	return ""
 }
 
 type Index struct {
@@ -4209,14 +4217,17 @@ const file_stratum_table_proto_rawDesc = "" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\",\n" +
 	"\x14DescribeTableRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x8a\x02\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xaa\x02\n" +
 	"\x15DescribeTableResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x121\n" +
 	"\aindexes\x18\x03 \x03(\v2\x17.stratum.table.v1.IndexR\aindexes\x12*\n" +
 	"\x11feed_retention_ms\x18\x04 \x01(\x04R\x0ffeedRetentionMs\x12$\n" +
 	"\x0etakes_row_ends\x18\x05 \x01(\bR\ftakesRowEnds\x12D\n" +
-	"\x0eglobal_indexes\x18\x06 \x03(\v2\x1d.stratum.table.v1.GlobalIndexR\rglobalIndexes\"5\n" +
+	"\x0eglobal_indexes\x18\x06 \x03(\v2\x1d.stratum.table.v1.GlobalIndexR\rglobalIndexes\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\a \x01(\tR\n" +
+	"unfinished\"5\n" +
 	"\x05Index\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\"q\n" +

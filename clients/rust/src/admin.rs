@@ -22,6 +22,8 @@ pub struct Description {
     pub global_indexes: Vec<GlobalIndex>,
     /// How long its change feed keeps a change, if it has one.
     pub feed_retention: Option<Duration>,
+    /// What is still filling it, such as a restore. It serves no rows meanwhile.
+    pub unfinished: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,6 +91,7 @@ impl Table {
             indexes,
             global_indexes,
             feed_retention_ms,
+            unfinished,
             ..
         } = self.ask_for_description().await?;
         let index = |pb::Index { column, ready }| Index { column, is_ready: ready };
@@ -99,6 +102,7 @@ impl Table {
             global_indexes: global_indexes.into_iter().map(GlobalIndex::from_message).collect(),
             feed_retention: (feed_retention_ms > 0)
                 .then(|| Duration::from_millis(feed_retention_ms)),
+            unfinished: Some(unfinished).filter(|what| !what.is_empty()),
         })
     }
 

@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use stratum_host::Host;
 use stratum_log::MetaError;
 use stratum_serving::{Directory, Hosts, Meters, Served, check_revision};
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes};
+use stratum_stack::{
+    Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Notes, Operation,
+};
 use stratum_types::{LogId, NodeId};
 
 use crate::Node;
@@ -26,21 +28,7 @@ impl<D: Database> Directory<D> for Node {
         shards: u32,
         if_revision: Option<u64>,
     ) -> Result<bool, Failure> {
-        Directory::<D>::refresh(self).await?;
-        if Directory::<D>::find(self, name).is_some() {
-            return Ok(false);
-        }
-        if self.map().datasets.values().map(BTreeMap::len).sum::<usize>() >= DATASETS_MAX {
-            let why = format!("a cluster may have {DATASETS_MAX} tables; drop some, or share one");
-            return Err(FailureKind::Invalid.because(why));
-        }
-        let shards = self.shards_for_dataset(shards)?;
-        // Before any shard is made for it.
-        check_revision(if_revision, Directory::<D>::revision(self, name).await?)?;
-        match self.create_dataset::<D>(name, shards, if_revision).await {
-            Ok(outcome) => outcome,
-            Err(why) => Err(FailureKind::OutcomeUnknown.because(format!("{why}; try again"))),
-        }
+        self.create_if_free::<D>(name, shards, if_revision, None).await
     }
 
     async fn revision(&self, name: &str) -> Result<u64, Failure> {
@@ -63,7 +51,8 @@ impl<D: Database> Directory<D> for Node {
         old: &Notes,
         new: &Notes,
     ) -> Result<bool, Failure> {
-        if new.configuration.is_dropped && !old.configuration.is_dropped {
+        if new.configuration.is_dropped && !old.configuration.is_dropped && old.operation.is_none()
+        {
             self.take_point_before_drop().await;
         }
         let swap = |dataset: Option<Dataset>| {
@@ -166,6 +155,30 @@ impl Node {
         Some(self.map()).filter(|map| self.check_seeds(map).is_ok())
     }
 
+    pub(crate) async fn create_if_free<D: Database>(
+        &self,
+        name: &str,
+        shards: u32,
+        if_revision: Option<u64>,
+        operation: Option<Operation>,
+    ) -> Result<bool, Failure> {
+        Directory::<D>::refresh(self).await?;
+        if Directory::<D>::find(self, name).is_some() {
+            return Ok(false);
+        }
+        if self.map().datasets.values().map(BTreeMap::len).sum::<usize>() >= DATASETS_MAX {
+            let why = format!("a cluster may have {DATASETS_MAX} tables; drop some, or share one");
+            return Err(FailureKind::Invalid.because(why));
+        }
+        let shards = self.shards_for_dataset(shards)?;
+        // Before any shard is made for it.
+        check_revision(if_revision, Directory::<D>::revision(self, name).await?)?;
+        match self.create_dataset::<D>(name, shards, if_revision, operation).await {
+            Ok(outcome) => outcome,
+            Err(why) => Err(FailureKind::OutcomeUnknown.because(format!("{why}; try again"))),
+        }
+    }
+
     fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {
         let map = self.map();
         let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");
@@ -181,6 +194,6 @@ impl Node {
     }
 }
 
-fn unavailable(why: MetaError) -> Failure {
+pub(crate) fn unavailable(why: MetaError) -> Failure {
     FailureKind::Unavailable.because(why.to_string())
 }

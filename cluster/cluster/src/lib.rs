@@ -32,6 +32,7 @@ mod instances;
 mod logical_time;
 mod map;
 mod node;
+mod operations;
 mod placement;
 mod recovery;
 mod register;

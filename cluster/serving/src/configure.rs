@@ -56,7 +56,7 @@ impl<D: Configurable> Served<D> {
         name: &str,
         edit: impl Fn(&mut D::Settings) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let edit = &|configuration: &mut Configuration| {
+        let edit = &|_: &Notes, configuration: &mut Configuration| {
             let mut settings = configuration.settings::<D>()?;
             let said = edit(&mut settings)?;
             configuration.settings = wire::encode(&settings).into();
@@ -67,7 +67,13 @@ impl<D: Configurable> Served<D> {
             }
             Ok(said)
         };
-        self.with_dataset(name, |dataset| self.change(name, dataset.id, edit)).await
+        match self.shared.directory.find(name).filter(|it| it.notes.operation.is_some()) {
+            // Its indexes, say, are being built.
+            Some(unfinished) if !unfinished.notes.is_loading() => {
+                self.change(name, unfinished.id, edit).await
+            }
+            _ => self.with_dataset(name, |dataset| self.change(name, dataset.id, edit)).await,
+        }
     }
 
     /// Drops the dataset with this name, if there is one, and it has the ID `if_id` where that is
@@ -82,7 +88,7 @@ impl<D: Configurable> Served<D> {
         let Some(id) = found.filter(|&id| if_id.is_none_or(|meant| meant == id)) else {
             return Ok(false);
         };
-        let edit = |configuration: &mut Configuration| {
+        let edit = |_: &Notes, configuration: &mut Configuration| {
             configuration.is_dropped = true;
             Ok(())
         };
@@ -93,11 +99,11 @@ impl<D: Configurable> Served<D> {
     }
 
     /// It fails as `NoSuchDataset` if the dataset with this ID is dropped first, or meanwhile.
-    async fn change<T>(
+    pub(crate) async fn change<T>(
         &self,
         name: &str,
         id: DatasetId,
-        edit: &impl Fn(&mut Configuration) -> Result<T, Failure>,
+        edit: &impl Fn(&Notes, &mut Configuration) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         self.channel::<OnSlice<Configuration>>()?;
         let take_turn = || self.take_turn(&self.shared.costly_calls.changes_to_map);
@@ -114,7 +120,7 @@ impl<D: Configurable> Served<D> {
                     self.settle(name, &dataset, new).await?;
                     return Err(no_such_dataset::<D>(name));
                 }
-                let said = edit(&mut new)?;
+                let said = edit(&dataset.notes, &mut new)?;
                 let now = self.host().wall_time().0;
                 if new == dataset.notes.configuration {
                     // Any renewal since this call began has voided the tries that came before it.
@@ -158,7 +164,7 @@ impl<D: Configurable> Served<D> {
         dataset: &Dataset,
         configuration: Configuration,
     ) -> Result<bool, Failure> {
-        let notes = Notes { configuration, is_unsettled: true };
+        let notes = unsettled(dataset, configuration);
         self.patiently(self.shared.directory.annotate(name, dataset.id, &dataset.notes, &notes))
             .await
     }
@@ -185,7 +191,7 @@ impl<D: Configurable> Served<D> {
         if configuration.is_dropped {
             return self.patiently(directory.remove(name, dataset.id, floor)).await;
         }
-        let unsettled = Notes { configuration, is_unsettled: true };
+        let unsettled = unsettled(dataset, configuration);
         let settled = Notes { is_unsettled: false, ..unsettled.clone() };
         self.patiently(directory.annotate(name, dataset.id, &unsettled, &settled)).await.map(drop)
     }
@@ -195,7 +201,7 @@ impl<D: Configurable> Served<D> {
         loop {
             self.host().tick(SETTLE_INTERVAL).await;
             for (name, dataset) in self.shared.directory.list() {
-                let Notes { configuration, is_unsettled } = &dataset.notes;
+                let Notes { configuration, is_unsettled, .. } = &dataset.notes;
                 if *is_unsettled && self.led_replica(dataset.shard_of(0)).is_some() {
                     self.host().mark("serving.change_finished_by_another");
                     if let Err(why) = self.settle(&name, &dataset, configuration.clone()).await {
@@ -230,6 +236,10 @@ impl<D: Configurable> Served<D> {
         }
         None
     }
+}
+
+fn unsettled(dataset: &Dataset, configuration: Configuration) -> Notes {
+    Notes { configuration, is_unsettled: true, operation: dataset.notes.operation.clone() }
 }
 
 impl<D: Database> Served<D> {

@@ -67,10 +67,10 @@ impl<D: Database> Served<D> {
         Ok(all)
     }
 
-    /// Like [`find`](Self::find), but what it finds is also no older than this call.
+    /// Like [`find`](Self::find), but what it finds is no older than this call, and may be unfinished.
     pub async fn find_latest(&self, name: &str) -> Result<Option<Arc<Dataset>>, Failure> {
         self.refresh().await?;
-        Ok(self.known(name))
+        Ok(self.shared.directory.find(name))
     }
 
     /// Makes a call on the dataset with this name. If that turns out to have been dropped, another

@@ -54,6 +54,7 @@ mod run_queue;
 mod served;
 pub mod testing;
 mod transactions;
+mod unfinished;
 mod warming;
 mod watch;
 

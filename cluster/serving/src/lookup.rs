@@ -13,6 +13,7 @@ use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Place};
 use stratum_types::LogId;
 
 use crate::limits::PATIENCE;
+use crate::unfinished::check_is_open;
 use crate::{Directory, Served};
 
 const REFRESH_PAUSE: Duration = Duration::from_millis(50);
@@ -49,20 +50,22 @@ async fn keep_refreshing<D: Database>(
 impl<D: Database> Served<D> {
     /// The dataset with this name. `None` is a read like any other: there was none at some moment
     /// of the call. One that is found may have been dropped since, and its shards then say so.
+    /// It fails for one that is unfinished.
     pub async fn find(&self, name: &str) -> Result<Option<Arc<Dataset>>, Failure> {
         if let Some(dataset) = self.known(name) {
             return Ok(Some(dataset));
         }
-        self.refresh().await?;
-        Ok(self.known(name))
+        let found = self.find_latest(name).await?;
+        found.iter().try_for_each(|dataset| check_is_open::<D>(name, &dataset.notes))?;
+        Ok(found)
     }
 
     /// Like [`find`](Self::find), if that takes no waiting. `None` proves nothing.
     pub fn known(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.shared.directory.find(name)
+        self.shared.directory.find(name).filter(|dataset| dataset.notes.operation.is_none())
     }
 
-    /// Like [`known`](Self::known), for all of them, by name.
+    /// All that this node has heard of, finished or not, by name.
     pub fn all_known(&self) -> Vec<(String, Arc<Dataset>)> {
         self.shared.directory.list()
     }
@@ -92,7 +95,7 @@ impl<D: Database> Served<D> {
     pub(crate) fn known_by_id(&self, id: DatasetId) -> Option<Arc<Dataset>> {
         let names = &self.shared.lookup.names;
         if let Some(name) = names.read().get(&id) {
-            return self.known(name).filter(|dataset| dataset.id == id);
+            return self.shared.directory.find(name).filter(|dataset| dataset.id == id);
         }
         let all = self.shared.directory.list();
         let found = all.iter().find(|(_, dataset)| dataset.id == id)?.1.clone();

@@ -8,5 +8,5 @@ mod state;
 
 pub use state::{
     AllRows, Change, ColumnNames, Columns, Command, Conditions, Mutation, Page, Partition,
-    Rejection, Settings, StoredRow, Table, Written,
+    Rejection, SavedRow, Settings, StoredRow, Table, Written,
 };

@@ -13,6 +13,7 @@ And had they voided a drop that was under way, its repetition could have hit the
 
 ## Left
 A node that freezes between the check and its first change still makes the instance when it wakes. That deletes nothing. Another tester's `woken_restore_revives_dropped_instance` shows it.
+[A note of each name's last drop](../../decisions/cluster/restoring-one-table.md#instances) has since mended that.
 
 ## Test
 `late_restore_revives_dropped_instance`.

@@ -14,6 +14,7 @@
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log, with the archive as the only record](backup.md)
 - [Restore points in place of moments](restore-points.md)
+- [Restoring one table into the running cluster](restoring-one-table.md)
 - [A backup's objects join only at equal marks](marks-in-backups.md)
 - [Tokens leap to a floor that follows the clock](token-floors.md)
 - [Restoring tables from their shards](restoring-tables-from-their-shards.md)

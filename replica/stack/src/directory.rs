@@ -32,6 +32,28 @@ pub struct Notes {
     pub configuration: Configuration,
     /// Some shard may not have it yet.
     pub is_unsettled: bool,
+    /// What is still filling it. No client finds it by name meanwhile. From format 8 on.
+    #[serde(default)]
+    pub operation: Option<Operation>,
+}
+
+/// Work that outlasts any one request. It is stored with what it works on, so that any node can take
+/// its next step, and status can show it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    /// Random.
+    pub id: u64,
+    /// For operators, as in "a restore of ...".
+    pub what: String,
+    /// The last attempt at a recovery before it began. After another, what it wrote may be lost.
+    pub last_recovery: Option<u32>,
+}
+
+impl Notes {
+    /// Whether an operation is at its first step, which ends when the dataset gets settings.
+    pub fn is_loading(&self) -> bool {
+        self.operation.is_some() && self.configuration.revision == 0
+    }
 }
 
 /// What one shard's own state says of a dataset.

@@ -167,6 +167,8 @@ features! {
         Transactions,
         /// A table may have indexes that are sharded by value, and kept in its rows' transactions.
         GlobalIndexes,
+        /// A dataset's record may have an operation, which keeps it closed, and a table may be loaded meanwhile.
+        UnfinishedDatasets,
     }
 }
 

@@ -51,7 +51,7 @@ pub use database::{
     Abort, Answer, Database, Description, decode_answer, digest_of, is_acceptance, split_note,
     with_note,
 };
-pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes, Operation};
 pub use entry::{Addressed, Entry, Passage, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feature::Feature;
@@ -68,8 +68,8 @@ pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
 pub use readiness::{Ability, LogSymptoms, Readiness, ReplicaSymptoms, Symptoms};
 pub use replica::{
-    ByteCount, Condition, CostlyPace, Encoded, Format, Load, Rebuild, Replica, ReplicaState,
-    SnapshotCause, Status, StoredState, StuckEntry, Sweep,
+    ByteCount, Condition, CostlyPace, Encoded, Format, Load, Offline, Rebuild, Replica,
+    ReplicaState, SnapshotCause, Status, StoredState, StuckEntry, Sweep,
 };
 pub use review::Effect;
 pub use roles::{Roles, TimeNeed};

@@ -12,7 +12,7 @@ use crate::replica::{AsService, Levels, Machine, Served, Shared, Switches};
 use crate::rules::{self, Declared, Kind};
 use crate::testing::Observer;
 use crate::{
-    Context, CostlyPace, Database, DiskQuota, Format, Layer, Log, Replica, Rule, Service,
+    Context, CostlyPace, Database, DiskQuota, Format, Layer, Log, Offline, Replica, Rule, Service,
     WrongStack,
 };
 
@@ -124,12 +124,23 @@ impl Stack {
     /// Loads the store and plays on from where it left off, for as long as the task is kept.
     ///
     /// It panics if the stack fails its [check](Self::check), which a node makes before it joins.
-    pub fn start(mut self) -> (Replica, Task) {
+    pub fn start(self) -> (Replica, Task) {
+        let (shared, levels) = self.into_levels();
+        Replica::start(shared, levels)
+    }
+
+    /// For [such parts](Parts::offline). It panics as [`start`](Self::start) does.
+    pub fn offline(self) -> Offline {
+        let (shared, levels) = self.into_levels();
+        Offline::new(shared, levels)
+    }
+
+    fn into_levels(mut self) -> (Arc<Shared>, Levels) {
         self.check().unwrap_or_else(|wrong| panic!("{wrong}"));
         let shared = self.shared.expect("an outline cannot start");
         self.members.sort_by_key(|(declared, _)| declared.kind);
         let made = self.members.into_iter().filter_map(|(it, machine)| Some((it, machine?)));
-        Replica::start(shared, Levels::new(made))
+        (shared, Levels::new(made))
     }
 
     fn layer_at<L: Layer>(mut self, index: usize, make: impl FnOnce(Context<L>) -> L) -> Self {

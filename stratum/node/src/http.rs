@@ -36,6 +36,7 @@ pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
         .merge(super::top::routes(&node, threads))
         .merge(super::tree::routes(&node))
         .merge(super::imports::routes(&node, &config.tuning))
+        .merge(super::table_restores::routes(&node))
         .merge(super::console::routes())
         .merge(administration(&node, config))
         .with_state(node)

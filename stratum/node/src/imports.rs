@@ -20,7 +20,7 @@ use super::config::Tuning;
 use super::http::{Refusal, Reply};
 
 /// Less than an entry of the log may have.
-const BODY_BYTES_MAX: usize = 6 << 20;
+pub(super) const BODY_BYTES_MAX: usize = 6 << 20;
 
 pub(super) fn routes(node: &Node, tuning: &Tuning) -> Router<Node> {
     let limit = |setting: &str, bytes| RequestLimit { bytes, setting: setting.into() };
@@ -98,7 +98,7 @@ async fn read_back<D: Importable>(Aimed(importer): Aimed<D>, from: Bytes) -> Rep
     reply(importer.read_back(from).await)
 }
 
-fn reply<T>(result: Result<T, Failure>) -> Reply<T> {
+pub(super) fn reply<T>(result: Result<T, Failure>) -> Reply<T> {
     result.map(Json).map_err(|Failure { kind, message }| match kind {
         FailureKind::Invalid | FailureKind::OverBudget | FailureKind::DiskFull => {
             Refusal(AdminError::Invalid(message))

@@ -39,6 +39,9 @@ pub struct Overview {
     pub unprotected: Option<String>,
     /// The moment of a restore that has not ended.
     pub restoring_to: Option<WallTime>,
+    /// The datasets that an operation is still filling, in words.
+    #[serde(default)]
+    pub unfinished: Vec<String>,
     /// The number of the cluster's format.
     #[serde(default)]
     pub format: u32,
@@ -201,8 +204,10 @@ impl Node {
         let (controller, leader_zone) =
             (self.settings().controller, self.settings().leader_zone.clone());
         let restoring_to = self.map().restoring_to();
+        let unfinished = self.map().unfinished_datasets();
         Overview {
             restoring_to,
+            unfinished,
             format: format.number(),
             is_upgrade_held,
             nodes,

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stratum_log::{MetaError, MetaStore, Swap, Version};
+use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
 use stratum_types::{LogId, NodeId};
 use tokio::sync::{Mutex, Notify};
 
 use super::{AdminError, unavailable};
 use crate::Node;
+use crate::map::{from_json, to_json};
 
 /// Commands on one subject can undo each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,15 @@ impl Subject {
     }
 }
 
+/// Its register has the ticket that was valid after the last drop of that name had spent its own.
+fn drop_key(instance: &str) -> String {
+    format!("tickets/instances/{instance}")
+}
+
+fn dropped_at(register: &Versioned) -> u64 {
+    from_json(&register.value).unwrap_or(0)
+}
+
 pub enum Ticketed<T> {
     Ran(T),
     /// The command may have begun. It can be given again with this ticket.
@@ -56,6 +66,8 @@ struct Ticket {
 
 tokio::task_local! {
     static TICKET: Arc<Ticket>;
+    /// The ticket that was valid when a command that only adds began.
+    static BEGAN_AT: u64;
 }
 
 impl Node {
@@ -102,7 +114,29 @@ impl Node {
         if ticket.is_some_and(|brought| brought != valid) {
             return Ok(Ticketed::Void(valid));
         }
-        Ok(Ticketed::Ran(command.await))
+        Ok(Ticketed::Ran(BEGAN_AT.scope(valid, command).await))
+    }
+
+    /// Supersedes every command that has begun to make an instance of this name, however far it has come.
+    /// One that has recorded its shard is then on the map, and any other will find this note.
+    pub(crate) async fn supersede_makers_of(&self, instance: &str) -> Result<(), AdminError> {
+        self.check_ticket().await.map_err(unavailable)?;
+        let (key, Version(spent)) =
+            (drop_key(instance), self.valid_ticket(Subject::Instances).await?);
+        let mut register = self.meta().read(&key).await.map_err(unavailable)?;
+        while dropped_at(&register) < spent {
+            let swapping = self.meta().swap(&key, register.version, to_json(&spent));
+            let (Swap::Done(now) | Swap::Lost(now)) = swapping.await.map_err(unavailable)?;
+            register = now;
+        }
+        Ok(())
+    }
+
+    /// Call it once the instance's shard is recorded.
+    pub(crate) async fn is_maker_superseded(&self, instance: &str) -> Result<bool, AdminError> {
+        let Ok(began_at) = BEGAN_AT.try_with(|ticket| *ticket) else { return Ok(false) };
+        let register = self.meta().read(&drop_key(instance)).await.map_err(unavailable)?;
+        Ok(dropped_at(&register) > began_at)
     }
 
     async fn valid_ticket(&self, subject: Subject) -> Result<Version, AdminError> {

@@ -3,7 +3,7 @@
 //! The last floor is kept in a register, in each store that leapt to it, and in a backup's copies of
 //! the map. The next follows the highest that can be found.
 
-use stratum_stack::TokenFloor;
+use stratum_stack::{TokenFloor, WallTime};
 
 use super::{AdminError, OperatorClock, unavailable};
 use crate::Node;
@@ -26,16 +26,28 @@ pub fn check_requested_floor(requested: u64) -> Result<(), AdminError> {
 }
 
 impl Node {
-    /// The restore of an instance may be routine, and must not use up what a disaster will need.
-    pub(crate) fn check_has_tokens_to_spare(&self, found: TokenFloor) -> Result<(), AdminError> {
-        let last = self.map().token_floor.max(found).value;
+    /// For an instance that is restored or made again. That may be routine, and must not use up what a
+    /// disaster will need. `found` is its backup's floor, if it has one.
+    pub(crate) async fn raise_token_floor_for_instance(
+        &self,
+        found: TokenFloor,
+        requested: u64,
+    ) -> Result<TokenFloor, AdminError> {
+        let recorded = self.read_record(Key::TokenFloor).await.map_err(unavailable)?;
+        let highest = found.max(recorded.unwrap_or_default());
+        let last = highest.value;
         if last > ROUTINE_MAX {
             return Err(AdminError::Invalid(format!(
                 "the token floor has reached {last}, and the rest is kept for recoveries; restore \
                  the whole backup onto other nodes instead, with `stratum restore`"
             )));
         }
-        Ok(())
+        let next = if recorded == Some(highest) {
+            TokenFloor::next_without_loss
+        } else {
+            TokenFloor::next
+        };
+        self.record_token_floor(highest, None, |now| next(highest, now, requested)).await
     }
 
     /// Chooses and records the floor for all shards of one recovery. `found` is the highest that any
@@ -58,8 +70,17 @@ impl Node {
         requested: u64,
         witness: Option<OperatorClock>,
     ) -> Result<TokenFloor, AdminError> {
+        self.record_token_floor(last, witness, |now| last.next(now, requested)).await
+    }
+
+    async fn record_token_floor(
+        &self,
+        last: TokenFloor,
+        witness: Option<OperatorClock>,
+        next_at: impl FnOnce(WallTime) -> Option<TokenFloor>,
+    ) -> Result<TokenFloor, AdminError> {
         let now = self.time_of_running_nodes(witness).await?;
-        let floor = last.next(now, requested).ok_or_else(|| {
+        let floor = next_at(now).ok_or_else(|| {
             AdminError::Invalid(format!(
                 "tokens would leap past 2^53, which JSON does not hold exactly. The last floor was \
                  {}, and the nodes' clocks show {} ms since 1970; set them right",

@@ -67,6 +67,13 @@ impl Contents {
             .ok_or_else(|| BackupError::Refused(format!("it has no named instance {name:?}")))
     }
 
+    /// Takes the last point that has this dataset for the latest.
+    pub async fn of_dataset(mut self, database: &str, name: &str) -> Result<Self, BackupError> {
+        let is_known = self.points.end_with_dataset(database, name).await?;
+        let unknown = || format!("no restore point in it has a {database} {name:?}");
+        is_known.then_some(self).ok_or_else(|| BackupError::Refused(unknown()))
+    }
+
     /// Lets it offer points in which some shard is behind, or is not shipped up to its mark.
     #[must_use]
     pub fn allowing_behind(mut self, allows_behind: bool) -> Self {

@@ -78,8 +78,7 @@ impl Backups {
             )));
         }
         let last_floor = point.map.token_floor.unwrap_or_default();
-        self.node.check_has_tokens_to_spare(last_floor)?;
-        let floor = self.node.raise_token_floor(last_floor, requested_floor, None).await?;
+        let floor = self.node.raise_token_floor_for_instance(last_floor, requested_floor).await?;
         let start = point.recipes[&saved_shard].end() + POSITIONS_SKIPPED;
         let mark = point.marks.get(&saved_shard).copied();
         let fill = |shard| async move {

@@ -9,11 +9,13 @@
 //! pruning      deletes what has expired
 //! contents     what an archive can be restored to, by its `point_index`
 //! restore      founds a cluster on that, and `instances` restores one by itself
+//! export       reads one dataset out of it
 //! legacy       the same for archives of formats 1 to 7
 //! ```
 
 mod clocks;
 mod contents;
+mod export;
 mod instances;
 mod legacy;
 mod plan;
@@ -39,6 +41,7 @@ use stratum_stack::{Mark, Replica};
 use stratum_types::LogId;
 
 pub use self::contents::{Contents, Restorable, Span, Wanted};
+pub use self::export::{Export, Workspace};
 pub use self::instances::InstanceRestoration;
 pub use self::legacy::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};

@@ -25,8 +25,10 @@ pub(super) struct PointIndex {
     newest: Option<Batch>,
     printed: u64,
     catalogs: Catalogs,
-    /// The shards that have had one instance's name, and the last point that may have one, if only they count.
-    instance: Option<(BTreeSet<LogId>, u64)>,
+    /// The shards that have had one instance's name, if only they count.
+    instance: Option<BTreeSet<LogId>>,
+    /// No later point has the instance or the dataset that is wanted.
+    last: u64,
     /// Whether a shard may be restored with less than the point should have.
     pub allows_behind: bool,
 }
@@ -46,7 +48,16 @@ impl PointIndex {
         let newest =
             head.last().into_iter().chain(batches.last().copied()).max_by_key(|it| it.last);
         let (vault, catalogs) = (vault.clone(), Catalogs::new(vault.clone()));
-        Ok(Self { vault, batches, newest, printed, catalogs, instance: None, allows_behind: false })
+        Ok(Self {
+            vault,
+            batches,
+            newest,
+            printed,
+            catalogs,
+            instance: None,
+            last: u64::MAX,
+            allows_behind: false,
+        })
     }
 
     /// Keeps only the shard of the named instance. Returns whether any point has one.
@@ -60,8 +71,23 @@ impl PointIndex {
                 last = numbers.get(index + 1).map_or(u64::MAX, |next| next - 1);
             }
         }
-        self.instance = Some((shards, last));
+        (self.instance, self.last) = (Some(shards), last);
         Ok(last > 0)
+    }
+
+    /// Has [`latest`](Self::latest) pass over the points since a dataset went. Returns whether any has it.
+    pub async fn end_with_dataset(
+        &mut self,
+        database: &str,
+        name: &str,
+    ) -> Result<bool, BackupError> {
+        for number in SavedMap::list(&self.vault).await?.into_iter().rev() {
+            if SavedMap::read(&self.vault, number).await?.open_dataset(database, name).is_some() {
+                return Ok(true);
+            }
+            self.last = number.saturating_sub(1);
+        }
+        Ok(false)
     }
 
     /// It has the newest rights. It is an error if that is lost, and there is none before the first point.
@@ -77,7 +103,7 @@ impl PointIndex {
     /// Those of a batch that have any shard that counts, without the other shards.
     pub async fn points_of(&self, batch: Batch) -> Result<Vec<SavedPoint>, BackupError> {
         let mut points = batch.read(&self.vault).await?;
-        if let Some((shards, _)) = &self.instance {
+        if let Some(shards) = &self.instance {
             points
                 .iter_mut()
                 .for_each(|point| point.cuts.retain(|shard, _| shards.contains(shard)));
@@ -87,10 +113,8 @@ impl PointIndex {
     }
 
     fn may_serve(&self, batch: &Batch) -> bool {
-        match &self.instance {
-            Some((_, last)) => batch.first <= *last,
-            None => batch.complete > 0 || self.allows_behind,
-        }
+        batch.first <= self.last
+            && (self.instance.is_some() || batch.complete > 0 || self.allows_behind)
     }
 
     pub async fn parts(&self, point: &SavedPoint) -> Result<BTreeMap<LogId, Part>, BackupError> {
@@ -201,7 +225,8 @@ impl PointIndex {
         let Some(newest) = self.newest else { return Ok(None) };
         self.newest_map().await.transpose()?;
         for &batch in self.batches.iter().rev().filter(|it| self.may_serve(it)) {
-            for point in self.points_of(batch).await?.into_iter().rev() {
+            let points = self.points_of(batch).await?.into_iter().rev();
+            for point in points.filter(|point| point.number <= self.last) {
                 match self.parts(&point).await {
                     Ok(_) => return Ok(Some(point)),
                     Err(why @ BackupError::Incomplete(_)) => {

@@ -199,6 +199,11 @@ impl SavedMap {
         })
     }
 
+    pub fn open_dataset(&self, database: &str, name: &str) -> Option<&Dataset> {
+        let found = self.datasets.get(database)?.get(name);
+        found.filter(|it| it.notes.operation.is_none() && !it.notes.configuration.is_dropped)
+    }
+
     /// Those that have a part on the shard, by database.
     pub fn datasets_on(&self, shard: LogId) -> BTreeMap<String, Vec<DatasetId>> {
         let is_here = |it: &&Dataset| it.ranges.iter().any(|range| range.shard == shard);

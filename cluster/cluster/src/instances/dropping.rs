@@ -25,6 +25,9 @@ impl Node {
         if name == Instance::DEFAULT {
             return Err(AdminError::Invalid("a default instance cannot be dropped".into()));
         }
+        if Instance::check_name(name).is_ok() {
+            self.supersede_makers_of(name).await?;
+        }
         self.refresh_whole_map().await?;
         let unknown = || {
             let why = format!("there is no instance {name:?}; see `stratum instance list`");

@@ -40,10 +40,7 @@ impl Node {
             (map.token_floor, map.dropped_instances().any(|(_, it)| map.are_rivals(instance, &it)))
         };
         match (self.format().has(Feature::RevisionsOutliveDrops), has_forerunner) {
-            (true, true) => {
-                self.check_has_tokens_to_spare(last)?;
-                self.raise_token_floor(last, 0, None).await
-            }
+            (true, true) => self.raise_token_floor_for_instance(last, 0).await,
             (true, false) => Ok(last),
             (false, true) => Err(AdminError::Invalid(
                 "a dropped instance had that name or port, and its revisions would be given out again; \

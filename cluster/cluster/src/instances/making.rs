@@ -108,6 +108,9 @@ impl Node {
     ) -> Result<LogId, AdminError> {
         let shard = self.record_preparing(instance, beginning).await?;
         let opening = async {
+            if self.is_maker_superseded(&instance.name).await? {
+                return Ok(Stage::Dropped);
+            }
             self.displace_rivals(shard, instance).await?;
             if !instance.is_default() {
                 // One that was checked before a namesake was dropped may have been saved since.

@@ -9,7 +9,8 @@ use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
 use stratum_serving::check_revision;
 use stratum_stack::{
-    Database, Dataset, DatasetId, Failure, FailureKind, Feature, TokenFloor, WallTime,
+    Database, Dataset, DatasetId, Failure, FailureKind, Feature, Notes, Operation, TokenFloor,
+    WallTime,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -182,6 +183,7 @@ impl Node {
         name: &str,
         shard_count: u32,
         if_revision: Option<u64>,
+        operation: Option<Operation>,
     ) -> Result<Result<bool, Failure>, MetaError> {
         let shards = self.shards_with_room(shard_count as usize).await?;
         let is_child = |shard: &LogId| self.map().ancestors(*shard).next().is_some();
@@ -218,7 +220,8 @@ impl Node {
             }
             let spread = Dataset::spread(DatasetId(id), &shards);
             let (created_at, made_on_children) = (self.log_time().await, children.clone());
-            let dataset = Dataset { is_successor, created_at, made_on_children, ..spread };
+            let notes = Notes { operation: operation.clone(), ..Notes::default() };
+            let dataset = Dataset { is_successor, created_at, notes, made_on_children, ..spread };
             (register, is_created) =
                 match self.meta().swap(&key, register.version, to_json(&dataset)).await? {
                     Swap::Done(register) => (register, true),

@@ -5,6 +5,7 @@
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
 //! more. `global` has all that a global index adds to those. `json` makes the same calls for HTTP.
+//! `restoring` fills a table from a backup.
 
 mod batch_get;
 mod checks;
@@ -17,6 +18,7 @@ mod outbox;
 mod pipeline;
 mod plain_get;
 mod reads;
+mod restoring;
 mod rights;
 mod server;
 mod service;
@@ -28,6 +30,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use restoring::Restorer;
 pub use rights::needs;
 pub use server::{Services, call_alone, open, open_without_port};
 use stratum_host::{Counter, Host};

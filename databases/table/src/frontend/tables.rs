@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use stratum_access::Account;
 use stratum_serving::{Listing, Page, Served};
-use stratum_stack::{DatasetId, FailureKind};
+use stratum_stack::{Dataset, DatasetId, FailureKind};
 use stratum_table_api::limits::{INDEXES_MAX, ROW_BYTES_MAX};
 use stratum_table_api::pb::{self, Code, Failure, Value, value::Kind};
 use stratum_table_api::shallow::RowsPage;
@@ -64,11 +64,17 @@ impl Tables {
         checks::table_name(name)?;
         let table = self.0.find_latest(name).await.map_err(failed)?;
         let table = table.ok_or_else(|| no_such_table(name))?;
-        let Settings { indexes, feed_retention_ms, global_indexes } =
-            table.settings::<Table>().map_err(failed)?;
+        self.describe(&table).await.map_err(failed)
+    }
+
+    pub(super) async fn describe(
+        &self,
+        table: &Dataset,
+    ) -> Result<pb::DescribeTableResponse, stratum_stack::Failure> {
+        let Settings { indexes, feed_retention_ms, global_indexes } = table.settings::<Table>()?;
         let shards = match indexes.is_empty() {
             true => Vec::new(),
-            false => self.0.read_each(&table, ReadyIndexes).await.map_err(failed)?,
+            false => self.0.read_each(table, ReadyIndexes).await?,
         };
         let index =
             |column| pb::Index { ready: shards.iter().all(|it| it.contains(&column)), column };
@@ -78,10 +84,8 @@ impl Tables {
             indexes: indexes.into_iter().map(index).collect(),
             feed_retention_ms,
             takes_row_ends: true,
-            global_indexes: self
-                .describe_global_indexes(&table, global_indexes)
-                .await
-                .map_err(failed)?,
+            global_indexes: self.describe_global_indexes(table, global_indexes).await?,
+            unfinished: table.notes.operation.iter().map(|it| it.what.clone()).collect(),
         })
     }
 

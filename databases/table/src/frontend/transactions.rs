@@ -75,7 +75,7 @@ fn response(transacted: Transacted<Table>, parts: usize) -> Result<TransactRespo
 }
 
 /// The other parts' versions are those of a trial, and another write may get them.
-fn result((part, Written { version, rows, found }): (usize, Written)) -> PartResult {
+fn result((part, Written { version, rows, found, .. }): (usize, Written)) -> PartResult {
     let gets = found.into_iter().map(|row| GetResponse { row }).collect();
     if part == 0 {
         return PartResult { version, rows, gets };

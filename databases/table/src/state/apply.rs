@@ -12,6 +12,7 @@ use stratum_stack::{
     Place, Priority, Read, Sharded, Sharding, Txn, Upcoming, View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
+use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
 
 use super::cells::{Cells, Malformed};
@@ -96,19 +97,13 @@ impl Database for Table {
             Command::EditEntries { edits, .. } if edits.iter().any(entries::Edit::adds) => {
                 return Description::default();
             }
+            Command::Load { rows, .. } => {
+                let needs_clock_poll = rows.iter().any(|(_, put)| has_ttl(put));
+                return Description { kind: 2, needs_clock_poll, ..Description::default() };
+            }
             _ => return Description { priority: Priority::Cleanup, ..Description::default() },
         };
         let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
-        let has_ttl = |it: &Mutation| {
-            matches!(
-                it.change,
-                Some(
-                    Change::PutFor { .. }
-                        | Change::PutUntil { .. }
-                        | Change::Update { ttl_ms: Some(1..), .. }
-                )
-            )
-        };
         // Writes of several rows are one kind, and so are those that read their row.
         let kind = match &mutations[..] {
             [Mutation { if_version: Some(_), .. }]
@@ -180,6 +175,17 @@ impl Configurable for Table {
     }
 }
 
+fn has_ttl(mutation: &Mutation) -> bool {
+    matches!(
+        mutation.change,
+        Some(
+            Change::PutFor { .. }
+                | Change::PutUntil { .. }
+                | Change::Update { ttl_ms: Some(1..), .. }
+        )
+    )
+}
+
 fn apply<B: AsRef<[u8]>>(
     txn: &mut Txn,
     command: Command<B, impl AsRef<[Mutation<B>]>>,
@@ -224,6 +230,7 @@ fn apply<B: AsRef<[u8]>>(
         Command::NoteFilled { place, index, next, obstacle } => {
             build::note_filled(txn, place.dataset, index, (next, obstacle))?;
         }
+        Command::Load { table, rows } => return load(txn, table, &rows),
         Command::Configure { table, settings } => features::configure(txn, table, settings)?,
         Command::Discard { table } => features::discard(txn, table)?,
         Command::Chore { table } => chores::run(txn, table)?,
@@ -235,6 +242,23 @@ fn apply<B: AsRef<[u8]>>(
         Command::BeginAbove { .. } => {}
     }
     Ok(Written::default())
+}
+
+fn load<B: AsRef<[u8]>>(
+    txn: &mut Txn,
+    table: DatasetId,
+    rows: &[(B, Mutation<B>)],
+) -> Step<Written> {
+    let (hashes, mut loaded) = (txn.ownership().hashes(table), 0);
+    if txn.get(&Space::Features.of(table))?.is_none() {
+        let is_own =
+            |(partition, _): &&(B, _)| hashes.contains(&partition_hash(partition.as_ref()));
+        for (partition, put) in rows.iter().take_while(is_own) {
+            write(txn, table, partition.as_ref(), std::slice::from_ref(put), None, None)?;
+            loaded += 1;
+        }
+    }
+    Ok(Written { loaded, ..Written::default() })
 }
 
 fn write(

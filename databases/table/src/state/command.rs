@@ -58,6 +58,9 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     Confirm { table: DatasetId, index: GlobalIndexId, address: Bytes, value: ValueId },
     /// Says how far the shard with this place has built a global index.
     NoteFilled { place: Place, index: GlobalIndexId, next: Option<Bytes>, obstacle: String },
+    /// Puts rows, each with its partition, up to the first that is another shard's. It takes none once the
+    /// table has had settings, so a late copy cannot undo a client's write.
+    Load { table: DatasetId, rows: Vec<(B, Mutation<B>)> },
 }
 
 /// A command whose bytes are still those of its entry.
@@ -70,6 +73,9 @@ impl<B: AsRef<[u8]>, M> Command<B, M> {
             | Self::WriteIf { table, partition, .. }
             | Self::PlannedWrite { table, partition, .. } => {
                 Some(Place { dataset: *table, hash: partition_hash(partition.as_ref()) })
+            }
+            Self::Load { table, rows } => {
+                Some(Place { dataset: *table, hash: partition_hash(rows.first()?.0.as_ref()) })
             }
             Self::EditEntries { place, .. } | Self::NoteFilled { place, .. } => Some(*place),
             Self::Confirm { table, address, .. } => {
@@ -149,6 +155,8 @@ pub struct Written {
     pub rows: Vec<Bytes>,
     /// What each get found, likewise. No bytes are no row.
     pub found: Vec<Bytes>,
+    /// How many rows a `Load` took.
+    pub loaded: u32,
 }
 
 /// Where there is a `mutation`, it is the place of the one at fault, from zero.

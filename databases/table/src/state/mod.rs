@@ -21,6 +21,7 @@ pub(crate) mod keys;
 mod partition;
 mod row;
 mod row_key;
+mod saved;
 
 pub use all_rows::AllRows;
 pub use apply::Table;
@@ -32,3 +33,4 @@ pub use partition::{Page, Partition};
 pub use row::{ColumnNames, Columns, StoredRow};
 pub(crate) use row::{row_message_size, write_row_message};
 pub(crate) use row_key::RowKey;
+pub use saved::SavedRow;

@@ -78,6 +78,11 @@ impl StoredRow {
         prost::encoding::decode_varint(&mut rest).ok().map(WallTime)
     }
 
+    pub(super) fn columns(&self) -> Result<Columns, Fault> {
+        let front = front(self.version()?, self.expiry(), &mut FrontRoom::default()).len();
+        Ok(Columns(self.0.slice(front..)))
+    }
+
     /// No row has no cells.
     pub(super) fn cells(row: Option<&Self>) -> Cells<'_> {
         Cells::of(row.map_or(&[], |row| &row.0))

@@ -146,3 +146,24 @@ fn commands_that_no_frontend_would_send_do_not_stop_a_replica() {
         assert!(write(vec![0xff; 70_000], add()).await.unwrap().is_ok());
     });
 }
+
+#[test]
+fn a_load_that_arrives_after_the_tables_settings_changes_nothing() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let (handle, table) = (shard.database::<Table>(1), TABLES[0]);
+        let row = |partition: &'static str| {
+            let change = Some(Change::Put(Default::default()));
+            (partition.into(), Mutation { sort: Bytes::new(), if_version: None, change })
+        };
+        let load = async |rows| handle.propose(&Command::Load { table, rows }).await.unwrap().unwrap();
+        assert_eq!(load(vec![row("a"), row("b")]).await.loaded, 2);
+        let configure = Command::Configure { table, settings: Default::default() };
+        handle.propose(&configure).await.unwrap().unwrap();
+        assert_eq!(load(vec![row("c")]).await.loaded, 0);
+        let view = handle.read().await.unwrap();
+        let has = |name: &[u8]| Partition::new(table, name).get(&view, b"").unwrap().is_some();
+        assert_eq!([has(b"a"), has(b"b"), has(b"c")], [true, true, false]);
+    });
+}

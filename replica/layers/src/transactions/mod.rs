@@ -32,8 +32,8 @@ use tokio::sync::Notify;
 pub use self::header::{
     Age, Attempt, AttemptId, Decision, Ending, Header, Prepared, Tally, Verdict, Vote,
 };
-pub use self::rows::Record;
 use self::rows::{Intent, Kept, Rows};
+pub use self::rows::{Pending, Record};
 use crate::time::Time;
 
 /// Those who wait for a place are woken by its hash, with one bit for each stripe.

@@ -39,6 +39,24 @@ pub struct Record {
     pub(super) position: Position,
 }
 
+/// All that is unfinished in a store.
+pub struct Pending {
+    pub intents: Vec<(Attempt, Vote, Addressed)>,
+    pub records: Vec<Record>,
+}
+
+impl Pending {
+    /// From a view of this layer's rows.
+    pub fn load(view: &View) -> Result<Self, Fault> {
+        let Rows { intents, records, .. } = Rows::load(view, Instant::default())?;
+        let intents = intents.into_values().map(|it| (it.row.attempt, it.row.vote, it.row.command));
+        Ok(Self {
+            intents: intents.collect(),
+            records: records.into_values().map(|it| it.row).collect(),
+        })
+    }
+}
+
 pub(super) struct Kept<T> {
     pub row: T,
     /// When this replica learnt of it.

@@ -89,6 +89,16 @@ impl Recipe {
             return Err(BackupError::Refused(format!("{} has a history of its own", self.shard)));
         }
         let Some(mut rebuild) = replica.rebuild(start).await? else { return Ok(()) };
+        self.replay_into(vault, &mut rebuild).await?;
+        Ok(rebuild.finish(floor, datasets, self.is_behind).await?)
+    }
+
+    /// Gives an empty store the shard's rows.
+    pub async fn replay_into(
+        &self,
+        vault: &Vault,
+        rebuild: &mut Rebuild<'_>,
+    ) -> Result<(), BackupError> {
         let mut parts = self.rows(vault).await?;
         while let Some(rows) = parts.try_next().await? {
             rebuild.put_rows(rows).await?;
@@ -97,9 +107,9 @@ impl Recipe {
             if let Start::Fork(_) = recipe.start {
                 rebuild.fork(recipe.shard, recipe.run.start.mark).await?;
             }
-            recipe.replay(vault, &mut rebuild).await?;
+            recipe.replay(vault, rebuild).await?;
         }
-        Ok(rebuild.finish(floor, datasets, self.is_behind).await?)
+        Ok(())
     }
 
     async fn replay(&self, vault: &Vault, rebuild: &mut Rebuild<'_>) -> Result<(), BackupError> {

@@ -19,6 +19,7 @@ mod levels;
 mod load;
 mod mismatch;
 mod new_databases;
+mod offline;
 mod player;
 mod progress;
 mod proposer;
@@ -53,6 +54,7 @@ pub use self::format::Format;
 pub(crate) use self::inbox::Ticket;
 pub(crate) use self::levels::{AsService, Levels, Machine};
 pub use self::load::Load;
+pub use self::offline::Offline;
 pub(crate) use self::proposer::READY_CHECK;
 pub use self::rebuild::Rebuild;
 pub use self::salvage::StoredState;
@@ -79,9 +81,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+    fn assemble(shared: Arc<Shared>, levels: Levels) -> Self {
         let replica = Self { shared, levels: Arc::new(levels) };
         replica.shared.levels.get_or_init(|| Arc::downgrade(&replica.levels));
+        replica
+    }
+
+    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+        let replica = Self::assemble(shared, levels);
         let host = replica.shared.peers.host();
         let loaded = replica.load_if_matched();
         if let Ok(view) = &loaded {

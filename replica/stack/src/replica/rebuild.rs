@@ -39,11 +39,19 @@ impl Replica {
             let Some(start) = self.shared.log.mark_at(start).filter(|_| is_wanted) else {
                 return Ok(None);
             };
-            let store = self.shared.store.clone();
-            store.enable_row_checksums();
-            self.shared.peers.host().unblock(move || store.clear()).await?;
-            return Ok(Some(Rebuild { replica: self, start, loaded: None, _alone }));
+            return self.begin_rebuild(start, _alone).await.map(Some);
         }
+    }
+
+    pub(super) async fn begin_rebuild<'a>(
+        &'a self,
+        start: Mark,
+        _alone: MutexGuard<'a, ()>,
+    ) -> Result<Rebuild<'a>, Fault> {
+        let store = self.shared.store.clone();
+        store.enable_row_checksums();
+        self.shared.peers.host().unblock(move || store.clear()).await?;
+        Ok(Rebuild { replica: self, start, loaded: None, _alone })
     }
 
     /// What this shard has of each of the `datasets` of the database with this name, as of now.

@@ -35,6 +35,18 @@ impl TokenFloor {
         let value = stepped.max(by_clock(now)).max(requested);
         (value <= Self::VALUE_MAX).then_some(Self { value, raised_at: now })
     }
+
+    /// Like [`next`](Self::next), where nothing was lost, so that no floor can have followed this one
+    /// unseen. One that is ahead of the clock then keeps its lead, and takes no step.
+    pub fn next_without_loss(self, now: WallTime, requested: u64) -> Option<Self> {
+        let stepped = self.next(now, requested)?;
+        let lead = self.value.saturating_sub(self.raised_at.0.saturating_mul(1000));
+        if now <= self.raised_at || lead <= 1 {
+            return Some(stepped);
+        }
+        let value = (now.0 * 1000 + lead).max(requested).min(stepped.value);
+        Some(Self { value, ..stepped })
+    }
 }
 
 #[cfg(test)]
@@ -84,6 +96,17 @@ mod tests {
         let (second, later) = (first().next(NOW, 0).unwrap(), NOW + 12 * DAY);
         assert!(TokenFloor::default().next(later, 0).unwrap() > second);
         assert_eq!(second.next(NOW + 47 * DAY, 0).unwrap().value, (NOW + 47 * DAY).0 * 1000 + 1);
+    }
+
+    #[test]
+    fn without_a_loss_a_floor_that_is_ahead_rises_as_the_clock_does_and_stays_below_a_recoverys() {
+        let ahead = first().next(NOW, 0).unwrap();
+        let routine = |last: TokenFloor, n| last.next_without_loss(NOW + n * MINUTE, 0).unwrap();
+        assert_eq!((1..=100).fold(ahead, routine).value, ahead.value + 100 * 60_000_000);
+        assert_eq!(routine(ahead, 0).value, ahead.value + TokenFloor::STEP);
+        assert_eq!(routine(first(), 1), first().next(NOW + MINUTE, 0).unwrap());
+        let late = ahead.next_without_loss(NOW + 30 * DAY, 0).unwrap();
+        assert!(late < ahead.next(NOW + 30 * DAY + MINUTE, 0).unwrap());
     }
 
     #[test]

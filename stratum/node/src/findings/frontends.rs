@@ -12,6 +12,7 @@ pub(super) fn of(overview: &Overview) -> impl Iterator<Item = Finding> {
         .into_iter()
         .chain(closed_ports(overview))
         .chain(imports(overview))
+        .chain(unfinished_tables(overview))
         .chain(connections(overview))
 }
 
@@ -21,6 +22,12 @@ fn imports(Overview { nodes, .. }: &Overview) -> Option<Finding> {
     let advice = "Unless it is still running, repeat `stratum import`, or give it `--discard`.";
     let details = closed.iter().map(|name| format!("{name} is closed"));
     (!closed.is_empty()).then(|| Down.finding(what, advice).with(details))
+}
+
+fn unfinished_tables(Overview { unfinished, .. }: &Overview) -> Option<Finding> {
+    let what = "A table's restore has not ended, so the table refuses clients";
+    let advice = "Unless it is still running, repeat `stratum table restore`, or drop the table.";
+    (!unfinished.is_empty()).then(|| Warning.finding(what, advice).with(unfinished.iter().cloned()))
 }
 
 fn closed_ports(Overview { nodes, .. }: &Overview) -> Option<Finding> {

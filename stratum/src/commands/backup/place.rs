@@ -1,6 +1,6 @@
 //! How a command names a backup, and a point in it.
 
-use std::io::{IsTerminal, stderr, stdin};
+use std::io::{IsTerminal, Write, stderr, stdin, stdout};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
@@ -72,18 +72,38 @@ impl Place {
 
 impl Moment {
     /// Fails unless all that it takes to restore this is there, and sound: the whole cluster, or one
-    /// `instance`. Without consent to an earlier point than `--at`, it asks for that.
+    /// `instance`.
     pub fn verify(&self, instance: Option<&str>, has_consent: bool) -> anyhow::Result<Restorable> {
-        let (runtime, mut contents) =
-            (runtime()?, self.place.read()?.allowing_behind(self.allow_behind));
+        let (runtime, mut contents) = (runtime()?, self.read()?);
         if let Some(name) = instance {
             contents = runtime.block_on(contents.of_instance(name))?;
         }
-        let refusal =
-            |why| anyhow!("{why}.\n{}", windows(&contents).unwrap_or_default().trim_end());
+        let chosen = self.choose(&contents, has_consent, &mut stdout())?;
+        runtime.block_on(chosen.verify())?;
+        let point = chosen.point.map(|number| format!(", in point {number}")).unwrap_or_default();
+        println!(
+            "The backup is sound for {}: {} shards{point}.",
+            shown(chosen.time),
+            chosen.shard_count()
+        );
+        Ok(chosen)
+    }
+
+    pub fn read(&self) -> anyhow::Result<Contents> {
+        Ok(self.place.read()?.allowing_behind(self.allow_behind))
+    }
+
+    /// Without consent to an earlier point than `--at`, it asks for that. What the point lacks goes to `notes`.
+    pub fn choose(
+        &self,
+        contents: &Contents,
+        has_consent: bool,
+        notes: &mut impl Write,
+    ) -> anyhow::Result<Restorable> {
+        let refusal = |why| anyhow!("{why}.\n{}", windows(contents).unwrap_or_default().trim_end());
         let wanted =
             self.at.map(Wanted::At).or(self.point.map(Wanted::Point)).unwrap_or(Wanted::Latest);
-        let chosen = runtime.block_on(contents.choose(wanted));
+        let chosen = runtime()?.block_on(contents.choose(wanted));
         if let Some(time) = self
             .at
             .filter(|_| !self.shard_time && !chosen.as_ref().is_ok_and(|it| it.point.is_some()))
@@ -93,7 +113,11 @@ impl Moment {
         }
         let chosen = chosen.map_err(refusal)?;
         if !chosen.behind.is_empty() {
-            println!("These shards may lack their latest writes: {}.", listed(&chosen.behind));
+            writeln!(
+                notes,
+                "These shards may lack their latest writes: {}.",
+                listed(&chosen.behind)
+            )?;
         }
         if let Some((at, point)) = self.at.filter(|_| chosen.is_earlier).zip(chosen.point) {
             let earlier = format!(
@@ -107,16 +131,9 @@ impl Moment {
                 has_consent || can_ask,
                 "the nearest restore {earlier}; pass --yes or --point {point} to take it"
             );
-            println!("The nearest restore {earlier}.");
+            writeln!(notes, "The nearest restore {earlier}.")?;
             ensure!(has_consent || confirm("Take it?")?, "nothing was restored");
         }
-        runtime.block_on(chosen.verify())?;
-        let point = chosen.point.map(|number| format!(", in point {number}")).unwrap_or_default();
-        println!(
-            "The backup is sound for {}: {} shards{point}.",
-            shown(chosen.time),
-            chosen.shard_count()
-        );
         Ok(chosen)
     }
 }

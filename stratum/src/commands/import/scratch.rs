@@ -1,8 +1,5 @@
 //! A store in a temporary folder, so that a source of any size is put in order in bounded memory.
 
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
-
 use anyhow::Context;
 use rocksdb::{
     DB, DBCompressionType, IteratorMode, Options, PrefixRange, ReadOptions, WriteOptions,
@@ -12,7 +9,7 @@ use serde::de::DeserializeOwned;
 use stratum_types::wire;
 use tempfile::TempDir;
 
-use crate::node::until_told_to_stop;
+use crate::commands::temporary;
 
 /// The keys that begin with this hold the records, in the order in which they are staged. A source
 /// may keep what it likes under others.
@@ -26,17 +23,10 @@ pub struct Scratch {
     folder: TempDir,
 }
 
-/// Only its owner may enter it, since a source has secrets.
-fn private_folder() -> anyhow::Result<TempDir> {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix("stratum-import-").permissions(Permissions::from_mode(0o700));
-    builder.tempdir().context(FAILED)
-}
-
 impl Scratch {
     pub fn new() -> anyhow::Result<Self> {
-        let (folder, mut options, mut unlogged) =
-            (private_folder()?, Options::default(), WriteOptions::default());
+        let folder = temporary::private_folder("stratum-import-").context(FAILED)?;
+        let (mut options, mut unlogged) = (Options::default(), WriteOptions::default());
         options.create_if_missing(true);
         options.set_write_buffer_size(BUFFER_BYTES);
         options.set_compression_type(DBCompressionType::Lz4);
@@ -47,15 +37,8 @@ impl Scratch {
 
     /// Has SIGINT and SIGTERM remove the folder, before they end the program.
     pub fn remove_when_interrupted(&self) -> anyhow::Result<()> {
-        let (folder, runtime) = (self.folder.path().to_owned(), crate::commands::runtime()?);
-        std::thread::spawn(move || {
-            if let Ok(signal) = runtime.block_on(until_told_to_stop()) {
-                eprintln!("stratum: interrupted; run this again to go on, or with --discard");
-                let _ = std::fs::remove_dir_all(folder);
-                signal_hook::low_level::exit(128 + signal.as_raw_value());
-            }
-        });
-        Ok(())
+        let advice = "run this again to go on, or with --discard";
+        Ok(temporary::remove_when_interrupted(self.folder.path(), advice)?)
     }
 
     pub fn put(&self, key: &[u8], value: &impl Serialize) -> anyhow::Result<()> {

@@ -147,7 +147,8 @@ impl Args {
     }
 
     fn describe(&self, table: &str, description: Description) -> anyhow::Result<()> {
-        let Description { id, shards, indexes, global_indexes, feed_retention, .. } = description;
+        let Description { id, shards, indexes, global_indexes, feed_retention, unfinished, .. } =
+            description;
         let mut text =
             format!("table {table} (id {id})\n  shards: {shards}\n  {}", feed(feed_retention));
         for index in &indexes {
@@ -162,6 +163,10 @@ impl Args {
             "indexes": Vec::from_iter(indexes),
             "feed_retention_ms": feed_retention.unwrap_or_default().as_millis(),
         });
+        if let Some(what) = unfinished {
+            text += &format!("\n  unfinished, and closed to clients: {what}");
+            json["unfinished"] = what.into();
+        }
         let mut all_global = Vec::new();
         for GlobalIndex { columns, is_unique: unique, is_ready: ready, obstacle, .. } in
             global_indexes

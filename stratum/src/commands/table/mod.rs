@@ -4,6 +4,7 @@ mod admin;
 mod import;
 mod notation;
 mod reading;
+mod restore;
 mod rows;
 
 use std::io::{self, Write};
@@ -14,7 +15,8 @@ use serde_json::json;
 use stratum_client::{Client, Row, Settings};
 use tokio::runtime::Builder;
 
-use self::import::LANES;
+use self::import::{Imported, LANES};
+use crate::Extension;
 use crate::cluster_file::Target;
 use crate::commands::{is_broken_pipe, runtime};
 
@@ -62,6 +64,8 @@ enum Command {
     },
     /// Write the rows of a file of CSV or of JSON lines
     Import(import::Import),
+    /// Bring a table back from a backup, as a new table
+    Restore(restore::Restore),
     #[command(flatten)]
     Reading(reading::Command),
     #[command(flatten)]
@@ -69,8 +73,9 @@ enum Command {
 }
 
 impl Args {
-    pub fn run(self) -> anyhow::Result<()> {
-        let runtime = match self.command {
+    pub fn run(self, extension: &impl Extension) -> anyhow::Result<()> {
+        let runtime = match &self.command {
+            Command::Restore(restore) => return self.restore(restore, extension),
             Command::Import(_) => {
                 Builder::new_multi_thread().worker_threads(LANES).enable_all().build()?
             }
@@ -91,11 +96,28 @@ impl Args {
             Command::Transact { words } => self.transact(&client, words).await,
             Command::Reading(command) => self.read(&client, command).await,
             Command::Admin(command) => self.administer(&client, command).await,
-            Command::Import(import) => {
-                let rows = import.run(&self.target, *client.settings()).await?;
-                self.print(json!({ "rows": rows }), format!("imported {rows} rows"))
-            }
+            Command::Import(import) => match import.run(&self.target, *client.settings()).await? {
+                Imported { rows, added: None } => {
+                    self.print(json!({ "rows": rows }), format!("imported {rows} rows"))
+                }
+                Imported { rows, added: Some(added) } => self.print(
+                    json!({ "rows": rows, "added": added }),
+                    format!("read {rows} rows, and added {added} that were missing"),
+                ),
+            },
+            Command::Restore(_) => unreachable!("it has a runtime of its own"),
         }
+    }
+
+    fn restore(
+        &self,
+        restore: &restore::Restore,
+        extension: &impl Extension,
+    ) -> anyhow::Result<()> {
+        let restored = restore.run(&self.target, extension)?;
+        let rows = restored.rows.map(|rows| format!(", with {rows} rows")).unwrap_or_default();
+        let text = format!("table {} was restored to {}{rows}", restored.table, restored.at);
+        self.print(json!(restored), text)
     }
 
     async fn create(

@@ -2,6 +2,7 @@
 
 mod elsewhere;
 mod losses;
+mod one_table;
 mod points;
 mod s3;
 mod skew;

@@ -128,7 +128,10 @@ fn choose(namesakes: &Namesakes, states: &States, time: WallTime) -> Option<Data
     if dataset.created_at > time && !is_configured && on_all(dataset, |it| it.is_untouched) {
         return None;
     }
-    Some(Dataset { notes: Notes { configuration, is_unsettled: is_configured }, ..dataset.clone() })
+    Some(Dataset {
+        notes: Notes { configuration, is_unsettled: is_configured, operation: None },
+        ..dataset.clone()
+    })
 }
 
 #[cfg(test)]

@@ -119,7 +119,7 @@ impl Tables {
         Err(Code::Refused.because(why))
     }
 
-    async fn define(
+    pub(super) async fn define(
         &self,
         table: &Dataset,
         columns: Vec<String>,

@@ -32,6 +32,9 @@ pub(super) async fn describe(call: Call) -> Answer {
     if !table.global_indexes.is_empty() {
         described["global_indexes"] = table.global_indexes.into_iter().map(global_index).collect();
     }
+    if !table.unfinished.is_empty() {
+        described["unfinished"] = table.unfinished.into();
+    }
     reply(described)
 }
 

@@ -38,6 +38,8 @@ pub struct Chunk {
 pub struct Write {
     pub partition: Bytes,
     pub mutations: Vec<Mutation>,
+    /// Those of the mutations.
+    pub sorts: Vec<Bytes>,
     pub first_line: u64,
     /// Its row that lasts longest, and when that expires.
     pub lasting: (Key, Option<u64>),
@@ -109,11 +111,12 @@ fn gather(lines: Vec<Line>) -> Vec<Write> {
             |write: &Write| *bytes >= WRITE_BYTES || write.mutations.len() == MUTATIONS_MAX;
         if writes.get(*index).is_none_or(is_full) {
             (*index, *bytes) = (writes.len(), 0);
-            let (mutations, first_line) = (Vec::new(), line.number);
+            let (mutations, sorts, first_line) = (Vec::new(), Vec::new(), line.number);
             let lasting = (line.key.clone(), line.expires_at_ms);
-            writes.push(Write { partition, mutations, first_line, lasting });
+            writes.push(Write { partition, mutations, sorts, first_line, lasting });
         }
         writes[*index].mutations.push(line.put);
+        writes[*index].sorts.push(line.key.sort.clone());
         if end_of_life(line.expires_at_ms) >= end_of_life(writes[*index].lasting.1) {
             writes[*index].lasting = (line.key, line.expires_at_ms);
         }

@@ -11,6 +11,7 @@ mod exported;
 mod format;
 mod layout;
 mod line;
+mod missing;
 mod objects;
 mod records;
 mod repeats;
@@ -65,8 +66,18 @@ pub struct Import {
     /// Begin at the first line, whatever the bookmark says
     #[arg(long)]
     restart: bool,
+    /// Add only the rows that the table lacks, and leave the others as they are
+    #[arg(long, conflicts_with = "last_wins")]
+    if_absent: bool,
     #[command(flatten)]
     options: Options,
+}
+
+pub struct Imported {
+    /// With those of earlier runs.
+    pub rows: u64,
+    /// By this run, with `--if-absent`.
+    pub added: Option<u64>,
 }
 
 struct Source {
@@ -86,8 +97,7 @@ struct Destination {
 }
 
 impl Import {
-    /// Returns how many rows there were, with those of earlier runs.
-    pub async fn run(&self, target: &Target, settings: Settings) -> anyhow::Result<u64> {
+    pub async fn run(&self, target: &Target, settings: Settings) -> anyhow::Result<Imported> {
         // An import waits out overload, and is never refused for it.
         let settings = Settings { backing_off_max: usize::MAX, ..settings };
         let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
@@ -107,6 +117,7 @@ impl Import {
             anyhow!("line {line}: {why}. {}{note}", bookmark.advice())
         };
         let mut chunks = read_ahead(input, format, bookmark.lines() + 1);
+        let added_rows = self.if_absent.then(Arc::<AtomicU64>::default);
         while let Some(parsed) = chunks.next().await {
             let Parsed { chunk, mut writes, rows, malformed } = parsed?;
             if !takes_row_ends {
@@ -118,7 +129,7 @@ impl Import {
                 Some(first) => bookmark.fence(&destination.lanes, first).await?,
                 None => destination.lanes.clone(),
             };
-            let written = write_in_lanes(&lanes, writes, global_indexes.len()).await;
+            let written = write_in_lanes(&lanes, writes, global_indexes.len(), &added_rows).await;
             // Writes go by name. IDs are never used twice, so if this one stands they all went to
             // it.
             let described = destination.lanes[0].describe().await.map(|table| table.id);
@@ -142,7 +153,7 @@ impl Import {
             }
         }
         bar.finish_and_clear();
-        bookmark.finish()
+        Ok(Imported { rows: bookmark.finish()?, added: added_rows.map(|it| it.load(Relaxed)) })
     }
 
     async fn keys_before(&self, lines: u64, format: Arc<Format>) -> anyhow::Result<SeenKeys> {
@@ -176,9 +187,8 @@ impl Import {
         file.rewind()?;
         let usual = || format!("{name}.{}.bookmark", self.table.replace('/', "_")).into();
         let path = self.bookmark.clone().unwrap_or_else(usual);
-        let bookmark =
-            Bookmark::open(path, destination, format.fingerprint(), &mut file, self.restart)
-                .await?;
+        let options = format.fingerprint() + if self.if_absent { " if absent" } else { "" };
+        let bookmark = Bookmark::open(path, destination, options, &mut file, self.restart).await?;
         Ok(Source { input: Box::new(file), format, size: Some(metadata.len()), bookmark })
     }
 }
@@ -208,10 +218,12 @@ fn read_ahead(
     stream::unfold(parsing, next).boxed()
 }
 
+/// With a count of `added` rows, it writes only those that are missing.
 async fn write_in_lanes(
     lanes: &[Table],
     mut writes: Vec<Write>,
     global_indexes: usize,
+    added: &Option<Arc<AtomicU64>>,
 ) -> anyhow::Result<Samples> {
     let rows = writes.iter().map(|write| write.mutations.len()).sum::<usize>().max(1);
     let in_flight = match global_indexes {
@@ -222,7 +234,7 @@ async fn write_in_lanes(
     let progress = Arc::new(AtomicU64::new(0));
     for table in lanes {
         let own = writes.split_off(writes.len().saturating_sub(share));
-        writing.spawn(write_all(table.clone(), own, in_flight, progress.clone()));
+        writing.spawn(write_all(table.clone(), own, in_flight, progress.clone(), added.clone()));
     }
     let mut samples = Samples::default();
     for written in writing.join_all().await {
@@ -237,11 +249,19 @@ async fn write_all(
     writes: Vec<Write>,
     in_flight: usize,
     progress: Arc<AtomicU64>,
+    added: Option<Arc<AtomicU64>>,
 ) -> anyhow::Result<Samples> {
-    let (table, progress) = (&table, &*progress);
-    let write = |Write { partition, mutations, first_line, lasting }| async move {
-        let written =
-            write_in_pieces(table, partition, &mutations, progress).await.map(|it| (lasting, it));
+    let (table, progress, added) = (&table, &*progress, added.as_deref());
+    let write = |write: Write| async move {
+        let first_line = write.first_line;
+        let written = match added {
+            Some(added) => missing::add(table, write, progress, added).await,
+            None => {
+                let writing =
+                    write_in_pieces(table, write.partition, &write.mutations, progress, None);
+                writing.await.map(|version| (write.lasting, version))
+            }
+        };
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };
     let mut writing = stream::iter(writes).map(write).buffer_unordered(in_flight);
@@ -253,12 +273,14 @@ async fn write_all(
 }
 
 /// A write may prove too much work, as when an index has to read large rows that it replaces. Only
-/// the shard can tell. Returns the first piece's version, which no row's is below.
+/// the shard can tell. Returns the first piece's version, which no row's is below. With a count of
+/// `added` rows, it passes over those whose conditions fail.
 async fn write_in_pieces(
     table: &Table,
     partition: Bytes,
     mut rest: &[Mutation],
     progress: &AtomicU64,
+    added: Option<&AtomicU64>,
 ) -> Result<u64, Error> {
     let (mut count, mut first_version) = (rest.len(), u64::MAX);
     while !rest.is_empty() {
@@ -267,11 +289,16 @@ async fn write_in_pieces(
         match table.write(partition.clone(), piece.to_vec()).await {
             Ok(written) => {
                 progress.fetch_add(1, Relaxed);
+                added.inspect(|added| _ = added.fetch_add(piece.len() as u64, Relaxed));
                 (rest, first_version) = (after, first_version.min(written.version));
             }
             // Others have had their turn meanwhile, as under a quota.
             Err(Error::Refused(_)) if progress.load(Relaxed) > before => {}
-            Err(Error::Invalid(_)) if piece.len() > 1 => count = piece.len() / 2,
+            Err(Error::Invalid(_) | Error::VersionDiffers) if piece.len() > 1 => {
+                count = piece.len() / 2
+            }
+            // Its version is not known.
+            Err(Error::VersionDiffers) if added.is_some() => (rest, first_version) = (after, 0),
             Err(why) => return Err(why),
         }
     }

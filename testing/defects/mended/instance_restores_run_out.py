@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""A site tests its backup by restoring an instance under another name, and dropping the copy. After about 6,000 times that is refused.
+"""A site tests its backup by restoring an instance under another name, and dropping the copy. That must not be refused after 6,000 times.
 
-Each copy's token floor is a step above the last copy's, though it need only be above its source's. To save time the first copy
+In 0.7.0 each copy's token floor was a step above the last copy's, once that was ahead of the clocks. To save time the first copy
 gets the floor of the 6,000th. With CONTROL=1 it does not.
 """
 from lib import Cluster, fail, succeed

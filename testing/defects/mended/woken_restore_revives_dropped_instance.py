@@ -3,7 +3,7 @@
 another node, look at the old data, and drop the instance. Both succeed. The node wakes: the instance is back, and serves its old data.
 
 docs/operations.md: a command "may still take effect, as when its node was frozen and wakes. […] A drop also voids a late `instance create` or
-`instance restore`." But their ticket is checked only as they begin. With CONTROL=1 the frozen node is killed and started.
+`instance restore`." So the ticket is not checked only as they begin. With CONTROL=1 the frozen node is killed and started.
 """
 import fcntl
 import os

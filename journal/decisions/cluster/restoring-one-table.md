@@ -1,0 +1,1 @@
+# Restoring one table

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stratum_serving::Served;
 use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
+use stratum_table_api::partition_hash;
 
 use super::{Tables, checks};
 use crate::state::global::Stage;
@@ -32,16 +33,12 @@ impl Restorer {
         rows.iter()
             .try_for_each(|it| checks::key_parts(&it.partition, &it.sort))
             .map_err(invalid)?;
-        if !served.find_by_id(table).await?.notes.is_loading() {
+        let dataset = served.find_by_id(table).await?;
+        if !dataset.notes.is_loading() {
             return Err(ended());
         }
         while !rows.is_empty() {
-            let mut bytes = 0;
-            let has_room = |row: &&SavedRow| {
-                bytes += row.bytes();
-                bytes - row.bytes() < LOAD_BYTES
-            };
-            let puts = rows.iter().take(LOAD_ROWS_MAX).take_while(has_room).map(SavedRow::to_put);
+            let puts = first_load(&dataset, rows).map(SavedRow::to_put);
             let answer = served.propose(Command::Load { table, rows: puts.collect() }).await?;
             let loaded =
                 answer.map_err(|why| FailureKind::Invalid.because(why.to_string()))?.loaded;
@@ -73,6 +70,17 @@ impl Restorer {
         Ok(description.indexes.iter().all(|index| index.ready)
             && description.global_indexes.iter().all(|it| it.ready || !it.obstacle.is_empty()))
     }
+}
+
+/// A shard knows what it has given away in splits, but only the map says which part it was given at first.
+fn first_load<'a>(table: &Dataset, rows: &'a [SavedRow]) -> impl Iterator<Item = &'a SavedRow> {
+    let range_of = |row: &SavedRow| table.range_of(partition_hash(&row.partition));
+    let (range, mut bytes) = (rows.first().map(range_of), 0);
+    rows.iter().take(LOAD_ROWS_MAX).take_while(move |row| {
+        let has_room = bytes < LOAD_BYTES;
+        bytes += row.bytes();
+        has_room && Some(range_of(row)) == range
+    })
 }
 
 fn invalid(why: stratum_table_api::pb::Failure) -> Failure {

@@ -58,8 +58,9 @@ pub enum Command<B = Bytes, M = Vec<Mutation<B>>> {
     Confirm { table: DatasetId, index: GlobalIndexId, address: Bytes, value: ValueId },
     /// Says how far the shard with this place has built a global index.
     NoteFilled { place: Place, index: GlobalIndexId, next: Option<Bytes>, obstacle: String },
-    /// Puts rows, each with its partition, up to the first that is another shard's. It takes none once the
-    /// table has had settings, so a late copy cannot undo a client's write.
+    /// Puts rows, each with its partition, up to the first that a split has given away. They must lie in
+    /// one range of some copy of the map. It takes none once the table has had settings, so a late
+    /// copy cannot undo a client's write.
     Load { table: DatasetId, rows: Vec<(B, Mutation<B>)> },
 }
 

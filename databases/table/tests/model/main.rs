@@ -157,7 +157,8 @@ fn a_load_that_arrives_after_the_tables_settings_changes_nothing() {
             let change = Some(Change::Put(Default::default()));
             (partition.into(), Mutation { sort: Bytes::new(), if_version: None, change })
         };
-        let load = async |rows| handle.propose(&Command::Load { table, rows }).await.unwrap().unwrap();
+        let load =
+            async |rows| handle.propose(&Command::Load { table, rows }).await.unwrap().unwrap();
         assert_eq!(load(vec![row("a"), row("b")]).await.loaded, 2);
         let configure = Command::Configure { table, settings: Default::default() };
         handle.propose(&configure).await.unwrap().unwrap();

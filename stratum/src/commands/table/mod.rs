@@ -10,9 +10,9 @@ mod rows;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use serde_json::json;
-use stratum_client::{Client, Row, Settings};
+use stratum_client::{Client, Error, Row, Settings};
 use tokio::runtime::Builder;
 
 use self::import::{Imported, LANES};
@@ -83,8 +83,15 @@ impl Args {
         };
         match runtime.block_on(self.dispatch()) {
             Err(error) if is_broken_pipe(&error) => Ok(()),
+            Err(error) if self.may_have_wrong_port(&error) => Err(anyhow!(
+                "{error:#}\nCheck that --node names the table port, which is 7001 by default."
+            )),
             ended => ended,
         }
+    }
+
+    fn may_have_wrong_port(&self, error: &anyhow::Error) -> bool {
+        !self.target.nodes.is_empty() && matches!(error.downcast_ref(), Some(Error::Refused(_)))
     }
 
     async fn dispatch(&self) -> anyhow::Result<()> {

@@ -32,7 +32,7 @@ const ADVICE: &str = "run this again, or drop the unfinished table";
 #[derive(clap::Args)]
 #[command(
     after_help = "The new table refuses its clients until it has every row and index. This machine needs \
-room under TMPDIR for two of the backup's shards.
+room under TMPDIR for two of the backup's shards. Here --node takes the HTTP port, 7000 by default.
 Example: stratum table restore hosts s3://backups/kestrel --at 2027-01-31T09:30:00Z --to hosts-old"
 )]
 pub struct Restore {

@@ -25,7 +25,8 @@ struct Site {
 
 impl Site {
     fn start(nodes: u32) -> Self {
-        let site = Self { cluster: launch("up --shards 2", nodes), backup: TempDir::new().unwrap() };
+        let site =
+            Self { cluster: launch("up --shards 2", nodes), backup: TempDir::new().unwrap() };
         printed(&site.cluster, &words(&site.filled("backup start BACKUP --ship-every 200ms")));
         site
     }
@@ -65,7 +66,8 @@ impl Site {
     fn step(&self, name: &str, body: &impl Serialize) -> Result<Value, String> {
         let (path, body) = (format!("/v1/restore/table/{name}"), wire::encode(body));
         let answer = eventually(|| {
-            let (status, text) = self.cluster.admin().post_bytes_to_first(&path, &body, PATIENCE)?;
+            let (status, text) =
+                self.cluster.admin().post_bytes_to_first(&path, &body, PATIENCE)?;
             anyhow::ensure!(status.as_u16() != 503, "{text}");
             Ok(if status.is_success() { Ok(serde_json::from_str(&text)?) } else { Err(text) })
         });
@@ -75,11 +77,12 @@ impl Site {
 
 fn hosts() -> String {
     let row = |number: usize| {
-        let notes = "n".repeat(if number == 7 { 900_000 } else { 3000 });
+        let notes = "n".repeat(if number == 7 { 900_000 } else { number });
         let columns = json!({ "cores": number % 4, "ip": format!("ip{number}"), "notes": notes });
         json!({ "partition": format!("rack{}", number % 50), "sort": format!("host{number}"), "columns": columns })
     };
-    let brief = json!({ "partition": "lease", "columns": {}, "expires_at_ms": 3_600_000_000_000_u64 });
+    let brief =
+        json!({ "partition": "lease", "columns": {}, "expires_at_ms": 3_600_000_000_000_u64 });
     (0..600).map(row).chain([brief]).map(|row| format!("{row}\n")).collect()
 }
 
@@ -93,7 +96,9 @@ fn a_table_comes_back_with_its_indexes_and_only_missing_rows_are_copied_from_it(
     printed(&site.cluster, &words("shard split s1"));
     site.run("put hosts rack0 late cores:=9 ip=late");
     let (whole, time) = (site.rows("hosts"), wait(&site.cluster));
-    for line in ["delete hosts rack1 host1", "delete hosts rack1 host101", "put hosts rack1 host51 ip=new"] {
+    for line in
+        ["delete hosts rack1 host1", "delete hosts rack1 host101", "put hosts rack1 host51 ip=new"]
+    {
         site.run(line);
     }
     wait(&site.cluster);
@@ -101,8 +106,9 @@ fn a_table_comes_back_with_its_indexes_and_only_missing_rows_are_copied_from_it(
     let said = site.run(&format!("restore hosts BACKUP --at {time} --to old --shards 3"));
     assert!(said.contains("with 602 rows"), "{said}");
     assert_eq!(site.rows("old"), whole);
-    let [mut old, mut new] = ["old", "hosts"]
-        .map(|it| serde_json::from_str::<Value>(&site.run(&format!("describe {it} --json"))).unwrap());
+    let [mut old, mut new] = ["old", "hosts"].map(|it| {
+        serde_json::from_str::<Value>(&site.run(&format!("describe {it} --json"))).unwrap()
+    });
     for field in ["table", "id", "shards"] {
         (old[field], new[field]) = Default::default();
     }
@@ -133,7 +139,10 @@ fn a_taken_name_a_time_that_is_lacking_and_a_damaged_backup_change_nothing() {
     wait(&site.cluster);
     site.assert_refuses("restore hosts BACKUP", "there is already a table \"hosts\"");
     site.assert_refuses("restore hosts BACKUP --to a --at 2001-01-01T00:00:00Z", "Restorable from");
-    site.assert_refuses(&format!("restore hosts BACKUP --to a --at {before}"), "there was no table");
+    site.assert_refuses(
+        &format!("restore hosts BACKUP --to a --at {before}"),
+        "there was no table",
+    );
     site.assert_refuses("restore hsots BACKUP", "no restore point in it has a table \"hsots\"");
     site.assert_refuses("restore hosts BACKUP --to a --shards 9999", "shards or fewer");
 
@@ -160,7 +169,16 @@ fn a_restore_that_is_cut_short_serves_nobody_and_cannot_touch_its_successor() {
     assert_eq!(site.step("begin", &beginning), Ok(id.clone()));
     let id = id.as_u64().unwrap() as u32;
 
-    for line in ["get old a b", "put old a b c=d", "scan old", "watch old", "index old c", "index old c --unique", "feed old", "transact get hosts a b --and get old a b"] {
+    for line in [
+        "get old a b",
+        "put old a b c=d",
+        "scan old",
+        "watch old",
+        "index old c",
+        "index old c --unique",
+        "feed old",
+        "transact get hosts a b --and get old a b",
+    ] {
         site.assert_refuses(line, "is unfinished (a restore that stopped)");
     }
     assert!(site.run("describe old").contains("unfinished"));
@@ -172,7 +190,9 @@ fn a_restore_that_is_cut_short_serves_nobody_and_cannot_touch_its_successor() {
     let no_rows: &[SavedRow] = &[];
     assert!(site.step("load", &(id, no_rows)).unwrap_err().contains("dropped meanwhile"));
     assert!(site.step("finish", &("old", id, Settings::default())).is_err());
-    let current = serde_json::from_str::<Value>(&site.run("describe old --json")).unwrap()["id"].as_u64().unwrap();
+    let current = serde_json::from_str::<Value>(&site.run("describe old --json")).unwrap()["id"]
+        .as_u64()
+        .unwrap();
     for id in [id, current as u32] {
         site.step("abandon", &("old", id)).unwrap();
     }
@@ -206,7 +226,8 @@ fn no_transaction_is_torn_in_a_restored_table() {
             }
         })
     }));
-    eventually(|| site.run("scan journal").lines().nth(15).map(drop).ok_or(anyhow::anyhow!("few"))).unwrap();
+    eventually(|| site.run("scan journal").lines().nth(15).map(drop).ok_or(anyhow::anyhow!("few")))
+        .unwrap();
     let times = [(); 4].map(|()| wait(&site.cluster));
     transfers.iter().for_each(|writer| writer.abort());
 
@@ -224,6 +245,9 @@ fn no_transaction_is_torn_in_a_restored_table() {
             };
             rows.iter().map(count).sum::<i64>()
         });
-        assert!(transfers >= 16 && [debits, credits] == [transfers; 2], "{transfers} {debits} {credits}");
+        assert!(
+            transfers >= 16 && [debits, credits] == [transfers; 2],
+            "{transfers} {debits} {credits}"
+        );
     }
 }

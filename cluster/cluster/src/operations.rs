@@ -8,7 +8,8 @@ use crate::map::{Key, Map};
 
 impl Node {
     /// Refuses while nodes of the last release may run, which would not keep a dataset closed.
-    pub fn check_has_operations(&self) -> Result<(), Failure> {
+    pub async fn check_has_operations(&self) -> Result<(), Failure> {
+        self.refresh_map().await.map_err(unavailable)?;
         let why = "that needs format 8; upgrade every node, and finalize the upgrade";
         let has_them = self.format().has(Feature::UnfinishedDatasets);
         has_them.then_some(()).ok_or_else(|| FailureKind::Invalid.because(why))
@@ -23,7 +24,7 @@ impl Node {
         id: u64,
         what: String,
     ) -> Result<DatasetId, Failure> {
-        self.check_has_operations()?;
+        self.check_has_operations().await?;
         let operation = Operation { id, what, last_recovery: self.last_recovery_attempt().await? };
         let creating = self.create_if_free::<D>(name, shards, Some(revision), Some(operation));
         match creating.await {

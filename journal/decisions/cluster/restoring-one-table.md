@@ -41,6 +41,7 @@ and does not stop the load. Versions are new. To keep them would take a floor fo
 The table's record is made with an `Operation` in its notes. Lookups by name refuse it, and lookups by ID do not, so splits, moves, backups and builders need no change.
 
 - **Shards keep no flag.** ec261224 had `is_closed` on each. Here a shard takes a `Load` only until the table's first settings, which every restore sends before it opens. So a late copy cannot undo a client's write.
+  At first I took the mere row of the table's features for that. A tester found that the chore which expires a row writes it too, so a table with an expired row could not be restored.
 - **The operation is in the notes, and not beside them.** My first draft had it in a field of its own. A command that had seen the table unfinished, froze, and woke
   would then have dropped it after another had opened it, since a drop swaps only on the notes.
 - **A late `begin`** brings the name's revision, as a late `create` does.

@@ -126,7 +126,7 @@ impl Restores {
         Restorer::check_name(name)?;
         let revision = self.served.revision(name).await?;
         let found = self.served.find_latest(name).await?;
-        self.node.check_has_operations()?;
+        self.node.check_has_operations().await?;
         let Some(table) = found else { return Ok(Vacancy { revision, unfinished: None }) };
         let taken = || format!("there is already a table {name:?}; name another with --to");
         let (notes, operation) = (&table.notes, table.notes.operation.as_ref());

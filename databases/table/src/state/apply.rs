@@ -17,7 +17,7 @@ use stratum_table_api::pb::{Value, value::Kind};
 
 use super::cells::{Cells, Malformed};
 use super::command::Borrowed;
-use super::features::{self, Followers};
+use super::features::{self, Features, Followers};
 use super::global::moves::{OldRows, Plan};
 use super::global::{self, build, entries};
 use super::head::{Head, Mode};
@@ -250,7 +250,7 @@ fn load<B: AsRef<[u8]>>(
     rows: &[(B, Mutation<B>)],
 ) -> Step<Written> {
     let (hashes, mut loaded) = (txn.ownership().hashes(table), 0);
-    if txn.get(&Space::Features.of(table))?.is_none() {
+    if !Features::read(txn, table)?.has_settings {
         let is_own =
             |(partition, _): &&(B, _)| hashes.contains(&partition_hash(partition.as_ref()));
         for (partition, put) in rows.iter().take_while(is_own) {

@@ -38,6 +38,8 @@ pub struct Features {
     /// Until there was one, no write looks for any.
     pub has_reverse_entries: bool,
     pub global: Vec<ShardIndex>,
+    /// Whether the table has been given any, in format 8 or later. It then takes no `Load`.
+    pub has_settings: bool,
 }
 
 impl Features {
@@ -74,6 +76,7 @@ pub(super) fn skip_versions(txn: &mut Txn, table: DatasetId, floor: u64) -> Resu
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {
     let (mut head, mut features) = (Head::read(txn, table)?, Features::read(txn, table)?);
     let mut chores = Chores::read(txn, table)?;
+    features.has_settings = txn.has(Feature::UnfinishedDatasets);
     features.feed_retention_ms = new.feed_retention_ms;
     if features.has_feed() {
         feed::log_of(table).skip_to(txn, head.last_version)?;

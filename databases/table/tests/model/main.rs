@@ -159,12 +159,17 @@ fn a_load_that_arrives_after_the_tables_settings_changes_nothing() {
         };
         let load =
             async |rows| handle.propose(&Command::Load { table, rows }).await.unwrap().unwrap();
-        assert_eq!(load(vec![row("a"), row("b")]).await.loaded, 2);
+        let mut expired = row("e");
+        let columns = Default::default();
+        expired.1.change = Some(Change::PutUntil { columns, expires_at_ms: 1, ttl_ms: 0 });
+        assert_eq!(load(vec![row("a"), expired]).await.loaded, 2);
+        sim.sleep(AGE).await;
+        assert_eq!(load(vec![row("b")]).await.loaded, 1);
         let configure = Command::Configure { table, settings: Default::default() };
         handle.propose(&configure).await.unwrap().unwrap();
         assert_eq!(load(vec![row("c")]).await.loaded, 0);
         let view = handle.read().await.unwrap();
         let has = |name: &[u8]| Partition::new(table, name).get(&view, b"").unwrap().is_some();
-        assert_eq!([has(b"a"), has(b"b"), has(b"c")], [true, true, false]);
+        assert_eq!([has(b"a"), has(b"b"), has(b"c"), has(b"e")], [true, true, false, false]);
     });
 }

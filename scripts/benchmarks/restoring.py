@@ -35,7 +35,7 @@ def p99_of(seconds: list[Json]) -> str:
     return f"r {statistics.median(reads):.1f}, worst {max(reads):.1f}; w {statistics.median(writes):.1f}, worst {max(writes):.1f}"
 
 
-def table_restore(rate: str = "225000", rows: str = "1700000", seconds: str = "90") -> None:
+def table_restore(rate: str = "225000", rows: str = "1700000", seconds: str = "100") -> None:
     """kestrel.json at that rate, while a table with an index is restored. Gives the median and the worst second's p99."""
     subprocess.run([REFEREE / "run", "--help"], capture_output=True)  # It is built now, so that its clock starts with ours.
     with cluster() as nodes, tempfile.TemporaryDirectory() as archive, ThreadPoolExecutor() as pool:

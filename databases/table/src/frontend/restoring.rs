@@ -12,7 +12,7 @@ use crate::{Command, SavedRow, Settings, Table};
 
 /// One such command is under way at a time, so the other tables of its shard wait for little.
 const LOAD_ROWS_MAX: usize = 256;
-const LOAD_BYTES: usize = 64 << 10;
+const LOAD_BYTES: usize = 128 << 10;
 
 /// Every call may be repeated, at any node. Only an administrator may make them.
 #[derive(Clone)]

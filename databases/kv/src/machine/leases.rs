@@ -18,6 +18,8 @@ const KEYS_LISTED_MAX: usize = 4096;
 const BYTES_LISTED_MAX: usize = 1 << 20;
 /// A key is written four times as it is deleted, and full disks have the steps wait for their compactions.
 const BYTES_LISTED_ON_FULL_DISKS_MAX: usize = 64 << 10;
+/// Nothing paces the first step, and many leases may end at once.
+const BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX: usize = 8 << 10;
 
 impl Edit<'_> {
     pub(super) fn grant(
@@ -70,7 +72,10 @@ impl Edit<'_> {
     pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
         let (mut keys, mut rest) = (Vec::new(), None);
         let is_paced = self.txn.is_disk_full() && self.txn.has(Feature::LeaseEndsArePaced);
-        let mut bytes_left = if is_paced {
+        let is_first_step = from.is_empty();
+        let mut bytes_left = if is_paced && is_first_step {
+            BYTES_LISTED_FIRST_ON_FULL_DISKS_MAX
+        } else if is_paced {
             BYTES_LISTED_ON_FULL_DISKS_MAX
         } else if self.txn.has(Feature::EndingStepsAreBounded) {
             BYTES_LISTED_MAX
@@ -96,7 +101,6 @@ impl Edit<'_> {
                 self.change(key, Some(before), None);
             }
         }
-        let is_first_step = from.is_empty();
         match rest {
             None if is_first_step => {}
             None => {

@@ -30,9 +30,9 @@ struct Turns {
     last_jobs: BTreeMap<Bytes, Bytes>,
     /// The first row of each job's last step, and when that may be offered again.
     offered: BTreeMap<Bytes, (Bytes, Instant)>,
-    /// The jobs whose last step has added rows, and when.
-    adding: BTreeMap<Bytes, Instant>,
-    /// Until then the disks have no room for a step that names rows, or for one of those jobs.
+    /// The jobs whose last step has neither named nor added many rows, and when that was.
+    light: BTreeMap<Bytes, Instant>,
+    /// Until then the disks have no room for a step of any other job.
     short_until: Instant,
 }
 
@@ -80,15 +80,13 @@ impl Jobs {
             return host.sleep(LEADER_CHECK).await;
         }
         let (StepCost { took, added_bytes }, now) = (*self.last_step.lock(), host.now());
-        let is_adding = added_bytes > ADDED_BYTES_FREE;
-        if is_adding || step.rows.cursor().is_some() {
+        if added_bytes > ADDED_BYTES_FREE || step.rows.cursor().is_some() {
             let pause = self.context.quota().pause_after(wire::size(&step) + added_bytes, now);
-            turns.short_until = turns.short_until.max(now + pause);
+            turns.short_until = now + pause;
+            turns.light.remove(&step.job);
+        } else {
+            turns.light.insert(step.job.clone(), now);
         }
-        match is_adding {
-            true => turns.adding.insert(step.job.clone(), now),
-            false => turns.adding.remove(&step.job),
-        };
         if let Some(first) = step.rows.cursor() {
             turns.offered.insert(step.job, (first.clone(), now + IDLE_STEP_PAUSE));
         }
@@ -123,7 +121,7 @@ impl Jobs {
 impl Turns {
     fn next(&mut self, view: &View, now: Instant) -> Result<Option<(Bytes, Record)>, Fault> {
         self.offered.retain(|_, (_, until)| now < *until + OFFER_KEPT);
-        self.adding.retain(|_, since| now < *since + OFFER_KEPT);
+        self.light.retain(|_, since| now < *since + OFFER_KEPT);
         let mut databases = databases_with_jobs(view)?;
         let served = databases.partition_point(|database| *database <= self.last_database);
         databases.rotate_left(served);
@@ -157,7 +155,7 @@ impl Turns {
 
     fn is_paused(&self, job: &Bytes, record: &Record, now: Instant) -> bool {
         let Some((cursor, _)) = &record.range else {
-            return now < self.short_until && self.adding.contains_key(job);
+            return now < self.short_until && !self.light.contains_key(job);
         };
         now < self.short_until
             || self.offered.get(job).is_some_and(|(first, until)| first == cursor && now < *until)
